@@ -9,7 +9,7 @@ Before, blaming an item for its node's fault cost a rerun. Now it would cost a s
 
 | Failure | Who decides | Cost, on one worker |
 |---|---|---|
-| An exception that no machine causes | The worker, which catches it around `fn` | 100,000 bad items among a million: 2.1 s for the whole job |
+| Any other exception | The worker catches it around `fn`. At first that was final, and now it needs a [second opinion](second-opinions.md). | 100,000 bad items among a million: 2.1 s for the whole job |
 | A crash, `OSError` or `MemoryError` | The driver's table of attempts | About 0.1 s an item, for three new workers |
 
 Sending every exception through the driver would have been one mechanism. It was not built: each bad item would lose its task's other items, cost a round trip, and lengthen every node's orders.

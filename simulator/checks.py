@@ -34,13 +34,20 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
 
 
 def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
-    """A sound item is replaced only if passing faults struck it as often as a bad one is tried."""
+    """A sound item is replaced only if passing faults struck it as often as a bad one is tried.
+
+    Or if it has raised, and has failed on another node too, where there was one and `retries` allowed it.
+    """
     bad, unlucky = {*run.spec.bad_items}, sorted(run.bad_items - {*run.spec.bad_items})
     if not bad <= run.bad_items:
         raise Violation(f"silently short: {run.id} does not list {bad - run.bad_items}")
     for item in unlucky:
-        struck = (mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= item < mishap.span[1])
-        if sum(mishap.has_passed for mishap in struck) <= run.spec.retries and (run.id, item) not in world.garbled:
+        struck = [mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= item < mishap.span[1]]
+        if raised_on := {*world.garbled.get((run.id, item), ())}:
+            has_failed_twice = len(raised_on | {mishap.node for mishap in struck}) > 1
+            if has_failed_twice or not run.spec.retries or item in world.unwitnessed[run.id]:
+                continue
+        if sum(mishap.has_passed for mishap in struck) <= run.spec.retries:
             raise Violation(f"needless replacement: item {item} of {run.id}")
     if outcome != {reference(world.salt(run.id), 0, run.spec.count, run.bad_items)}:
         raise Violation(f"wrong bits, or a wrong list of bad items: {run.id}")

@@ -42,8 +42,10 @@ class Common(ABC):
         self.hosts: dict[str, Host] = {}
         """Every node and driver that there has been."""
         self.mishaps: dict[JobId, list[Mishap]] = defaultdict(list)
-        self.garbled: set[tuple[JobId, int]] = set()
-        """Sound items that have once raised an exception of the kind that `on_error` gets at once."""
+        self.garbled: dict[tuple[JobId, int], list[Host]] = defaultdict(list)
+        """Where sound items have raised an exception of the kind that ends no task."""
+        self.unwitnessed: dict[JobId, set[int]] = defaultdict(set)
+        """Items whose stand-ins were upheld while no other sound node was at hand."""
         self.hangs: Counter[tuple[JobId, int]] = Counter()
         """By the first item of the task."""
         self.longest_item_s: dict[JobId, float] = {}

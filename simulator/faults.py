@@ -40,7 +40,7 @@ def heal(world: Cluster, machines: list[Machine]) -> None:
         machine.sickness, machine.loses_large_in, machine.loses_large_out = "", False, False
         machine.host.resume()
         machine.host.workers.doomed.clear()
-        machine.host.workers.garbled = 0
+        machine.host.workers.garbled, machine.garbles_all = 0, False
         machine.host.workers.release_hung()
         machine.host.release_stalled()
 
@@ -83,6 +83,9 @@ def _strike_node(world: Cluster, kind: str, machine: Machine) -> Mend:
             node.workers.doomed += [kind.removeprefix("crash_")] * random.choice([1, 1, 2, 3])
         case "garble":
             node.workers.garbled += random.choice([1, 2, 8])
+        case "garble_always":
+            machine.garbles_all = True
+            return lambda: setattr(machine, "garbles_all", False)
         case "break_control":
             for control in list(node.controls):
                 random.choice([control, control.other]).abort()

@@ -26,6 +26,8 @@ class Machine:
     sickness: str = ""
     """If every task there fails: "crashes" or "errs"."""
     times_fallen_sick: int = 0
+    garbles_all: bool = False
+    """Every item of a job with `on_error` raises an exception there that ends no task."""
     loses_large_in: bool = False
     loses_large_out: bool = False
     """Full-size packets vanish, and small ones pass."""

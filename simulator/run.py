@@ -11,7 +11,7 @@ from treefold._core.job.standing import Cause
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Round, Status
 from treefold._core.node.ledger import fit_chunks
 from treefold._core.stand_ins import Makers
-from treefold._core.timings import DIAL_S, PATIENCE_S, beat_s
+from treefold._core.timings import BLOCKED_S, DIAL_S, PATIENCE_S, beat_s
 from treefold._core.tree import Span, children
 from treefold._driver.run import DECIDE_S_PER_NODE
 
@@ -118,6 +118,19 @@ class Run:
     def _decide_soon(self) -> None:
         self._decide_in(DECIDE_S_PER_NODE * max(len(self.coordinator.members) - 20, 0))
 
+    def _note_the_unwitnessed(self, holder: str, upheld: list[int]) -> None:
+        members = self.coordinator.members
+        if upheld and not any(self._could_be_asked(node) for node in members if node != holder):
+            for doubt in members[holder].heard.status.doubts:
+                self._world.unwitnessed[self.id].update(doubt.items.items() if doubt.serial in upheld else ())
+
+    def _could_be_asked(self, node: str) -> bool:
+        member = self.coordinator.members[node]
+        is_stuck = member.is_stuck or (member.heard.status and member.heard.status.dying_s >= BLOCKED_S)
+        takes_part = member.causes.keys() <= {Cause.WAITING, Cause.SILENT} and not is_stuck
+        is_awaited = member.live or (self._world.contacts.is_awaited(node, self.id) and not member.is_failing)
+        return takes_part and is_awaited and self._world.hosts[node].alive
+
     def _decide_in(self, delay_s: float) -> None:
         if self._clock.now + delay_s < self._due:
             self._due = self._clock.now + delay_s
@@ -134,6 +147,7 @@ class Run:
                 case Send(node, message):
                     if isinstance(message, Orders):
                         self._world.contacts.ordered(node, message)
+                        self._note_the_unwitnessed(node, message.retry_plan.upheld)
                     if link := self._driver.links.get(node):
                         link.send(message)
                 case CollectRoot(part):

@@ -150,6 +150,7 @@ def draw(seed: int) -> Scenario:
         jobs = [replace(job, priority=Random(f"{seed} {at}").choice([0, 0, 1, -1])) for at, job in enumerate(jobs)]
     has_on_error, garbles = any(job.on_error is not None for job in jobs), Random(f"{seed} garbles")
     garbled = _draw_some(garbles, ["garble"], garbles.choice([0, 1, 3]) * has_on_error, size, 1)
+    garbled += _draw_some(garbles, ["garble_always"], garbles.choice([0, 1, 2]) * has_on_error, size, 1)
     largest = max(max(sum(job.buffer_sizes), job.partial_bytes, job.item_bytes / 10) for job in jobs)
     return Scenario(
         seed,

@@ -1,7 +1,9 @@
 """A node's worker processes, after `_node/runtime.py` and `_worker/worker.py`."""
 
 from bisect import bisect_right
+from collections.abc import Sequence
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 from treefold._core.blocks import BlockKey
 from treefold._core.messages import JobId
@@ -47,6 +49,10 @@ class Worker:
 
 def _is_replaced(spec: JobSpec, task: Task, item: int) -> bool:
     return (spec.on_error or {}).get(item) == "raises" or any(start <= item < stop for start, stop in task.replaced)
+
+
+def _items(task: Task) -> Sequence[int]:
+    return task.doubted.items() if task.doubted else range(*task.span)
 
 
 class Workers:
@@ -181,15 +187,16 @@ class Workers:
             return
         seconds = spec.elapsed_s[stop] - spec.elapsed_s[start] if is_map else spec.merge_s
         seconds *= node.machine.cpu_slowdown
-        failing = (item for item in spec.bad_items if start <= item < stop and not _is_replaced(spec, task, item))
+        items = _items(task)
+        failing = (item for item in spec.bad_items if item in items and not _is_replaced(spec, task, item))
         first_bad = min(failing, default=None) if is_map else None
         bad = spec.bad_items.get(first_bad)
-        reads_nothing = is_map and all((spec.on_error or {}).get(item) == "raises" for item in range(start, stop))
+        reads_nothing = is_map and all((spec.on_error or {}).get(item) == "raises" for item in items)
         if (node.machine.sickness and not reads_nothing) or task.kind in self.doomed:
             if not node.machine.sickness or reads_nothing:
                 self.doomed.remove(task.kind)
             bad = node.machine.sickness or "crashes"
-            worker.item = start if is_map and node.world.random.random() < 0.8 else None
+            worker.item = items[0] if is_map and node.world.random.random() < 0.8 else None
             sickness = node.machine.times_fallen_sick if node.machine.sickness else None
             mishap = Mishap(node, task.span, node.clock.now + seconds / 2, sickness)
             node.world.mishaps[task.job].append(mishap)
@@ -216,19 +223,25 @@ class Workers:
         if mapping is worker.mapping and not worker.killed:
             (spec, _, _, end), task, worker.mapping = mapping, worker.task, None
             salt = self._node.world.salt(task.job)
-            items = range(task.span[0], end)
-            replaced = (
-                {item for item in items if _is_replaced(spec, task, item)} if spec.on_error is not None else set()
-            )
-            if self.garbled and spec.on_error is not None:
-                self.garbled -= 1
-                replaced.add(items[-1])
-                self._node.world.garbled.add((task.job, items[-1]))
+            items = _items(task) if task.doubted else range(task.span[0], end)
+            replaced = self._replaced(spec, task, items) if spec.on_error is not None else set()
             worker.replaced = dict.fromkeys(replaced, "ValueError")
+            if task.doubted:
+                self._computed(worker, spec, 0, seconds)
+                return
             bits, *worker.later_bits = (reference(salt, *span, replaced) for span in cover(items[0], end, spec.count))
             if end < task.span[1]:
                 worker.task = self._scheduler.task_stopped(worker.id, end)
             self._computed(worker, spec, bits, seconds)
+
+    def _replaced(self, spec: JobSpec, task: Task, items: Sequence[int]) -> set[int]:
+        node, bad = self._node, {item for item in items if _is_replaced(spec, task, item)}
+        garbled = {*items} if node.machine.garbles_all else {items[-1]} if self.garbled else set()
+        self.garbled = max(self.garbled - 1, 0)
+        replaced = {*takewhile((bad | garbled).__contains__, items)} if task.doubted else bad | garbled
+        for item in replaced - bad:
+            node.world.garbled[task.job, item].append(node)
+        return replaced
 
     def _computed(self, worker: Worker, spec: JobSpec, bits: int, seconds: float) -> None:
         if not worker.killed:
@@ -243,7 +256,7 @@ class Workers:
     def place(self, worker: Worker) -> None:
         node, task, (spec, bits, seconds) = self._node, worker.task, worker.result
         node.decide_soon()
-        if spec.partial_bytes > INLINE_BYTES:
+        if spec.partial_bytes > INLINE_BYTES and not task.doubted:
             if (on_disk := self._scheduler.place_result(worker.id, spec.partial_bytes)) is None:
                 return
             node.memory.set(task.id, 0 if on_disk else spec.partial_bytes)

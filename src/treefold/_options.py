@@ -48,7 +48,10 @@ class CallOptions(TypedDict, total=False):
     # once can corrupt a file that fn writes. Turn it on if fn has no side effects. See journal/switches.md.
     speculate: Annotated[bool, False, "True lets an item that is slow run on a second node at the same time."]
     retries: Annotated[
-        int, 2, "the further attempts at an item that crashes its worker, or raises `OSError` or `MemoryError`."
+        int, 2, "the further attempts at an item after a crash, an `OSError`, a `MemoryError` or a failed program."
+    ]
+    retry_on: Annotated[
+        type[Exception] | tuple[type[Exception], ...], (), "more types of exception to retry, as `OSError` is."
     ]
     on_error: Annotated[
         OnError | None, None, "`on_error(item, exception)` gives the value of an item that raises or crashes anywhere."
@@ -105,6 +108,10 @@ def with_defaults(options: CallOptions) -> CallOptions:
         raise TypeError(f'ignore_files must be a list of patterns, as in ignore_files=["logs/*"], not {patterns!r}')
     if type(given["same_inputs"]) is not bool:
         raise TypeError(f"same_inputs must be True or False, not {given['same_inputs']!r}")
+    given["retry_on"] = kinds = given["retry_on"] if isinstance(given["retry_on"], tuple) else (given["retry_on"],)
+    for kind in kinds:
+        if not (isinstance(kind, type) and issubclass(kind, Exception)):
+            raise TypeError(f"retry_on must be a subclass of Exception or a tuple of them, not {kind!r}")
     gpus = given["gpus_per_worker"]
     if not (_is_an_amount(gpus) and (gpus < 1 or gpus % 1 == 0)):
         raise ValueError(f"gpus_per_worker must be a whole number, or a fraction between 0 and 1, not {gpus!r}")

@@ -113,10 +113,12 @@ class PackedJob:
         shipment, common = Shipment(), shared_objects(items)
         self._mapped_files = MappedFiles(stamps_on_nodes, memory, is_submitted)
         shipment.reach.locate = self._mapped_files.locate
-        roots = {"fn": fn, "op": op, "setup": setup, "items": common, "error_callback": np.geterrcall()}
+        roots: dict[str, Any] = {"fn": fn, "op": op, "setup": setup, "items": common, "error_callback": np.geterrcall()}
         roots["scratch"] = self._scratch = [] if isinstance(scratch, bool) else list(scratch)
         if self._on_error is not None:
             roots["on_error"] = self._on_error
+        if options["retry_on"]:
+            roots["retry_on"] = options["retry_on"]
         is_tried = options["check_op"] and not OpPlan(op).listed
         most_bytes = LARGEST_TRIAL_BYTES if is_tried else _LARGEST_UNTRIED_INITIAL_BYTES
         sketch = sketch_of(initial, most_bytes, is_tried=is_tried, is_joined=OpPlan(op).gathering == "in order")

@@ -149,6 +149,21 @@ class Probe(Struct, frozen=True, array_like=True):
     after: int
 
 
+class Doubt(Struct, frozen=True, array_like=True):
+    """`fn` has raised for these items of one map, whose partial does not count yet. See `FailedAttempt`."""
+
+    serial: int
+    task: int
+    items: StandIns
+
+
+class Opinion(Struct, frozen=True, array_like=True):
+    """What came of trying another node's failed items: all raised, or at `item` `fn` returned or the task broke off."""
+
+    outcome: Literal["raised", "returned", "broke"]
+    item: int | None
+
+
 class RetryPlan(Struct, array_like=True):
     """What a node is to do about attempts that have failed or stalled."""
 
@@ -164,6 +179,10 @@ class RetryPlan(Struct, array_like=True):
     probe: Probe | None = None
     replaced: list[Span] = field(default_factory=list)
     """All the job's items that are at fault. `on_error` gives their values, and `fn` is not called."""
+    asked: dict[int, StandIns] = field(default_factory=dict)
+    """Other nodes' doubts, on each of which it is to give an opinion under that number."""
+    upheld: list[int] = field(default_factory=list)
+    """The serials of its own doubts whose stand-ins count."""
 
 
 Sources = tuple[Peer | None, Peer | None]
@@ -384,6 +403,9 @@ class Status(Message):
     maker: str = ""
     stand_ins: list[StandIns] = field(default_factory=list)
     """Those that the driver has yet to acknowledge."""
+    doubts: list[Doubt] = field(default_factory=list)
+    """Their items are among `mapping`."""
+    opinions: dict[int, Opinion] = field(default_factory=dict)
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

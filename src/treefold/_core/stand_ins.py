@@ -49,6 +49,15 @@ class StandIns(Struct, frozen=True, array_like=True):
         pairs = zip((items + self.span[0]).tolist(), codes[items].tolist(), strict=True)
         return {item: self.errors[code - 1] for item, code in pairs}
 
+    def items(self) -> list[int]:
+        return list((np.flatnonzero(self._codes()) + self.span[0]).tolist())
+
+    def without(self, items: Iterable[Span]) -> Self | None:
+        codes, first = self._codes().copy(), self.span[0]
+        for start, stop in items:
+            codes[max(start - first, 0) : max(stop - first, 0)] = 0
+        return type(self)(self.span, self.errors, zlib.compress(codes.data)) if codes.any() else None
+
     def sound_items(self) -> npt.NDArray[np.intp]:
         return np.flatnonzero(self._codes() == 0) + self.span[0]
 

@@ -101,6 +101,7 @@ class Tasks:
                 process.output = process.client.storage.allocate_value(task.output_bytes, on_disk=False)
         output = (_store_in(process.output), task.output_bytes) if process.output else None
         compute = Compute(task.job, task.span, places, task.most_held_bytes, task.spans, output, task.replaced)
+        compute.doubted = task.doubted
         self._send_once_checked(process, task.job, compute, itertools.chain(inputs, *operands))
 
     def stop(self, worker: WorkerId) -> None:

@@ -2,7 +2,10 @@
 
 import os
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import BrokenExecutor
+from contextlib import contextmanager
+from subprocess import SubprocessError
 from typing import Any
 
 from treefold._errors import JobError
@@ -10,7 +13,7 @@ from treefold._python.last_use import FOLDS
 from treefold._values.float_state import reset_float_state
 
 OnError = Callable[[Any, Exception], Any]
-MAY_BE_THE_NODES = (OSError, MemoryError)
+MAY_BE_THE_NODES = (OSError, MemoryError, SubprocessError, BrokenExecutor)
 """Only the driver can tell whether the item or its node is to blame for these."""
 _LONGEST_SUMMARY, _MOST_LISTED, _MOST_EXPLAINED = 200, 10_000, 5
 
@@ -38,9 +41,22 @@ class BadItems:
         FOLDS.add(fn_or_on_error.__code__)
         return fn_or_on_error
 
+    @contextmanager
+    def only_noting(self) -> Iterator[None]:
+        """Meanwhile `on_error` is not called."""
+        on_error, self._on_error = self._on_error, lambda item, error: None
+        try:
+            yield
+        finally:
+            self._on_error = on_error
+
     def _replace(self, index: int, item: Any, error: Exception) -> Any:
         self.found[index] = summary_of(error)
         return self._on_error(item, error)
+
+
+def is_retried(error: BaseException, retry_on: tuple[type[Exception], ...]) -> bool:
+    return isinstance(error, MAY_BE_THE_NODES) or (isinstance(error, retry_on) and not isinstance(error, JobError))
 
 
 def summary_of(error: BaseException) -> str:

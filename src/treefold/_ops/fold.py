@@ -83,7 +83,7 @@ class Folder:
         """`initial` is only read, for its types and for the trial of `op`. It may be a sketch, which shows no views."""
         self.position = told = position or new_position()
         self.fn = bad_items.guard(fn, lambda: told[0] - 1) if bad_items else fn
-        self.op = op
+        self.op, self._bad_items = op, bad_items
         self.plan = OpPlan(op)
         self.ownership = Ownership(op)
         self.ownership.separates_entries = type(initial) is dict and not initial
@@ -124,6 +124,18 @@ class Folder:
         if done == len(items):
             return {(start, start + done): self._merge_rest(stack, done, start)}
         return dict(zip(cover(start, start + done, start + len(items)), stack, strict=True))
+
+    def try_again(self, items: Sequence[Any], start: int, indexes: list[int]) -> None:
+        """Call `fn` for those of the items that have raised on another node, until it returns for one."""
+        assert self._bad_items
+        with self._bad_items.only_noting():
+            for index in indexes:
+                reset_float_state()
+                self.position[0] = index + 1
+                self.fn(items[index - start])
+                if index not in self._bad_items.found:
+                    break
+        self.position[0] = NO_ITEM
 
     def _map(
         self,

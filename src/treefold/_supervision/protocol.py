@@ -65,6 +65,7 @@ class Compute(Message):
     output: tuple[Store, int] | None = None
     """Where a result of so many bytes is stored without asking. `fn` can make its array there."""
     replaced: tuple[Span, ...] = ()
+    doubted: StandIns | None = None
 
 
 class Unload(Message):

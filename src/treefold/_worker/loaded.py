@@ -133,7 +133,8 @@ class LoadedJob(Originals):
             note_place(error, "loading fn, op and the modules that they use")
             raise
         fn, op, initial = self.roots["fn"], self.roots["op"], self.roots.get("initial", NO_INITIAL)
-        self.bad_items = BadItems(self.roots["on_error"], MAY_BE_THE_NODES) if "on_error" in self.roots else None
+        retried = (*MAY_BE_THE_NODES, *self.roots.get("retry_on", ()))
+        self.bad_items = BadItems(self.roots["on_error"], retried) if "on_error" in self.roots else None
         self.folder = Folder(
             fn, op, initial, check_op, self.bad_items, position, separates_views=manifest.separates_views
         )

@@ -46,7 +46,7 @@ class Guard:
 
     def _begin(self) -> None:
         self.job = job = self._load()
-        self._watch, self._mapped = Watch(job), list[Span]()
+        self._watch, self._mapped, self._tried = Watch(job), list[Span](), list[Span]()
         is_listed = any(each is os.environ for each in job.roots["scratch"])
         self._variables = LeftVariables(is_checked=job.manifest.check_fn and not is_listed)
         if job.manifest.check_fn:
@@ -54,7 +54,8 @@ class Guard:
 
     def _enter(self, span: Span | None = None) -> None:
         """Make the job's state the process's. An item is never mapped twice on one copy of it."""
-        if self.job.has_lost_its_setup or (span and ranges.intersect([span], self._mapped)):
+        is_repeated = span and any(ranges.intersect([span], items) for items in (self._mapped, self._tried))
+        if self.job.has_lost_its_setup or is_repeated:
             self._discard(self.job)
             del self.job, self._watch
             self._begin()
@@ -88,6 +89,27 @@ class Guard:
                 may_be_listed = any(_can_be_listed(*each) for each in writes)
                 raise _refusal(writes, may_be_listed and self._repeats(values, page))
             return values
+        except BaseException:
+            note_unchecked_task()
+            raise
+        finally:
+            CachedValues.current = None
+
+    def try_again(self, span: Span, page: memoryview | None, indexes: list[int]) -> None:
+        """See `Folder.try_again`. No value counts, but the items that follow here must find the state as it was."""
+
+        def run(items: Sequence[Any]) -> None:
+            self._watch.before_first_item()
+            generators.begin_task(are_distinct=type(items) is range)
+            with refusing_patches(self.job), self._variables.in_force():
+                self.job.folder.try_again(items, span[0], indexes)
+
+        self._enter(span)
+        try:
+            self._tried = ranges.union(self._tried, [span])
+            self.job.with_items(span, page, run)
+            if writes := self._look(generators.unseeded_draws()):
+                raise _refusal(writes, offers_scratch=False)
         except BaseException:
             note_unchecked_task()
             raise

@@ -19,6 +19,7 @@ from treefold._errors import EnvironmentMismatch, WorkerCrashed
 from treefold._libraries import gpu_arrays
 from treefold._libraries import table as libraries
 from treefold._ops import joins
+from treefold._ops.bad_items import is_retried
 from treefold._ops.gathering import joinable
 from treefold._ops.trial import WithTrials
 from treefold._pack.exceptions import capture, rebuild
@@ -106,7 +107,12 @@ class Runner:
         span, spans = shifted(task.span, first), [shifted(each, first) for each in task.spans]
         if spans:
             return {task.span: self.merge(dict(zip(spans, operands, strict=True)), span)}
-        results = self.fold(span, operands[0]()[0] if operands else None, task.most_held_bytes)
+        page = operands[0]()[0] if operands else None
+        if task.doubted:
+            (guard := self.load()).try_again(span, page, [first + item for item in task.doubted.items()])
+            results = _ending_task({span: encode(None, None, guard.job)}, guard.job)
+        else:
+            results = self.fold(span, page, task.most_held_bytes)
         self._note_bad_items(self.load().job, first)
         return {shifted(each, -first): results.pop(each) for each in list(results)} if first else results
 
@@ -142,6 +148,9 @@ class Runner:
         value = guard.merge(functools.partial(_merge, operands, span))
         operand_bytes = sum(len(part) for read in operands.values() for part in read())
         return _ending_task({span: self._encode(value, span, guard.job, operand_bytes)}, guard.job)[span]
+
+    def is_retried(self, error: BaseException) -> bool:
+        return is_retried(error, self._jobs[0].roots.get("retry_on", ()) if self._jobs else ())
 
     def capture(self, error: BaseException) -> bytes:
         return capture(error, self._jobs[0] if self._jobs else Originals())

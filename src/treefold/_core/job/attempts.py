@@ -3,9 +3,8 @@
 Work is at fault only if it fails on nodes that go on to map other items. A node is at fault if what fails there
 succeeds elsewhere. Until one or the other is known, the work is tried on the node with the best record.
 
-Under `on_error` an item that is at fault is replaced, and the job goes on. Since no error then shows a mistake, only
-failures count on whose node `fn` has returned since. And while some node has not tried the item, its stand-in waits
-until all else is mapped: the nodes on which it failed may yet prove to be at fault.
+Under `on_error` an item that is at fault goes to `suspects`, and the job goes on. Since no error then shows a mistake,
+only failures count on whose node `fn` has returned since. Exceptions that end no task go to `second_opinions`.
 """
 
 from collections import Counter, defaultdict
@@ -16,20 +15,22 @@ from .. import ranges
 from ..messages import FailedAttempt, Probe, RetryPlan, Running, Stage, Status, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandInTable
-from ..timings import ABSENCE_S, BLOCKED_S, NO_NODES_S, OUTAGE_S, RETRY_S
+from ..timings import BLOCKED_S, OUTAGE_S, RETRY_S
 from ..tree import Span
+from .census import Census
 from .history import History
 from .member import Member
-from .records import DOUBTFUL_SHARE, Attempt, NodeRecord, Verdict, WorkRecord
+from .records import Attempt, NodeRecord, WorkRecord
 from .roster import Roster
 from .search import Search
+from .second_opinions import SecondOpinions
 from .stalls import Stalls
 from .standing import Cause
+from .suspects import Suspects
 
 MOST_JUDGED = 64  # items in one decision, since each costs time for every node
 LARGE_PARTIAL_BYTES = 8 << 20
 MOST_REPEATED = 32  # maps with stand-ins that a node repeats in its status, before orders go just to acknowledge them
-_NEVER_TRIES = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEFT}
 
 
 class Attempts:
@@ -44,7 +45,6 @@ class Attempts:
         history: History | None = None,
     ) -> None:
         self._count, self._first, self._replaces = count, stage.span[0] if stage else 0, replaces
-        self._is_a_stage = stage is not None
         self._sound_elsewhere = [(-1, 0)] if stage and stage.sound_item is not None else []
         self._history = history or History()
         self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster, self._history)
@@ -61,17 +61,10 @@ class Attempts:
         self._last_chances: Counter[tuple[Member, int]] = Counter()
         """By the doubted node, and by how many items were done then."""
         self.fatal: Attempt | None = None
-        self.verdicts: dict[int, Verdict] = {}
-        """Of the items that are replaced, by their indexes in the call. They are final."""
-        self._replaced: Ranges = []
-        self._suspects: dict[Span, tuple[WorkRecord, Attempt]] = {}
-        """Items that are to be replaced at the end, each with its typical failure."""
-        self._settling_since = inf
-        """When only suspects were left."""
-        self._spare_tries: dict[Span, Attempt] = {}
-        """The suspects that are out on one."""
-        self._too_busy: set[Member] = set()
-        """To begin a spare try."""
+        self._census = Census(roster, self._records, self._history, retries, is_a_stage=stage is not None)
+        self._suspects = Suspects(count, self._first, self._census, self._items)
+        self._second_opinions = SecondOpinions(self._census, self._blame_node)
+        self.verdicts = self._suspects.verdicts
         self.stand_ins = StandInTable()
         self._outage = 0, inf
         """The items for which `fn` had returned when every node began to fail, and when that was."""
@@ -80,22 +73,14 @@ class Attempts:
         self._done: Ranges = []
         self._sound: Ranges = []
         """Those of them for which `fn` has succeeded."""
-        self._present: list[Member] = []
-        """Nodes that are live, or should soon be."""
-        self._available: list[Member] = []
-        """Those of them that are neither failing nor stuck."""
-        self._missed: list[Member] = []
-        """The silent nodes that a verdict waits for."""
-        self._restarting: set[str] = set()
-        """The addresses of nodes that have lately gone, where none is present yet."""
         self._has_hope = False
-        self._witnesses: set[Member] = set()
+        self._to_probe: set[Member] = set()
         """Nodes that have yet to show that they can map an item."""
 
     @property
     def items(self) -> Ranges:
         """It places these itself."""
-        return ranges.union(self._items, self._suspects, *self._search.tried.values())
+        return ranges.union(self._items, self._suspects.waiting, *self._search.tried.values())
 
     @property
     def _is_searching(self) -> bool:
@@ -107,6 +92,8 @@ class Attempts:
         return self._is_searching and bool(self._items)
 
     def has_failed_on(self, member: Member, items: Span) -> bool:
+        if self._second_opinions.has_failed_on(member, items):
+            return True
         return member in self._records and any(
             items[0] <= span[0] < items[1] and work.tries_on(member) for span, work in self._items.items()
         )
@@ -134,12 +121,13 @@ class Attempts:
         self.stand_ins.note(status.maker, status.stand_ins)
         if len(status.stand_ins) > MOST_REPEATED:
             self._roster.touched.add(member.id)
+        self._second_opinions.heard(member, status, now)
         for failure in status.failed:
             if failure.serial > self._records[member].acknowledged:
                 self._records[member].acknowledged = failure.serial
                 self._enter(member, failure, now)
 
-    def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> None:
+    def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> Attempt:
         self._is_due, record, span = True, self._records[member], failure.span
         self._history.have_failed.add(member.id)
         record.review(member)
@@ -151,7 +139,7 @@ class Attempts:
         record.failures, record.last_serial = record.failures + 1, max(record.last_serial, failure.serial)
         if self._keeps_ranges and record.is_held and failure.work == "item" and attempt.is_first and not stalled_s:
             self._search.note_failure(member, span)
-            return
+            return attempt
         if not self._retries and failure.kind != "stalled" and not (self._replaces and failure.work != "merge"):
             self.fatal = self.fatal or attempt
         if failure.work == "merge":
@@ -169,6 +157,15 @@ class Attempts:
             work.runner = member if self._stays(attempt) else None
             if not work.runner:
                 self._roster.take(member, [span])
+        return attempt
+
+    def _blame_node(self, member: Member, failure: FailedAttempt, winner: Member, now: float) -> None:
+        """`fn` has raised there for an item for which it has returned on `winner`."""
+        attempt = self._enter(member, failure, now)
+        self._records[member].against.append(attempt)
+        self._records[member].review(member)
+        self._records[winner].has_stood_in = True
+        self._history.faults[member.id] += 1
 
     def _stays(self, attempt: Attempt) -> bool:
         """An item that leaves splits its node's piece in a dozen, so where those are large it is tried there first."""
@@ -189,26 +186,23 @@ class Attempts:
 
     def decide(self, now: float) -> None:
         for member, task in self._stalls.find(now):
-            self._stop(member, task, now)
-        if not (self._records and (self._is_due or self._roster.changed)):
+            if not self._second_opinions.stop(member, task, now):
+                self._stop(member, task, now)
+        if not (self._is_due or self._second_opinions.are_due or (self._records and self._roster.changed)):
             self._roster.recall_if_needed(now)
             return
         members = self._roster.members.values()
         self._done = self._roster.done()
         sound = ranges.intersect(ranges.union(*(member.heard.work.sound for member in members)), self._done)
-        self._sound = ranges.subtract(sound, self._replaced) or self._sound_elsewhere
+        self._sound = ranges.subtract(sound, self._suspects.replaced) or self._sound_elsewhere
         self._close_sound_items(now)
         self._search.give_back(is_over=not self._keeps_ranges)
         self._judge_nodes(now)
-        self._present, self._witnesses = [member for member in members if _is_present(member, now)], set()
-        self._available = [member for member in self._present if not (member.is_failing or member.is_stuck)]
-        # A node that has succeeded where others failed is waited for, however long it is silent.
-        hoped_for = {*self._available, *(member for member, record in self._records.items() if record.has_stood_in)}
-        self._missed = [member for member in hoped_for if member.cause is Cause.SILENT and not member.is_failing]
-        self._restarting = self._history.lately_away(now) - {member.address for member in self._present}
-        self._has_hope = bool(self._available or self._missed) or self._may_be_an_outage(now)
-        self._take_back_spare_tries()
-        self._settle_suspects(now)
+        self._census.take(now)
+        self._has_hope = bool(self._census.available or self._census.missed) or self._may_be_an_outage(now)
+        self._to_probe = set()
+        self._suspects.decide(self._done, now)
+        self._second_opinions.decide(now)
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in [*islice((w for w in self._items.values() if not ranges.contains(in_hand, w.span)), MOST_JUDGED)]:
             if not self.fatal and self._is_worth_retrying(work, now) and not self._awaits_a_success(work):
@@ -218,11 +212,12 @@ class Attempts:
                 del self._undecided_merges[work]
         self._plan_retries(ranges.subtract(self._sound, in_hand), now)
         is_open = any(record.recent or record.proof_of_sickness(m) for m, record in self._records.items() if m.live)
-        self._is_due = bool(self._items or self._suspects or self._undecided_merges or is_open)
+        is_open |= self._second_opinions.are_due  # Orders have to be changed once more when they are over.
+        self._is_due = bool(self._items or self._suspects.waiting or self._undecided_merges or is_open)
 
     def _may_be_an_outage(self, now: float) -> bool:
         """For when no node is available. With none present at all there is no verdict, however long that lasts."""
-        if not (self._present or self._roster.holding or self._roster.set_aside()):
+        if not (self._census.present or self._roster.holding or self._roster.set_aside()):
             return True
         returned = sum(
             member.heard.work.returned for member in self._roster.members.values() if Cause.UNLIKE not in member.causes
@@ -234,7 +229,6 @@ class Attempts:
     def _close_sound_items(self, now: float) -> None:
         for span in [span for span in self._items if ranges.contains(self._done, span)]:
             work = self._items.pop(span)
-            self._spare_tries.pop(span, None)
             candidates = [work.runner, *self._roster.holding] if work.runner else self._roster.holding
             winner = next(member for member in candidates if ranges.contains(member.heard.done, span))
             self._roster.has_loose_items = True
@@ -260,10 +254,6 @@ class Attempts:
                 roster.mark(member, Cause.SICK, now, proof.summary)
         roster.recall_if_needed(now)
 
-    def _has_a_past(self, member: Member) -> bool:
-        in_the_call = self._is_a_stage and not member.recalls and self._history.was_at_fault(member.id)
-        return in_the_call or (member in self._records and bool(self._records[member].against))
-
     def _is_void(self, attempt: Attempt) -> bool:
         return attempt.is_void or attempt.spell in self._records[attempt.member].void_spells
 
@@ -274,7 +264,7 @@ class Attempts:
             self._is_void(attempt)
             or member.is_failing
             or Cause.SICK in member.causes
-            or (has_rival and self._has_a_past(member))
+            or (has_rival and self._census.has_a_past(member))
         ):
             return False
         may_confirm = member.live and not _is_blocked(member) and bool(self._sound or not member.is_idle)
@@ -285,7 +275,7 @@ class Attempts:
         if len(failures := work.failures) <= self._retries:
             return True
         may_replace = self._replaces and not ranges.contains(
-            self._replaced, work.span
+            self._suspects.replaced, work.span
         )  # or else `on_error` is what fails
         if not self._has_hope:
             if may_replace and any(self._could_prove(member, work) for member in self._roster.live):
@@ -294,26 +284,28 @@ class Attempts:
                 self._give_up(failures, now)
             return False
         failed_on = {attempt.member for attempt in failures}
-        has_rival = any(m.live and not (work.tries_on(m) or self._has_a_past(m)) for m in self._available)
+        has_rival = any(m.live and not (work.tries_on(m) or self._census.has_a_past(m)) for m in self._census.available)
         has_rival &= len(failures) <= 2 * (self._retries + 1)  # or it may be too busy ever to try
         credible = [attempt for attempt in failures if self._is_credible(attempt, has_rival=has_rival)]
         if len(credible) <= self._retries or (self._retries and has_rival and len(failed_on) == 1):
             return True
-        if self._recall_the_unasked(now) or self._awaits_another_node(work):
+        if self._census.recall_the_unasked(now) or self._census.awaits_another_node(work):
             return False
-        if not may_replace and self._awaits_a_restart(work, work.attempts[-1].at, now):  # a suspect does at the end
+        if not may_replace and self._census.awaits_a_restart(
+            work, work.attempts[-1].at, now
+        ):  # a suspect does at the end
             return False
-        has_failed_everywhere = failed_on >= {*self._present, *self._roster.set_aside()}
+        has_failed_everywhere = failed_on >= {*self._census.present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
         # A stage does not see the failures of the call's other stages.
-        may_have_company = any(a.has_company for a in confirmed) or (may_replace and self._is_a_stage)
+        may_have_company = any(a.has_company for a in confirmed) or (may_replace and self._census.is_a_stage)
         may_be_an_outage = may_have_company and not any(a.follows_success for a in confirmed)
         if len(confirmed) > self._retries > 0 and may_be_an_outage:
-            self._witnesses.update(attempt.member for attempt in credible if attempt.follows_success)
+            self._to_probe.update(attempt.member for attempt in credible if attempt.follows_success)
             return not any(attempt.follows_success for attempt in credible)
         outside_fn = [attempt for attempt in confirmed if attempt.failure.is_outside_fn]
         if may_replace and len(confirmed) - len(outside_fn) > self._retries:
-            self._suspect(work, _typical([attempt for attempt in confirmed if attempt not in outside_fn]))
+            self._suspects.add(work, _typical([attempt for attempt in confirmed if attempt not in outside_fn]))
             return False
         if may_replace and len(outside_fn) > self._retries:
             self.fatal = _typical(outside_fn)
@@ -322,7 +314,7 @@ class Attempts:
         # While there is a sound item to probe with, failures everywhere may be an outage's.
         if not may_replace and ((has_failed_everywhere and not self._sound) or len(confirmed) > self._retries):
             self.fatal = _typical(credible)
-        self._witnesses.update(attempt.member for attempt in credible if not attempt.is_confirmed)
+        self._to_probe.update(attempt.member for attempt in credible if not attempt.is_confirmed)
         return False
 
     def _awaits_a_success(self, work: WorkRecord) -> bool:
@@ -332,43 +324,14 @@ class Attempts:
         last, member = failures[-1], failures[-1].member
         if not (self._is_void(last) and last in self._records[member].recent) or member.is_failing:
             return False
-        if not member.live or _is_blocked(member) or any(m.live and not work.tries_on(m) for m in self._available):
+        if (
+            not member.live
+            or _is_blocked(member)
+            or any(m.live and not work.tries_on(m) for m in self._census.available)
+        ):
             return False
-        self._witnesses.add(member)
+        self._to_probe.add(member)
         return True
-
-    def _recall_the_unasked(self, now: float) -> bool:
-        """A node that an earlier stage found sick may have recovered, and be the only one that can map an item."""
-        sick = (member for member in self._roster.set_aside() if member.cause is Cause.SICK)
-        if unasked := [member for member in sick if not (member.recalls or self._records[member].failures)]:
-            self._roster.recall(unasked, now)
-        return bool(unasked)
-
-    def _awaits_another_node(self, work: WorkRecord) -> bool:
-        """One that has not tried it, and has only just gone silent or has stood in for nodes that keep failing.
-
-        Or one that other jobs keep busy, if no two nodes with a clean record agree on the item.
-        """
-        failed_on = {attempt.member for attempt in work.failures}
-        are_suspect = all(self._records[member].fails_often(member, DOUBTFUL_SHARE) for member in failed_on)
-        if any(not work.tries_on(member) and (are_suspect or member in self._available) for member in self._missed):
-            return True
-        is_busy = any(member.cause is Cause.WAITING and member not in failed_on for member in self._available)
-        is_awaited = is_busy and self._lacks_agreement(work) and len(failed_on) <= self._retries + 1
-        self._roster.needs_more_nodes |= is_awaited
-        return is_awaited
-
-    def _lacks_agreement(self, work: WorkRecord) -> bool:
-        clean = {attempt.member for attempt in work.failures if not self._has_a_past(attempt.member)}
-        return len(clean) < min(self._retries + 1, 2)
-
-    def _may_be_tried_after_a_restart(self, work: WorkRecord) -> bool:
-        return bool(self._restarting - {attempt.member.address for attempt in work.attempts})
-
-    def _awaits_a_restart(self, work: WorkRecord, since: float, now: float) -> bool:
-        """A node that has not tried it gets one minute, unless two with a clean record agree on the item."""
-        is_in_time = now < since + NO_NODES_S  # however often it restarts
-        return is_in_time and self._may_be_tried_after_a_restart(work) and self._lacks_agreement(work)
 
     def _awaits_proof(self) -> bool:
         """Whether some node may yet show that `fn` can succeed. A leaving one has only its running items."""
@@ -394,86 +357,13 @@ class Attempts:
     def _needs_a_probe(self, member: Member, record: NodeRecord, now: float) -> bool:
         if not (member.live and (member.is_failing or (member.ordered.retry_plan.probe and record.recent))):
             return False
-        if self._sound and not self._available:  # Only a probe that is repeated shows the end of an outage.
+        if self._sound and not self._census.available:  # Only a probe that is repeated shows the end of an outage.
             return all(now >= attempt.at + RETRY_S for attempt in record.recent if attempt.failure.work == "probe")
         return self._replaces and self._may_prove_sound(member)
 
-    def _suspect(self, work: WorkRecord, typical: Attempt) -> None:
-        """Its failures no longer count against their nodes."""
-        del self._items[work.span]
-        self._spare_tries.pop(work.span, None)
-        self._suspects[work.span] = work, typical
-        have_all_tried = all(work.tries_on(m) or m.causes.keys() & _NEVER_TRIES for m in self._roster.members.values())
-        if have_all_tried and not self._may_be_tried_after_a_restart(work):
-            self._replace([work.span])
-        for member in {attempt.member for attempt in work.attempts}:
-            record = self._records[member]
-            record.recent = [attempt for attempt in record.recent if attempt not in work.attempts]
-            record.review(member)
-
-    def _settle_suspects(self, now: float) -> None:
-        """One that has failed on a node that has since proved at fault is first tried elsewhere.
-
-        So is any, if a node has been away and so has had no chance to show such a fault.
-        """
-        if self._items or ranges.size(self._done) + len(self._suspects) < self._count or not self._suspects:
-            return
-        if ranges.size(ranges.union(self._done, self._suspects)) < self._count:
-            return
-        since = self._settling_since = min(self._settling_since, now)
-        works = (work for work, _ in self._suspects.values())
-        if any(self._awaits_another_node(work) or self._awaits_a_restart(work, since, now) for work in works):
-            return
-        self._settling_since = inf
-        if any(work.may_reopen and self._lacks_agreement(work) for work, _ in self._suspects.values()):
-            self._roster.recall([m for m in self._roster.set_aside() if m.cause is Cause.RESTARTING], now)
-        healers = sorted((m for m in self._roster.live if not m.is_failing), key=self._has_a_past)
-        for span, (work, _) in list(self._suspects.items()):
-            doubted = [attempt for attempt in work.attempts if attempt.is_void or self._has_a_past(attempt.member)]
-            untried = (member for member in healers if not work.tries_on(member))
-            healer = next(
-                (m for m in untried if doubted or m.is_newcomer or m.recalls or Cause.SILENT in m.past_causes), None
-            )
-            if ranges.contains(self._done, span):  # a spare copy has succeeded
-                del self._suspects[span]
-            elif healer and work.may_reopen:
-                for attempt in doubted:
-                    attempt.is_void = True
-                self._items[span], work.runner = self._suspects.pop(span)[0], healer
-                work.reopened_for.append(healer)
-                self._roster.give(healer, span)
-        if self._is_a_stage and not self._items:
-            self._spend_a_spare_try(healers)
-        if not self._items:
-            self._replace(list(self._suspects))
-
-    def _spend_a_spare_try(self, healers: list[Member]) -> None:
-        """On a node where nothing has failed. A success there shows the others' fault to the whole call."""
-        history = self._history
-        healer = next((m for m in healers if m.id not in history.have_failed and m not in self._too_busy), None)
-        if healer and history.spare_tries and self._suspects:
-            span = min(self._suspects)
-            work, self._spare_tries[span] = self._suspects.pop(span)
-            self._items[span], work.runner, history.spare_tries = work, healer, history.spare_tries - 1
-            self._roster.give(healer, span)
-
-    def _take_back_spare_tries(self) -> None:
-        """The item has had all the tries that it is owed, so it does not wait for other jobs to end."""
-        for span in list(self._spare_tries):
-            if (runner := self._items[span].runner) and runner.is_blocked(self._history.spare_patience_s):
-                self._too_busy.add(runner)
-                self._roster.take(runner, [span])
-                self._suspects[span] = self._items.pop(span), self._spare_tries.pop(span)
-
-    def _replace(self, suspects: list[Span]) -> None:
-        """They are handed out as any other items are."""
-        self.verdicts |= {self._first + span[0]: self._suspects.pop(span)[1].verdict for span in suspects}
-        self._replaced = ranges.union(self._replaced, suspects)
-        self._roster.has_loose_items = True
-
     def _give_up(self, failures: list[Attempt], now: float) -> None:
         """But first, nodes that have not been tried lately get a last chance."""
-        failing = [member for member in self._present if self._records[member].recent]
+        failing = [member for member in self._census.present if self._records[member].recent]
         stale = [
             m for m in failing if m.heard.status and now - m.heard.status.failed_at - self._clock_offsets[m] > RETRY_S
         ]
@@ -485,8 +375,8 @@ class Attempts:
             chances.update((member, done) for member in doubted)
             self._has_hope = True
             self._roster.recall(doubted, now)
-            self._present += doubted
-            self._available += doubted
+            self._census.present += doubted
+            self._census.available += doubted
         else:
             self.fatal = self.fatal or _typical(failures)
 
@@ -497,7 +387,7 @@ class Attempts:
             load = (len(member.ordered.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
             return (*standing, not member.heard.work.returned, failures, *load)
 
-        live, record = [m for m in self._available if m.live], self._records[work.attempts[-1].member]
+        live, record = [m for m in self._census.available if m.live], self._records[work.attempts[-1].member]
         if not (record.stand_in in live and not any(rank(record.stand_in)[:6])):
             if not (live or (self._roster.live and self._may_retry_in_vain(now))):
                 return
@@ -519,7 +409,7 @@ class Attempts:
             return True
         if any(task.task == last.failure.task for task in member.heard.running):
             return False
-        untried = [other for other in (*self._present, *self._roster.set_aside()) if not work.tries_on(other)]
+        untried = [other for other in (*self._census.present, *self._roster.set_aside()) if not work.tries_on(other)]
         credible = [attempt for attempt in failures if not attempt.member.is_failing]
         witnesses = {
             attempt.member for attempt in credible if attempt.is_confirmed and attempt.member.heard.work.merges
@@ -531,13 +421,13 @@ class Attempts:
         if deserves_another_try or not (untried or member.is_failing):
             return True
         if self._is_credible(last, has_rival=False) and not last.is_confirmed:
-            self._witnesses.add(member)
+            self._to_probe.add(member)
             return False
         if self._roster.can_spare(member):
             self._roster.mark(member, Cause.MERGES_FAIL, now, last.summary)
             return True
         self._roster.needs_more_nodes = True
-        if len(failures) > self._retries and not (self._has_hope and any(m in self._available for m in untried)):
+        if len(failures) > self._retries and not (self._has_hope and any(m in self._census.available for m in untried)):
             self._give_up(failures, now)
             return False
         return self._may_retry_in_vain(now)
@@ -551,7 +441,7 @@ class Attempts:
 
     def _plan_retries(self, sound: Ranges, now: float) -> None:
         """`sound` are items that have succeeded, and that no node is mapping."""
-        plans: dict[Member, RetryPlan] = defaultdict(lambda: RetryPlan(replaced=self._replaced))
+        plans: dict[Member, RetryPlan] = defaultdict(lambda: RetryPlan(replaced=self._suspects.replaced))
         for span, work in self._items.items():
             if work.runner:
                 plans[work.runner].retried.append(span)
@@ -563,6 +453,7 @@ class Attempts:
             # A node that is set aside stays in its round until others have redone its items, and would try on and on.
             if work in self._undecided_merges or (member.ordered.round and not member.live):
                 plans[member].held.append(work.span)
+        self._second_opinions.add_to(plans)
         # There may be only one item to probe with, so a node that cannot start it gives it up.
         for member, record in sorted(self._records.items(), key=lambda each: each[0].is_failing):
             plan = plans[member]
@@ -571,7 +462,7 @@ class Attempts:
             plan.only_retried = member.is_failing and record.is_held and not self._is_searching
             if plan.only_retried and (trial := record.trial(member, now)):
                 plan.retried.append(trial)
-            if (member in self._witnesses or self._needs_a_probe(member, record, now)) and not _is_blocked(member):
+            if (member in self._to_probe or self._needs_a_probe(member, record, now)) and not _is_blocked(member):
                 probe, serial = member.ordered.retry_plan.probe, record.last_serial
                 if probe and probe.after == serial:
                     plan.probe = probe
@@ -582,11 +473,6 @@ class Attempts:
             if member.ordered.retry_plan != plans[member]:
                 member.ordered.retry_plan = plans[member]
                 self._roster.touched.add(member.id)
-
-
-def _is_present(member: Member, now: float) -> bool:
-    is_missed = member.cause is Cause.SILENT and not member.was_missing and now - member.quiet_since < ABSENCE_S
-    return member.cause in (None, Cause.WAITING) or is_missed
 
 
 def _is_blocked(member: Member) -> bool:

@@ -136,7 +136,8 @@ class Member:
         wanted = ranges.union(self.ordered.wanted, *(orders.wanted for orders, _ in self.ordered.in_force))
         plans = (self.ordered.retry_plan, *(orders.retry_plan for orders, _ in self.ordered.in_force))
         probes = (each.probe.item for each in plans if each.probe)
-        return ranges.union(ranges.subtract(wanted, self.heard.done), self.heard.mapping, probes)
+        asked = (items.span for each in plans for items in each.asked.values())
+        return ranges.union(ranges.subtract(wanted, self.heard.done), self.heard.mapping, probes, asked)
 
     def is_blocked(self, overdue_s: float) -> bool:
         """It has had work for so long and runs none of it, as when other jobs have all its cores or memory."""

@@ -1,6 +1,7 @@
 """Which of its items a node maps next, and what it leaves alone because an attempt has failed."""
 
 from bisect import bisect_left, bisect_right
+from collections.abc import Iterable
 from operator import itemgetter
 
 from .. import ranges
@@ -44,7 +45,8 @@ class Backlog:
             self.failed.append(failure)
             self.failed_merges.update([failure.span] * (failure.work == "merge"))
 
-    def refill(self, begun: Ranges, probe: Span | None) -> None:
+    def refill(self, begun: Ranges, probe: Span | None, asked: Iterable[Span] = (), *, is_held: bool = False) -> None:
+        """`asked` are other nodes' maps that await its opinion. While it `is_held`, it begins none of its own."""
         if self.is_closed:
             self.unstarted, self.queue = [], []
             return
@@ -55,8 +57,9 @@ class Backlog:
         self.queue = retried + ([] if self.retry_plan.only_retried else self._in_order(ranges.subtract(free, retried)))
         if probe and not (self.queue or self.failed):
             self.queue = [probe]
-        if len(self.failed) >= MOST_UNACKNOWLEDGED:
+        if is_held or len(self.failed) >= MOST_UNACKNOWLEDGED:
             self.queue = []
+        self.queue[:0] = asked
 
     def next_span(self, most_items: int) -> Span:
         start, stop = self.queue[0]

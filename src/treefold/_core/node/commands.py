@@ -6,7 +6,7 @@ from typing import Literal
 
 from ..blocks import BlockKey
 from ..messages import Admit, DriverId, JobId, Peer, Round, Sources, Status, Traffic
-from ..stand_ins import Makers
+from ..stand_ins import Makers, StandIns
 from ..tree import Span, shifted
 
 ValueId = int
@@ -37,10 +37,12 @@ class Task:
     """The most that share an add."""
     replaced: tuple[Span, ...] = ()
     """See `RetryPlan`."""
+    doubted: StandIns | None = None
+    """If so, the map only calls `fn` for these, until one returns."""
 
     @property
     def is_divisible(self) -> bool:
-        return self.kind == "map" and self.span[1] - self.span[0] > 1
+        return self.kind == "map" and self.span[1] - self.span[0] > 1 and not self.doubted
 
     def describe(self, first: int) -> str:
         """`first` is the call's index of the job's item 0."""

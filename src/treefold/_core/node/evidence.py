@@ -29,10 +29,17 @@ class Evidence:
         if stand_ins:
             items = stand_ins.sound_items()
             returned, sound = len(items), [(item, item + 1) for item in items[:MOST_SOUND_RANGES].tolist()]
-        if returned:
-            work.returned, work.last_mapped = work.returned + returned, max(work.last_mapped, step.first_task)
+        self.returned(step, returned)
         if not step.is_probe:
             work.sound = ranges.union(work.sound, sound)[:MOST_SOUND_RANGES]
-            self.unheard += [stand_ins] if stand_ins else []
-            work.maps_with_stand_ins += bool(stand_ins)
         return replace(form, makers=((*step.span, self.maker),)) if self.maker else form
+
+    def returned(self, step: Step, items: int) -> None:
+        if items:
+            self._work.returned += items
+            self._work.last_mapped = max(self._work.last_mapped, step.first_task)
+
+    def count(self, stand_ins: StandIns, mapped: int) -> None:
+        self._work.items += mapped
+        self.unheard.append(stand_ins)
+        self._work.maps_with_stand_ins += 1

@@ -11,13 +11,14 @@ import msgspec
 from .. import ranges
 from ..form import Checking, Form
 from ..joining import join_siblings
-from ..messages import Admit, Copy, FailedAttempt, Flow, Orders, Round, Work, WorkKind
+from ..messages import Admit, Copy, Doubt, FailedAttempt, Flow, Opinion, Orders, Round, Work, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandIns
 from ..tree import Span, children, first_span, length, parent, tile
 from .backlog import Backlog
 from .commands import Command, FetchPiece, Publish, SetRound, Task, ValueId
 from .copies import Copies
+from .doubts import Doubted, Doubts
 from .evidence import Evidence
 from .ledger import Ledger, least_bytes
 from .pages import Pages
@@ -40,6 +41,7 @@ class Folding:
         self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
         self.work = Work()
         self.evidence = Evidence(maker * admit.has_on_error, self.work)
+        self.doubts = Doubts(slots)
         self.sizing = Sizing(admit, slots, self._spare_bytes, self.work)
         self.pages = Pages(admit, slots, self._spare_bytes, ledger, commands)
         self.backlog = Backlog(admit.count)
@@ -70,6 +72,10 @@ class Folding:
         if orders.round != self.round:
             self._set_round(orders.round)
         self._sum_wanted = orders.add
+        for _, partial, stand_ins, mapped in self.doubts.obey(orders.retry_plan):
+            self.evidence.count(stand_ins, mapped)
+            self._unpaired[partial.span] = (partial,)
+            self.backlog.changes += 1
         self._rethink()
 
     def leave(self, *, awaits_maps: bool) -> None:
@@ -112,6 +118,10 @@ class Folding:
         """Gives its remainder, which has begun in the same worker."""
         step, remainder = self.running.pop(task.id), None
         self.work.busy_s += seconds
+        if step.opinion:
+            self.evidence.returned(step, self.doubts.answer(step.opinion, stand_ins))
+            self._drop_value_of(task)
+            return None
         self.work.added_s += seconds * (step.kind == "add")
         self.work.longest_task_s = max(self.work.longest_task_s, seconds)
         self.work.partial_bytes = max(self.work.partial_bytes, form.nbytes)
@@ -125,7 +135,7 @@ class Folding:
                 rest = step.span[1], task.span[1]
                 remainder = Task(self._ledger.reserve(task.job, 0), task.job, "map", rest, (), replaced=task.replaced)
                 self.running[remainder.id] = Step("map", rest, is_remainder=True, first_task=step.first_task)
-            self.work.items += ranges.size(ranges.subtract([step.span], list(task.replaced)))
+            self.work.items += 0 if stand_ins else length(step.span)
             form = self.evidence.mapped(step, form, stand_ins)
         else:
             form = with_makers_of(step.operands, form)
@@ -133,14 +143,12 @@ class Folding:
         if step.kind == "merge" and 4 * form.side_bytes > 3 * side_bytes(step.operands):  # `op` only gathers them
             self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
         if step.is_probe:
-            self._ledger.discard(task.id)
-            self.backlog.changes += 1
             if stand_ins:
                 text = f"raised {stand_ins.errors[0]}"
                 self.backlog.failed.append(
                     FailedAttempt(self._ledger.new_id(), task.id, step.span, "probe", "raised", text)
                 )
-            self._rethink()
+            self._drop_value_of(task)
             return None
         if step.for_round:
             self._ledger.discard(*(self._fetched.pop(s).value for s in children(step.span) if s in self._fetched))
@@ -152,9 +160,11 @@ class Folding:
         if task.into is not None:
             self._ledger.move(task.into, task.id)
         self._ledger.discard(*(operand.value for operand in step.operands))
-        self._settle(step.span, (Partial(step.span, task.id, form, now),))
-        if stand_ins and self._probe:  # It is still due if only `on_error` has run.
-            self._rethink()
+        partial = Partial(step.span, task.id, form, now)
+        if stand_ins:
+            self._replaced(task, step, partial, stand_ins)
+        else:
+            self._settle(step.span, (partial,))
         return remainder
 
     def interrupted(self, task: Task, failure: FailedAttempt | None = None) -> None:
@@ -172,11 +182,15 @@ class Folding:
         """`item` is the one that `fn` was on, if any."""
         step = self.running[task.id]
         is_known = step.kind == "map" and item is not None and step.span[0] <= item < step.span[1]
+        self.work.crashes += kind == "crashed"
+        if step.opinion:
+            self.doubts.opinions[step.opinion] = Opinion("broke", item if is_known else None)
+            self.interrupted(task)
+            return
         span = (item, item + 1) if is_known and item is not None else step.span
         work: WorkKind = "item" if length(span) == 1 else "span"
         if step.is_probe or step.kind != "map":
             work = "probe" if step.is_probe else "merge"
-        self.work.crashes += kind == "crashed"
         serial = self._ledger.new_id()
         self.interrupted(task, FailedAttempt(serial, task.id, span, work, kind, text, exception, item is None))
 
@@ -212,9 +226,12 @@ class Folding:
         partials = 1 if self.work.dense_bytes else 3  # A worker's merge must find room too.
         if not self.backlog.queue or self._must_wait_for_merges(partials * self.sizing.mapped_bytes):
             return None
-        span = self.backlog.next_span(self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted)))
-        is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
-        return Step("map", span, is_probe=is_probe) if self._may_start(span) and not self.awaits_items() else None
+        if opinion := self.doubts.unanswered().get(span := self.backlog.queue[0]):
+            step = Step("map", span, opinion=opinion)
+        else:
+            span = self.backlog.next_span(self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted)))
+            step = Step("map", span, is_probe=span == self._probe and not ranges.contains(self.backlog.unstarted, span))
+        return step if self._may_start(span) and not self.awaits_items() else None
 
     def surplus_bytes(self, kind: str, spilling_bytes: int = 0) -> int:
         """What has to be merged, or go to disk, before a further task keeps the job within its peak.
@@ -229,7 +246,7 @@ class Folding:
             return 0
         steps = (*self.running.values(), *self._merges)
         operands = (step.operands for step in steps if not step.for_round)
-        partials = chain(self.pieces.values(), *self._unpaired.values(), *operands)
+        partials = chain(self.pieces.values(), self.doubts.partials, *self._unpaired.values(), *operands)
         waiting = sum(min(self._ledger.in_memory(one.value), each) for one in partials)  # however one has grown
         surplus = waiting + sum(min(self.output_bytes(step), each) for step in self.running.values()) - room
         return min(surplus, waiting + spilling_bytes - (self._count.bit_length() - (kind == "map")) * each)
@@ -255,7 +272,7 @@ class Folding:
 
     def output_bytes(self, step: Step) -> int:
         if step.kind == "map":
-            return self.sizing.mapped_bytes
+            return 0 if step.opinion else self.sizing.mapped_bytes
         sizes = [operand.form.nbytes for operand in step.operands]
         if step.kind == "merge":
             return max(sizes)
@@ -278,6 +295,8 @@ class Folding:
         task = Task(value, self._admit.job, step.kind, step.span, operands, spans, into, held_bytes, signature)
         if replaced := self.backlog.retry_plan.replaced:
             task = replace(task, replaced=tuple(replaced))
+        if step.opinion:
+            return replace(task, doubted=self.backlog.retry_plan.asked[step.opinion])
         if step.kind == "add" and self.backlog.queue:
             return replace(task, threads=self.sizing.add_threads(sum(each.form.nbytes for each in step.operands)))
         return replace(task, output_bytes=self.sizing.output_bytes(step.span)) if step.kind == "map" else task
@@ -304,6 +323,8 @@ class Folding:
 
     def is_unwanted(self, task: Task) -> bool:
         step, backlog = self.running[task.id], self.backlog
+        if step.opinion:
+            return step.opinion not in backlog.retry_plan.asked
         if step.is_probe:
             return not backlog.retry_plan.probe or backlog.retry_plan.probe.item != step.span
         if step.kind == "map":
@@ -314,7 +335,7 @@ class Folding:
 
     def resting_values(self) -> list[ValueId]:
         """The partials and pages that no task or round is using."""
-        waiting = [operand for step in self._merges for operand in step.operands]
+        waiting = [operand for step in self._merges for operand in step.operands] + self.doubts.partials
         in_use = {operand for step in self.running.values() for operand in step.operands}
         everything = (*self._resting_pieces(), *chain(*self._unpaired.values()), *self._fetched.values(), *waiting)
         pages = [] if self.running else self.pages.arrived()
@@ -324,7 +345,7 @@ class Folding:
         """The partials that lack a sibling or room to merge, and that have waited for as long as a disk would take."""
         alone = (partials[0] for partials in self._unpaired.values() if len(partials) == 1)
         waiting = sorted((*alone, *(() if self.round else self.pieces.values())), key=lambda each: each.made_at)
-        waiting += self.waiting_operands()
+        waiting += self.waiting_operands() + self.doubts.partials
         return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
 
     def waiting_operands(self) -> list[Partial]:
@@ -345,7 +366,28 @@ class Folding:
     def _first_span(self, task: Task) -> Span:
         return first_span(*task.span, self._count, self._count)
 
+    def _drop_value_of(self, task: Task) -> None:
+        self._ledger.discard(task.id)
+        self.backlog.changes += 1
+        self._rethink()
+
+    def _replaced(self, task: Task, step: Step, partial: Partial, stand_ins: StandIns) -> None:
+        mapped = ranges.size(ranges.subtract([step.span], list(task.replaced)))
+        if raised := stand_ins.without(task.replaced) if task.replaced else stand_ins:
+            doubt = Doubt(self._ledger.new_id(), step.first_task, raised)
+            self.doubts.held[step.span] = Doubted(doubt, partial, stand_ins, mapped)
+            self.backlog.changes += 1
+        else:
+            self.evidence.count(stand_ins, mapped)
+            self._settle(step.span, (partial,))
+        if raised or self._probe:  # That is still due if only `on_error` has run.
+            self._rethink()
+
     def _rethink(self) -> None:
+        for span in list(self.doubts.held):
+            if self.backlog.is_closed or not ranges.contains(self.backlog.wanted, span):
+                self._ledger.discard(self.doubts.held.pop(span).partial.value)
+                self.backlog.changes += 1
         self._mergeable = ranges.subtract(self.backlog.wanted, ranges.union(self.pieces))
         if self.backlog.is_closed:
             running = (step.span for step in self.running.values() if self._awaits_maps)
@@ -359,7 +401,9 @@ class Folding:
         is_due = probe and probe.after >= self.work.last_mapped and probe.item not in under_way
         self._probe = probe.item if probe and is_due else None
         inherited = (copy.span for copy in self._copies.awaited if copy.attempt)
-        self.backlog.refill(ranges.union(self.pieces, self._unpaired, under_way, inherited), self._probe)
+        asked = [span for span in self.doubts.unanswered() if span not in under_way]
+        begun = ranges.union(self.pieces, self._unpaired, self.doubts.held, under_way, inherited, asked)
+        self.backlog.refill(begun, self._probe, asked, is_held=self.doubts.are_too_many)
 
     def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
         above = parent(span, self._count)

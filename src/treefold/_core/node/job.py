@@ -245,6 +245,7 @@ class NodeJob:
         mapping = ranges.union(
             (step.span for step in folding.running.values() if step.kind == "map"),
             (task.span for task in running if task.is_map),
+            folding.doubts.held,
         )
         adds_s = [now - step.began_at for step in folding.running.values() if step.kind == "add"]
         return Status(
@@ -278,4 +279,6 @@ class NodeJob:
             is_leaving=backlog.is_closed,
             maker=folding.evidence.maker,
             stand_ins=list(folding.evidence.unheard),
+            doubts=[each.doubt for each in folding.doubts.held.values()],
+            opinions=dict(folding.doubts.opinions),
         )

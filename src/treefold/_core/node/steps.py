@@ -31,6 +31,8 @@ class Step:
     for_round: bool = False
     """Its result is a piece, and so are its operands or they have been fetched."""
     is_probe: bool = False
+    opinion: int = 0
+    """The number of the one that it is to give. Like a probe, it then has no value to keep."""
     is_remainder: bool = False
     """A map that was stopped has a value for each span of its items. It gives the first, and then this remainder."""
     began_at: float = 0.0

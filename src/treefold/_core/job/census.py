@@ -1,0 +1,87 @@
+"""Which nodes could try work that has failed, and which of them a verdict waits for."""
+
+from ..timings import ABSENCE_S, NO_NODES_S
+from .history import History
+from .member import Member
+from .records import DOUBTFUL_SHARE, NodeRecord, WorkRecord
+from .roster import Roster
+from .standing import Cause
+
+
+class Census:
+    def __init__(
+        self, roster: Roster, records: dict[Member, NodeRecord], history: History, retries: int, *, is_a_stage: bool
+    ) -> None:
+        self.roster, self.records, self.history = roster, records, history
+        self.retries, self.is_a_stage = retries, is_a_stage
+
+        # These hold for one decision.
+        self.present: list[Member] = []
+        """Nodes that are live, or should soon be."""
+        self.available: list[Member] = []
+        """Those of them that are neither failing nor stuck."""
+        self.missed: list[Member] = []
+        """The silent nodes that a verdict waits for."""
+        self._restarting: set[str] = set()
+        """The addresses of nodes that have lately gone, where none is present yet."""
+
+    def take(self, now: float) -> None:
+        self.present = [member for member in self.roster.members.values() if _is_present(member, now)]
+        self.available = [member for member in self.present if not (member.is_failing or member.is_stuck)]
+        # A node that has succeeded where others failed is waited for, however long it is silent.
+        hoped_for = {*self.available, *(member for member, record in self.records.items() if record.has_stood_in)}
+        self.missed = [member for member in hoped_for if member.cause is Cause.SILENT and not member.is_failing]
+        self._restarting = self.history.lately_away(now) - {member.address for member in self.present}
+
+    def recall(self, members: list[Member], now: float) -> None:
+        self.roster.recall(members, now)
+        self.present += members
+        self.available += members
+
+    def recall_the_unasked(self, now: float) -> bool:
+        """A node that an earlier stage found sick may have recovered, and be the only one that can map an item."""
+        sick = (member for member in self.roster.set_aside() if member.cause is Cause.SICK)
+        if unasked := [member for member in sick if not (member.recalls or self.records[member].failures)]:
+            self.roster.recall(unasked, now)
+        return bool(unasked)
+
+    def recall_the_restarted(self, now: float) -> bool:
+        if restarted := [member for member in self.roster.set_aside() if member.cause is Cause.RESTARTING]:
+            self.roster.recall(restarted, now)
+        return bool(restarted)
+
+    def has_a_past(self, member: Member) -> bool:
+        """Whether something has failed there that succeeded elsewhere."""
+        in_the_call = self.is_a_stage and not member.recalls and self.history.was_at_fault(member.id)
+        return in_the_call or (member in self.records and bool(self.records[member].against))
+
+    def awaits_another_node(self, work: WorkRecord) -> bool:
+        """One that has not tried it, and has only just gone silent or has stood in for nodes that keep failing.
+
+        Or one that other jobs keep busy, if no two nodes with a clean record agree on the item.
+        """
+        failed_on = {attempt.member for attempt in work.failures}
+        are_suspect = all(self.records[member].fails_often(member, DOUBTFUL_SHARE) for member in failed_on)
+        if any(not work.tries_on(member) and (are_suspect or member in self.available) for member in self.missed):
+            return True
+        is_busy = any(member.cause is Cause.WAITING and member not in failed_on for member in self.available)
+        is_awaited = is_busy and self.lacks_agreement(work) and len(failed_on) <= self.retries + 1
+        self.roster.needs_more_nodes |= is_awaited
+        return is_awaited
+
+    def lacks_agreement(self, work: WorkRecord) -> bool:
+        clean = {attempt.member for attempt in work.failures if not self.has_a_past(attempt.member)}
+        return len(clean) < min(self.retries + 1, 2)
+
+    def may_be_tried_after_a_restart(self, work: WorkRecord) -> bool:
+        return bool(self._restarting - {attempt.member.address for attempt in work.attempts})
+
+    def awaits_a_restart(self, work: WorkRecord, since: float, now: float) -> bool:
+        """A node that has not tried it gets one minute, unless two with a clean record agree on the item."""
+        is_in_time = now < since + NO_NODES_S  # however often it restarts
+        return is_in_time and self.may_be_tried_after_a_restart(work) and self.lacks_agreement(work)
+
+
+def _is_present(member: Member, now: float) -> bool:
+    is_missed = member.cause is Cause.SILENT and not member.was_missing and now - member.quiet_since < ABSENCE_S
+    return member.cause in (None, Cause.WAITING) or is_missed

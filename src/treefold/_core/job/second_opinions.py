@@ -1,0 +1,213 @@
+"""Under `on_error`, another node tries the items for which `fn` has raised, before their stand-ins count.
+
+A worker replaces such an item at once, and its node holds the map's partial back. A *witness* then calls `fn` for all
+of that map's failed items in one task, until one returns. If none does, the partial counts, and no piece has moved.
+If one does, the items go to the witness, and the first node has failed at sound work.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import count
+
+from .. import ranges
+from ..messages import Doubt, FailedAttempt, Opinion, RetryPlan, Running, Status
+from ..ranges import Ranges
+from ..stand_ins import StandIns
+from ..timings import BLOCKED_S
+from ..tree import Span
+from .census import Census
+from .member import Member
+from .records import Attempt, WorkRecord
+from .standing import Cause
+
+
+@dataclass(eq=False)
+class _Case:
+    holder: Member
+    doubt: Doubt
+    work: WorkRecord
+    """It has an attempt for the holder, and one for each witness that has failed too."""
+    items: StandIns
+    """Those that the next witness is to try."""
+    witness: Member | None = None
+    number: int = 0
+    asked_at: float = 0.0
+    breakdowns: Counter[Member] = field(default_factory=Counter)
+    too_busy: set[Member] = field(default_factory=set)
+    is_upheld: bool = False
+
+    def failure_at(self, item: int) -> FailedAttempt:
+        """To the table of attempts it is a probe's, which counts against a node and not against any item."""
+        doubt = self.doubt
+        text = f"raised {doubt.items.errors_by_item()[item]}"
+        return FailedAttempt(doubt.serial, doubt.task, (item, item + 1), "probe", "raised", text)
+
+    def note_failure_on(self, member: Member, now: float) -> None:
+        attempts = self.work.attempts
+        failure = attempts[0].failure if attempts else self.failure_at(self.items.items()[0])
+        attempts.append(Attempt(member, failure, now, is_first=not attempts))
+
+
+class SecondOpinions:
+    def __init__(self, census: Census, blame: Callable[[Member, FailedAttempt, Member, float], None]) -> None:
+        self._census, self._roster, self._blame = census, census.roster, blame
+        self._cases: dict[Member, dict[int, _Case]] = {}
+        self._numbers = count(1)
+        self._load: Counter[Member | None] = Counter()
+        self._last_doubted: dict[Member, int] = {}
+        """The highest number of a task in which `fn` has raised there."""
+        self._taken: dict[Member, Ranges] = defaultdict(list)
+        self._given: dict[Member, Ranges] = defaultdict(list)
+        self._relapses: Counter[tuple[Span, int]] = Counter()
+        """How often an item has raised on a node that got it as a witness, and has then returned on another."""
+
+    @property
+    def are_due(self) -> bool:
+        return bool(self._cases)
+
+    def has_failed_on(self, member: Member, items: Span) -> bool:
+        return member in self._taken and bool(ranges.intersect([items], self._taken[member]))
+
+    def heard(self, member: Member, status: Status, now: float) -> None:
+        earlier = self._cases.pop(member, {})
+        for doubt in status.doubts:
+            if not (case := earlier.get(doubt.serial)):
+                case = _Case(member, doubt, WorkRecord(doubt.items.span), doubt.items)
+                case.note_failure_on(member, now)
+                self._last_doubted[member] = max(self._last_doubted.get(member, 0), doubt.task)
+            self._cases.setdefault(member, {})[doubt.serial] = case
+
+    def stop(self, member: Member, task: Running, now: float) -> bool:
+        """If this task, which has stalled, is a witness's."""
+        case = next((case for case in self._all() if case.witness is member and case.work.span == task.span), None)
+        if case and task.is_map:
+            self._weigh(case, member, Opinion("broke", task.item), now)
+        return bool(case and task.is_map)
+
+    def decide(self, now: float) -> None:
+        unasked = []
+        for case in self._all():
+            witness = case.witness
+            if not (case.holder.live and ranges.contains(case.holder.ordered.wanted, case.work.span)):
+                case.witness = None
+                continue
+            if witness and witness.heard.status and (opinion := witness.heard.status.opinions.get(case.number)):
+                self._weigh(case, witness, opinion, now)
+                if opinion.outcome == "returned":
+                    continue
+            elif witness and (not _can_try(witness) or self._is_too_busy(case, witness, now)):
+                case.witness = None
+            unasked += [case] * (not (case.witness or case.is_upheld))
+        in_hand = self._in_hand() if unasked else []
+        self._load = Counter(case.witness for case in self._all())
+        for case in unasked:
+            if not ranges.intersect([case.work.span], in_hand) and self._go_on(case, now):
+                in_hand = ranges.union(in_hand, [case.work.span])
+
+    def add_to(self, plans: dict[Member, RetryPlan]) -> None:
+        for case in self._all():
+            if case.is_upheld:
+                plans[case.holder].upheld.append(case.doubt.serial)
+            elif case.witness:
+                plans[case.witness].asked[case.number] = case.items
+
+    def _all(self) -> list[_Case]:
+        return [case for cases in self._cases.values() for case in cases.values()]
+
+    def _in_hand(self) -> Ranges:
+        """The items for which some node may be calling `fn`."""
+        held = {member: ranges.union(c.work.span for c in cases.values()) for member, cases in self._cases.items()}
+        members = (member for member in self._roster.members.values() if member.answers)
+        return ranges.union(*(ranges.subtract(member.may_be_mapping, held.get(member, [])) for member in members))
+
+    def _go_on(self, case: _Case, now: float) -> bool:
+        """Ask a witness, wait for one, or do without. True if one is asked."""
+        census, work, witness = self._census, case.work, self._best_witness(case)
+        asked = [attempt.member for attempt in work.attempts[1:]]
+        # Nodes that may share the fault must not use up the tries.
+        is_owed = asked and witness and self._is_credible(witness) and not any(map(self._is_credible, asked))
+        if len(asked) >= census.retries and not is_owed:
+            case.is_upheld = True
+        elif witness:
+            # Sick nodes fail sooner than sound ones succeed.
+            if not self._is_untested(witness) or len(self._candidates(case)) == 1:
+                case.witness, case.number, case.asked_at = witness, next(self._numbers), now
+                self._load[witness] += 1
+        elif not (census.awaits_another_node(work) or census.awaits_a_restart(work, work.attempts[0].at, now)):
+            case.is_upheld = not (census.lacks_agreement(work) and self._recall_for(work, now))
+        return case.witness is not None
+
+    def _recall_for(self, work: WorkRecord, now: float) -> bool:
+        """A node that fails at many items may yet be the only one that can map others."""
+        sick = (m for m in self._roster.set_aside() if m.cause is Cause.SICK and not work.tries_on(m))
+        self._roster.recall(useful := [member for member in sick if self._given[member]], now)
+        return bool(useful) or self._census.recall_the_restarted(now)
+
+    def _candidates(self, case: _Case) -> list[Member]:
+        tried = {attempt.member for attempt in case.work.attempts}
+        return [member for member in self._roster.live if member not in tried and _can_try(member)]
+
+    def _best_witness(self, case: _Case) -> Member | None:
+        def rank(member: Member) -> tuple[int, ...]:
+            standing = (member.is_failing, not self._is_proven(member), not self._is_credible(member))
+            record = (not self._is_untested(member), self._census.has_a_past(member), member in self._last_doubted)
+            wait = (member in case.too_busy, not member.heard.may_map, self._load[member] // member.slots)
+            return (*standing, *record, case.breakdowns[member], *wait)
+
+        return min(self._candidates(case), key=rank, default=None)
+
+    def _is_credible(self, member: Member) -> bool:
+        """`fn` has returned there, and for no item only elsewhere."""
+        return member.heard.work.returned > 0 and not (member.is_failing or self._census.has_a_past(member))
+
+    def _is_proven(self, member: Member) -> bool:
+        """And that was in or after the last task in which it raised."""
+        return self._is_credible(member) and member.heard.work.last_mapped >= self._last_doubted.get(member, 0)
+
+    def _is_untested(self, member: Member) -> bool:
+        """Its first items have yet to end."""
+        has_a_record = member.heard.work.returned or member in self._last_doubted or member.is_failing
+        return not (has_a_record or member.is_idle or member.is_blocked(self._census.history.spare_patience_s))
+
+    def _is_too_busy(self, case: _Case, witness: Member, now: float) -> bool:
+        """Whether another that is as good should be asked in its place."""
+        patience_s = max(self._census.history.spare_patience_s, 2 * witness.heard.longest_task_s)
+        if now < case.asked_at + patience_s or any(task.span == case.work.span for task in witness.heard.running):
+            return False
+        case.asked_at, case.too_busy = now, {witness} if witness in case.too_busy else case.too_busy | {witness}
+        return self._best_witness(case) is not witness
+
+    def _weigh(self, case: _Case, witness: Member, opinion: Opinion, now: float) -> None:
+        had_all, case.witness, case.items = case.items is case.doubt.items, None, case.doubt.items
+        if opinion.outcome == "returned":
+            assert opinion.item is not None
+            self._overturn(case, witness, opinion.item, now)
+        elif opinion.outcome == "raised":
+            case.note_failure_on(witness, now)
+            case.is_upheld = had_all and self._is_proven(witness)
+        else:
+            case.breakdowns[witness] += 1
+            if witness.is_failing or case.breakdowns[witness] > self._census.retries:
+                case.note_failure_on(witness, now)
+            elif opinion.item is not None:  # It may break every worker, and must not keep the others from their try.
+                case.items = case.items.without([(0, opinion.item + 1)]) or case.items
+
+    def _overturn(self, case: _Case, witness: Member, item: int, now: float) -> None:
+        holder, moved = case.holder, case.work.span
+        if ranges.intersect([moved], self._given[holder]):  # Perhaps no one node can map them all.
+            self._relapses[moved, item] += 1
+            if self._relapses[moved, item] > self._census.retries:
+                case.is_upheld = True
+                return
+            moved = item, item + 1
+        self._blame(holder, case.failure_at(item), witness, now)
+        self._taken[holder] = ranges.union(self._taken[holder], [moved])
+        self._given[witness] = ranges.union(self._given[witness], [moved])
+        self._roster.take(holder, [moved], has_other_holder=witness.live)
+        if witness.live:
+            self._roster.give(witness, moved)
+
+
+def _can_try(member: Member) -> bool:
+    return member.live and not (member.is_stuck or (member.heard.status and member.heard.status.dying_s >= BLOCKED_S))

@@ -1,0 +1,116 @@
+"""Under `on_error`, the items that the table of attempts has found at fault, until each is replaced.
+
+While some node has not tried one, its stand-in waits until all else is mapped: the nodes on which it failed may yet
+prove to be at fault.
+"""
+
+from math import inf
+
+from .. import ranges
+from ..ranges import Ranges
+from ..tree import Span
+from .census import Census
+from .member import Member
+from .records import Attempt, Verdict, WorkRecord
+from .standing import Cause
+
+_NEVER_TRIES = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEFT}
+
+
+class Suspects:
+    def __init__(self, count: int, first: int, census: Census, items: dict[Span, WorkRecord]) -> None:
+        """`items` are the table's. A suspect leaves them, and goes back if it is tried again."""
+        self._count, self._first, self._items = count, first, items
+        self._census, self._roster = census, census.roster
+        self.waiting: dict[Span, tuple[WorkRecord, Attempt]] = {}
+        """Each with its typical failure."""
+        self.verdicts: dict[int, Verdict] = {}
+        """Of the items that are replaced, by their indexes in the call. They are final."""
+        self.replaced: Ranges = []
+        self._settling_since = inf
+        """When only suspects were left."""
+        self._spare_tries: dict[Span, Attempt] = {}
+        """The suspects that are out on one."""
+        self._too_busy: set[Member] = set()
+        """To begin a spare try."""
+
+    def add(self, work: WorkRecord, typical: Attempt) -> None:
+        """Its failures no longer count against their nodes."""
+        del self._items[work.span]
+        self._spare_tries.pop(work.span, None)
+        self.waiting[work.span] = work, typical
+        have_all_tried = all(work.tries_on(m) or m.causes.keys() & _NEVER_TRIES for m in self._roster.members.values())
+        if have_all_tried and not self._census.may_be_tried_after_a_restart(work):
+            self._replace([work.span])
+        for member in {attempt.member for attempt in work.attempts}:
+            record = self._census.records[member]
+            record.recent = [attempt for attempt in record.recent if attempt not in work.attempts]
+            record.review(member)
+
+    def decide(self, done: Ranges, now: float) -> None:
+        self._take_back_spare_tries()
+        may_be_all = self.waiting and not self._items and ranges.size(done) + len(self.waiting) >= self._count
+        if may_be_all and ranges.size(ranges.union(done, self.waiting)) == self._count:
+            self._settle(done, now)
+
+    def _settle(self, done: Ranges, now: float) -> None:
+        """One that has failed on a node that has since proved at fault is first tried elsewhere.
+
+        So is any, if a node has been away and so has had no chance to show such a fault.
+        """
+        census, works = self._census, [work for work, _ in self.waiting.values()]
+        since = self._settling_since = min(self._settling_since, now)
+        if any(census.awaits_another_node(work) or census.awaits_a_restart(work, since, now) for work in works):
+            return
+        self._settling_since = inf
+        if any(work.may_reopen and census.lacks_agreement(work) for work in works):
+            census.recall_the_restarted(now)
+        healers = sorted((m for m in self._roster.live if not m.is_failing), key=census.has_a_past)
+        for work in works:
+            doubted = [attempt for attempt in work.attempts if attempt.is_void or census.has_a_past(attempt.member)]
+            untried = (member for member in healers if not work.tries_on(member))
+            healer = next(
+                (m for m in untried if doubted or m.is_newcomer or m.recalls or Cause.SILENT in m.past_causes), None
+            )
+            if ranges.contains(done, work.span):  # a spare copy has succeeded
+                del self.waiting[work.span]
+            elif healer and work.may_reopen:
+                for attempt in doubted:
+                    attempt.is_void = True
+                work.reopened_for.append(healer)
+                self._reopen(work.span, healer)
+        if census.is_a_stage and not self._items:
+            self._spend_a_spare_try(healers)
+        if not self._items:
+            self._replace(list(self.waiting))
+
+    def _reopen(self, span: Span, healer: Member) -> Attempt:
+        work, typical = self.waiting.pop(span)
+        self._items[span], work.runner = work, healer
+        self._roster.give(healer, span)
+        return typical
+
+    def _spend_a_spare_try(self, healers: list[Member]) -> None:
+        """On a node where nothing has failed. A success there shows the others' fault to the whole call."""
+        history = self._census.history
+        healer = next((m for m in healers if m.id not in history.have_failed and m not in self._too_busy), None)
+        if healer and history.spare_tries and self.waiting:
+            span = min(self.waiting)
+            self._spare_tries[span] = self._reopen(span, healer)
+            history.spare_tries -= 1
+
+    def _take_back_spare_tries(self) -> None:
+        """The item has had all the tries that it is owed, so it does not wait for other jobs to end."""
+        for span in list(self._spare_tries):
+            if span not in self._items:  # it has succeeded
+                del self._spare_tries[span]
+            elif (runner := self._items[span].runner) and runner.is_blocked(self._census.history.spare_patience_s):
+                self._too_busy.add(runner)
+                self._roster.take(runner, [span])
+                self.waiting[span] = self._items.pop(span), self._spare_tries.pop(span)
+
+    def _replace(self, suspects: list[Span]) -> None:
+        """They are handed out as any other items are."""
+        self.verdicts |= {self._first + span[0]: self.waiting.pop(span)[1].verdict for span in suspects}
+        self.replaced = ranges.union(self.replaced, suspects)
+        self._roster.has_loose_items = True

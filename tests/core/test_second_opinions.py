@@ -1,0 +1,76 @@
+"""In the simulator, an exception earns a stand-in only once another node has tried the item."""
+
+from itertools import takewhile
+
+import pytest
+
+from simulator.scale import healthy_job
+from simulator.scenario import Fault
+from simulator.values import Violation
+from simulator.workers import Workers
+from tests.core.test_verdicts import play
+from treefold._core.job.second_opinions import SecondOpinions
+
+
+def raising_where(monkeypatch, raises):
+    def replaced(workers, spec, task, items):
+        def fails(item):
+            is_garbled = raises(workers._node.machine.address, item, task)
+            workers._node.world.garbled[task.job, item] += [workers._node] * is_garbled
+            return is_garbled
+
+        return {*(takewhile if task.doubted else filter)(fails, items)}
+
+    monkeypatch.setattr(Workers, "_replaced", replaced)
+
+
+def sick(*nodes):
+    return Fault("garble_always", "start", 0.0, None, nodes, 0)
+
+
+@pytest.mark.parametrize("rebalance", [True, False])
+@pytest.mark.parametrize("retries", [1, 2])
+@pytest.mark.parametrize("nodes", [(0,), (0, 1, 2, 3, 4)], ids=str)
+def test_sick_nodes_cost_no_sound_item(nodes, retries, rebalance):
+    dead = {3: "raises", 50: "errs", 200: "raises"}
+    options = {"on_error": dead, "retries": retries, "rebalance": rebalance, "partial_bytes": 8, "heal_at": 2000}
+    world, coordinator = play(healthy_job(6, 2, 300, 1.0, "even"), sick(*nodes), **options)
+    assert world.ended["job0"].bad_items == {*dead}
+    named = {member.address for member in coordinator.members.values() if coordinator.attempts.note(member)}
+    assert named == {f"host{node}" for node in nodes}
+
+
+def test_the_simulator_sees_a_stand_in_that_had_no_second_opinion(monkeypatch):
+    monkeypatch.setattr(SecondOpinions, "_candidates", lambda *_: [])
+    with pytest.raises(Violation, match="needless replacement"):
+        play(healthy_job(2, 2, 40, 1.0, "even"), sick(0), on_error={}, partial_bytes=8, heal_at=2000)
+
+
+@pytest.mark.parametrize(("kind", "seconds"), [("pause", 8), ("kill", 30)])
+def test_the_only_other_node_is_waited_for(kind, seconds):
+    away, falls_sick = Fault(kind, "map", 2.0, seconds, (1,), 0), Fault("garble_always", "map", 3.0, None, (0,), 0)
+    world, _ = play(healthy_job(2, 2, 100, 1.0, "even"), away, falls_sick, on_error={}, partial_bytes=8, heal_at=2000)
+    assert world.ended["job0"].bad_items == set()
+
+
+def test_bad_items_move_no_piece_and_take_few_tasks_and_no_new_worker(monkeypatch):
+    tasks, run = [], Workers.run
+    monkeypatch.setattr(Workers, "run", lambda self, *given: (tasks.append((self, *given)), run(self, *given)))
+    dead = dict.fromkeys(range(0, 4096, 3), "raises")
+    world, coordinator = play(healthy_job(2, 2, 4096, 0.002, "even"), on_error=dead, partial_bytes=8, rebalance=False)
+    assert world.ended["job0"].bad_items == {*dead}
+    assert len(coordinator.reduction.holders) == 2
+    assert len({(node, worker) for node, _, worker in tasks}) == 4
+    assert 0 < sum(bool(task.doubted) for _, task, _ in tasks) < len(dead) / 10
+
+
+def test_items_find_their_nodes_where_no_node_can_map_them_all(monkeypatch):
+    raising_where(monkeypatch, lambda address, item, _: address == f"host{item % 2}")
+    world, _ = play(healthy_job(2, 2, 200, 0.01, "even"), on_error={}, partial_bytes=8, heal_at=2000)
+    assert world.ended["job0"].bad_items == set()
+
+
+def test_an_item_that_returns_only_when_its_value_is_dropped_does_not_go_round_for_ever(monkeypatch):
+    raising_where(monkeypatch, lambda _, item, task: item == 7 and not task.doubted)
+    world, _ = play(healthy_job(3, 2, 60, 0.1, "even"), on_error={}, partial_bytes=8, heal_at=2000)
+    assert world.ended["job0"].bad_items == {7}
