@@ -55,6 +55,7 @@ from treefold._pack.settings import (
     capture_variables,
     current_folder,
     inherited_variables,
+    take_secrets,
 )
 from treefold._pack.snapshot import freeze
 from treefold._pack.variables import leaves
@@ -142,7 +143,8 @@ class PackedJob:
         self.environment = f"{threads}:{catalogue.edits()}:{setups_name}".encode()
         """Workers that ran a job of this driver with another value cannot run this one."""
         self._variables = inherited_variables() | capture_variables(shipment.reach.strings)
-        self.variables = pickle.dumps(self._variables)
+        secret_settings = take_secrets(settings := capture_settings())
+        self.variables = pickle.dumps((self._variables, secret_settings))
         """They may be secrets, so they travel with the job's admission, and not among the inputs that nodes cache."""
         beside: list[Buffer] = []
         files = catalogue.bundle(shipment.reach.modules)
@@ -152,7 +154,7 @@ class PackedJob:
             threads=threads,
             files=payload_for(files, beside),
             search_path=search_path(),
-            settings=capture_settings(),
+            settings=settings,
             standpoint=standpoint(),
             parts=[Packet.of(*part, beside) for part in parts],
             inline_items=self._pages.inline,
@@ -169,6 +171,7 @@ class PackedJob:
         self._manifest, self._loaded_modules = manifest, set(shipment.reach.loaded_modules)
         self.buffers = [memoryview(pickle.dumps(manifest)), *beside]
         """The broadcast inputs, until `detach`."""
+        settings |= secret_settings
         self.buffer_sizes, self.blocks = [len(buffer) for buffer in self.buffers], cut_into_blocks(self.buffers)
         self.digests = b""
         """Those of the blocks, if they are known already."""

@@ -23,6 +23,7 @@ _WRITABLE = (
 _UNKNOWN = "a worker could not be sure to open the same file, as when it is closed or replaced. Open it inside fn."
 _HOW_READ = {"mask": "set_auto_mask", "scale": "set_auto_scale"}
 _HOW_READ |= {"always_mask": "set_always_mask", "chartostring": "set_auto_chartostring"}
+_TRACE_HEADER_BYTES = 240
 _segy_files: weakref.WeakKeyDictionary[Any, tuple[str, os.stat_result]] = weakref.WeakKeyDictionary()
 """The file that each is known to have open."""
 
@@ -137,12 +138,30 @@ def _open_hdf5_files() -> set[str]:
 
 def reopen_segy(descriptor: Any, instances_of: InstancesOf) -> Any:
     """For segyio's innermost object. Those around it, with the geometry, are pickled as any others are."""
+    segyio = sys.modules["segyio"]
     if not any(file.xfd is descriptor for file in _segy_files):
-        _identify(instances_of(sys.modules["segyio"].SegyFile))
+        _identify(instances_of(segyio.SegyFile) + instances_of(segyio.su.file.sufile))
     file = next((file for file in _segy_files if file.xfd is descriptor and _is_open(file)), None)
     if file is None or not file.readonly:
         raise TypeError(_UNKNOWN if file is None else _WRITABLE)
-    return operator.getitem, ((_open_file(*_segy_files[file], _open_segy, (file.endian,)),), 0)
+    path, status = _segy_files[file]
+    how = ("segyio", file.endian) if type(file) is segyio.SegyFile else ("segyio.su", _byte_order_of_su(file, path))
+    return operator.getitem, ((_open_file(path, status, _open_segy, how),), 0)
+
+
+def _byte_order_of_su(file: Any, path: str) -> str:
+    """Its `endian` is "big" however it was opened. It gives headers in that order, so they show whether it swaps."""
+    header = file.xfd.getth(0, bytearray(_TRACE_HEADER_BYTES))
+    orders = []
+    for order in ("big", "little"):
+        with (
+            contextlib.suppress(OSError, RuntimeError),
+            contextlib.closing(_open_segy(path, "segyio.su", order)) as new,
+        ):
+            orders += [order] * (new.getth(0, bytearray(_TRACE_HEADER_BYTES)) == header)
+    if len(orders) != 1:
+        raise TypeError(_UNKNOWN)
+    return orders[0]
 
 
 def _identify(segy_files: list[Any]) -> None:
@@ -161,12 +180,12 @@ def _identify(segy_files: list[Any]) -> None:
 
 def _is_open(file: Any) -> bool:
     with contextlib.suppress(OSError):
-        return bool(file.xfd.getbin())
+        return bool(file.xfd.getbin() if type(file) is sys.modules["segyio"].SegyFile else file.header[0])
     return False
 
 
-def _open_segy(path: str, endian: str) -> Any:
-    return importlib.import_module("segyio").open(path, ignore_geometry=True, endian=endian).xfd
+def _open_segy(path: str, module: str, endian: str) -> Any:
+    return importlib.import_module(module).open(path, ignore_geometry=True, endian=endian).xfd
 
 
 def mappings() -> list[tuple[int, int, str]]:

@@ -81,6 +81,8 @@ class Library(NamedTuple):
     """It sets those of them that are a thread's own, and leaves the rest of the process as it is."""
     variables: str = "$"
     """A pattern for the environment variables that hold such settings."""
+    has_secrets: bool = False
+    """Whether its settings may, so that they must stay out of the nodes' cache."""
     reducers: Mapping[str, Reducer] = {}
     """By the name of a class whose own pickling would copy a model into each worker, or would lose something."""
     base_reducers: Mapping[str, Reducer] = {}

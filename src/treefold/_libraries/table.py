@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries import stores
 from treefold._libraries.c_libraries import reopen_function, reopen_library
 from treefold._libraries.cachetools import reduce_cached_method
 from treefold._libraries.cffi import redeclare, reopen_cffi_function, reopen_cffi_library
@@ -356,7 +357,14 @@ TABLE = {
         compiled_versions=numbas_compiled_versions,
         only_peeks_at_modules=True,
     ),
+    "zarr.core.config": Library(stores.get_zarr, stores.set_zarr),
+    "fsspec.config": Library(stores.get_fsspec, stores.set_fsspec, has_secrets=True),
+    "dask": Library(stores.get_dask, stores.set_dask),
+    **dict.fromkeys(stores.JITTERING, Library(on_import=stores.jitter_apart)),
+    "botocore.retries.standard": Library(on_import=stores.jitter_botocore_apart),
     "h5py": Library(
+        stores.get_h5py,
+        stores.set_h5py,
         base_reducers={"ObjectID": refuse_hdf5_identifier},
         handles=dict.fromkeys(("File", "Group", "Dataset"), reopen_hdf5) | {"AttributeManager": reopen_hdf5_attributes},
         on_import=adapt_h5py,

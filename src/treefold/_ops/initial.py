@@ -146,7 +146,7 @@ def sketch_of(initial: Any, most_bytes: int, *, is_tried: bool, is_joined: bool)
     flat: dict[int, Any] = {}  # It has each array, filled with its first element.
     # Inside a library's object an array may be structure, as an index is. Only its type matters to a known `op`.
     for part in _leaves(initial) if is_tried else reachable(initial):
-        if type(part) is np.ndarray and part.size and not part.dtype.hasobject:
+        if type(part) in (np.ndarray, np.memmap) and part.size and not part.dtype.hasobject:
             flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)
         elif is_tensor(part) and part.numel():
             flat[id(part)] = filled_with_first(part)

@@ -131,6 +131,10 @@ def capture_settings() -> Settings:
     return {name: _capture(name) for name in LIBRARIES if _is_imported(name)}
 
 
+def take_secrets(settings: Settings) -> Settings:
+    return {name: settings.pop(name) for name in [*settings] if LIBRARIES[name].has_secrets}
+
+
 def _capture(name: str) -> bytes:
     """A release that does not fit the table fails only the jobs whose workers import it."""
     try:

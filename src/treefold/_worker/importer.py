@@ -125,7 +125,7 @@ class _Finder(importlib.abc.MetaPathFinder):
             return None
         if parent and parent not in self._files:
             builds.note_submodule(top_of(name))
-        may_be_the_users = not parent or parent in self._files or name in LIBRARIES
+        may_be_the_users = not parent or parent in self._files or name in _SET_UP
         is_watched = top_of(name) not in sys.stdlib_module_names and (tracing.is_guarded() or generators.is_counting())
         if name not in self._files and (may_be_the_users or is_watched):
             spec = find_elsewhere(name, path, self)

@@ -95,7 +95,9 @@ class LoadedJob(Originals):
         self.add_made_up = self._made_up.add
         self.context_tokens: list[contextvars.Token[Any]] = []
         self.tables: list[tuple[bytes, Contents]] = []
-        self.environment = with_absences(pickle.loads(variables) if variables else {})
+        environment, secret_settings = pickle.loads(variables) if variables else ({}, {})
+        manifest.settings.update(secret_settings)
+        self.environment = with_absences(environment)
         self._settled, self._other_variables = set(self.environment), set[str]()
         self._builds = builds
         self._handles = Handles(EnvironmentMismatch if manifest.verified else NotSerializable)

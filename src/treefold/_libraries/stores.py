@@ -1,0 +1,107 @@
+"""The settings of storage libraries, and the random pauses of their clients."""
+
+import copy
+import functools
+import os
+import random
+from typing import Any
+
+from treefold._libraries.row import WorkerFacts
+
+_H5PY = ("bool_names", "complex_names", "track_order")
+_DASK = ("array", "dataframe", "optimization", "tokenize", "split_every", "split-every")
+"""The other groups describe a cluster, and hold its secrets."""
+JITTERING = (
+    "aiohttp.connector",
+    "backoff._jitter",
+    "botocore.credentials",
+    "botocore.retryhandler",
+    "botocore.utils",
+    "fsspec.implementations.http",
+    "gcsfs.core",
+    "gcsfs.poller",
+    "gcsfs.retry",
+    "google.api_core.retry.retry_base",
+    "tenacity.wait",
+    "urllib3.util.retry",
+)
+"""Modules whose draws from `random` decide only when a request is made."""
+
+
+def get_zarr(module: Any) -> dict[str, Any]:
+    """Any `$ZARR_...` becomes an entry, so only its own are taken."""
+    own = {name for defaults in module.config.defaults for name in defaults} - {"threading"}
+    return {name: value for name, value in module.config.config.items() if name in own}
+
+
+def set_zarr(module: Any, groups: dict[str, Any]) -> None:
+    module.config.config.update(groups)
+
+
+def get_h5py(h5py: Any) -> dict[str, Any]:
+    return {name: getattr(h5py.get_config(), name) for name in _H5PY}
+
+
+def set_h5py(h5py: Any, values: dict[str, Any]) -> None:
+    for name, value in values.items():
+        setattr(h5py.get_config(), name, value)
+
+
+def get_dask(dask: Any) -> dict[str, Any]:
+    return {name: dask.config.config[name] for name in _DASK if name in dask.config.config}
+
+
+def set_dask(dask: Any, groups: dict[str, Any]) -> None:
+    for name in {*_DASK} - groups.keys():
+        dask.config.config.pop(name, None)
+    dask.config.config.update(groups)
+
+
+_Edits = list[tuple[str, str, list[Any]]]
+"""Each has a protocol, an option, and its value or nothing if it was removed."""
+
+
+def get_fsspec(config: Any) -> _Edits:
+    """What the program has changed. The rest is from this machine's files and variables, with its credentials."""
+    now, machines = (
+        {(protocol, name): [value] for protocol, options in conf.items() for name, value in options.items()}
+        for conf in (config.conf, _machines_fsspec(config))
+    )
+    # The program's values may be any objects, but the machine's are text or JSON.
+    return [(*key, now.get(key, [])) for key in sorted(now | machines) if repr(now.get(key)) != repr(machines.get(key))]
+
+
+def set_fsspec(config: Any, edits: _Edits) -> None:
+    conf = copy.deepcopy(_machines_fsspec(config))
+    for protocol, name, value in edits:
+        if value:
+            conf.setdefault(protocol, {})[name] = value[0]
+        else:
+            conf.get(protocol, {}).pop(name, None)
+    config.conf.clear()
+    config.conf.update(conf)
+
+
+def _machines_fsspec(config: Any) -> dict[str, dict[str, Any]]:
+    return _read_fsspec(config, tuple((name, os.environ[name]) for name in os.environ if name.startswith("FSSPEC_")))
+
+
+@functools.lru_cache(maxsize=1)
+def _read_fsspec(config: Any, variables: tuple[tuple[str, str], ...]) -> dict[str, dict[str, Any]]:
+    conf: dict[str, dict[str, Any]] = {}
+    config.set_conf_files(config.conf_dir, conf)
+    config.set_conf_env(conf, dict(variables))
+    return conf
+
+
+def jitter_apart(module: Any, _: WorkerFacts) -> None:
+    """Otherwise one busy answer would be an unseeded draw, or would shift a seeded item's numbers."""
+    if vars(module).get("random") is random:
+        module.random = random.SystemRandom()
+
+
+def jitter_botocore_apart(standard: Any, _: WorkerFacts) -> None:
+    start = standard.ExponentialBackoff.__init__
+    start.__defaults__ = tuple(
+        random.SystemRandom().random if each is random.random else each for each in start.__defaults__ or ()
+    )
