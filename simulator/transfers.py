@@ -82,7 +82,7 @@ class Transfers(NodeJob):
         bits, sender, makers = yield from await_piece(route, self.id, command.span)
         nbytes = self.spec.partial_bytes
         if not command.round and (job := route.source.scheduler.jobs.get(self.id)):  # a joined piece is larger
-            nbytes = job.folding.pieces[command.span].form.nbytes
+            nbytes = job.folding.shelf.pieces[command.span].form.nbytes
         yield from self._fetch(route, command.value, bits, nbytes, sender, makers)
 
     def _fetch_page(self, command: FetchPage) -> Steps:

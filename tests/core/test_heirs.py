@@ -19,7 +19,7 @@ def test_an_heir_maps_nothing_while_a_round_merges_the_piece_that_it_inherits(fi
     node = Scheduler(2, 10**9)
 
     def obey(serial, wanted, plan=None, inherited=()):
-        node.heard("driver", Orders("job", serial, wanted, [], None, RetryPlan(), plan, inherited=[*inherited]), 0)
+        node.heard("driver", Orders("job", serial, wanted, [], None, RetryPlan(), plan, copies=[*inherited]), 0)
         return node.decide(0)
 
     node.heard("driver", Admit("job", 2, [], 0, 0, 0, b""), 0)
@@ -29,7 +29,7 @@ def test_an_heir_maps_nothing_while_a_round_merges_the_piece_that_it_inherits(fi
     node.task_done(start.task, start.worker, FORM, 1.0, 0)
 
     plan = Round(1, 0, 1, [], 10.0, [(0, 1)], [(0, 2)], [Flow((1, 2), 1, LEAVER)])
-    inheritance = {"wanted": [(0, 2)], "plan": plan, "inherited": [Copy((1, 2), LEAVER, FORM, attempt=1)]}
+    inheritance = {"wanted": [(0, 2)], "plan": plan, "inherited": [Copy((1, 2), LEAVER, FORM, 1, 10.0)]}
     commands = obey(2, [(0, 1)], plan) if first == "round" else obey(2, **inheritance)
     (borrowed,) = (fetch for fetch in only(FetchPiece, commands) if fetch.round)
     node.fetched("job", borrowed.value, FORM.nbytes)

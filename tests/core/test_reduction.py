@@ -7,6 +7,7 @@ import pytest
 
 from treefold._core.form import Form
 from treefold._core.job.member import Member
+from treefold._core.job.pieces import Pieces
 from treefold._core.job.reduction import Reduction
 from treefold._core.job.roster import Roster
 from treefold._core.messages import Admit
@@ -17,12 +18,11 @@ FORM = Form(400 * MB, b"alike", 400 * MB)
 
 def cluster(nodes):
     members = {f"n{i:03}": Member(f"n{i:03}", f"host{i}", 1, 0.0, 1.5) for i in range(nodes)}
-    for i, member in enumerate(members.values()):
-        member.heard.pieces = {(i, i + 1): FORM}
     roster = Roster()
     roster.members |= members
-    reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b""), roster)
-    reduction.held_items = nodes
+    reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b""), roster, Pieces(nodes, roster))
+    for i, member in enumerate(members.values()):
+        reduction._pieces.note(member, {(i, i + 1): FORM})
     return members, reduction
 
 
@@ -51,18 +51,18 @@ def strip(start, stop, **changes):
     return msgspec.structs.replace(FORM, sparse=True, blank=blank, **changes)
 
 
-def lose_a_holder(members, form):
-    members["n000"].heard.pieces |= {(1, 2): form}
-    members["n001"].heard.pieces = {}
+def lose_a_holder(pieces, members, form):
+    pieces.note(members["n000"], {(0, 1): FORM, (1, 2): form})
+    pieces.note(members["n001"], {})
 
 
-def make_a_piece_again(members, form):
-    members["n001"].heard.pieces = {(1, 2): form}
+def make_a_piece_again(pieces, members, form):
+    pieces.note(members["n001"], {(1, 2): form})
     members["n001"].heard.status = SimpleNamespace(since=7.0)
 
 
-def make_a_spare_copy(members, form):
-    members["n002"].heard.pieces |= {(1, 2): form}
+def make_a_spare_copy(pieces, members, form):
+    pieces.note(members["n002"], {(2, 3): FORM, (1, 2): form})
 
 
 @pytest.mark.parametrize(
@@ -82,10 +82,10 @@ def make_a_spare_copy(members, form):
 )
 def test_chunks_are_kept_only_where_no_replaced_piece_has_a_part_in_them(event, before, after, kept):
     members, reduction = cluster(3)
-    members["n001"].heard.pieces = {(1, 2): before}
+    reduction._pieces.note(members["n001"], {(1, 2): before})
     first = reduction.plan(list(members.values()), 0, changed=True)
     reduction.collected(first.part.id, [(at * MB, (at + 1) * MB) for at in range(1, 9)], 1)
-    event(members, after)
+    event(reduction._pieces, members, after)
     for now in (2, 4):  # a round that brings nothing loses nothing either
         reduction.collection_broke(reduction.rounds, now - 1)
         part = reduction.plan(list(members.values()), now, changed=True).part

@@ -133,13 +133,14 @@ class Round(Struct, array_like=True):
 
 
 class Copy(Struct, frozen=True, array_like=True):
-    """Another node's piece, which is to become one of this node's too."""
+    """Another node's piece. This node maps none of its items meanwhile, and merges it as its own if they are wanted."""
 
     span: Span
     source: Peer
     form: Form
-    attempt: int = 0
-    """0 for a piece that is sent ahead. An inherited one's count from 1, which tells a retry from what has failed."""
+    serial: int
+    """It tells a retry from what has failed."""
+    patience_s: float
 
 
 class Probe(Struct, frozen=True, array_like=True):
@@ -207,13 +208,12 @@ class Orders(Message):
     """How many nodes the job has."""
     order: list[Span] = field(default_factory=list)
     """Wanted items go in this order, and those that it leaves out go last."""
-    copy: Copy | None = None
+    copies: list[Copy] = field(default_factory=list)
+    """It fetches them one at a time."""
     add: Span | None = None
     """It has pieces of one signature that tile this span. Their sum is to become a piece too."""
     likely_peers: list[Peer] = field(default_factory=list)
     """It will probably pull from these in the round, each as often as it is listed."""
-    inherited: list[Copy] = field(default_factory=list)
-    """Pieces of nodes that are leaving. It maps none of their items, and merges those that are wanted as its own."""
     may_leave: bool = False
     """The job needs nothing more of it."""
     stand_ins_heard: tuple[str, int] = ("", 0)

@@ -197,7 +197,7 @@ class Runtime:
         # Workers may grow into the other half before they are next measured.
         free = min(self.scheduler.budget.free_bytes(), ledger.most_bytes // 2 - ledger.used_bytes)
         jobs = self.scheduler.jobs.values()
-        budget = sum(job.folding.most_pooled_bytes() for job in jobs) if jobs else inf
+        budget = sum(job.folding.peak.most_pooled_bytes() for job in jobs) if jobs else inf
         spare, pooled = int(min(free // 2, budget)), 0
         for client in self.clients.values():
             pooled += client.trim(spare - pooled, is_budgeted=budget < inf)

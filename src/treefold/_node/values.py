@@ -114,7 +114,7 @@ class Values:
     def _stop_sending(self, value: ValueId) -> None:
         """A paused receiver would keep the memory that it has left. One that is there goes on from the disk's copy."""
         for scope, (job_id, span) in self._sending.copy().items():
-            piece = (job := self._scheduler.jobs.get(job_id)) and job.admitted and job.folding.pieces.get(span)
+            piece = (job := self._scheduler.jobs.get(job_id)) and job.admitted and job.folding.shelf.pieces.get(span)
             if piece and value in self._scheduler.ledger.with_parts([piece.value]):
                 scope.cancel()
 

@@ -15,6 +15,7 @@ from .history import History
 from .kinds import Kind, Kinds
 from .likely_peers import DialAhead, LikelyPeers
 from .member import Member
+from .pieces import Pieces
 from .places import place_nodes
 from .policy import Policy
 from .records import Attempt
@@ -22,6 +23,7 @@ from .reduction import CollectRoot, Reduction
 from .refusals import refusal
 from .relays import Relays
 from .roster import Roster
+from .sending_ahead import SendingAhead
 from .speculation import SpeculativeAssignment
 from .standing import Cause
 
@@ -81,13 +83,15 @@ class Coordinator:
         )
         assignment_type = SpeculativeAssignment if policy.speculate else Assignment
         self._assignment = assignment_type(admit, roster, self.attempts, policy, link_rate or ASSUMED_LINK_RATE)
-        self._handover = Handover(admit.count, roster)
+        self.pieces = pieces = Pieces(admit.count, roster)
+        self._handover = Handover(admit.count, roster, pieces)
+        self._sending_ahead = SendingAhead(admit.count, roster, pieces)
         self._relays = Relays(admit, roster)
         self._retries = policy.retries
         self._may_send_ahead = policy.rebalance
-        self.reduction = Reduction(admit, roster)
+        self.reduction = Reduction(admit, roster, pieces)
         self._likely_peers = LikelyPeers(admit.count, roster)
-        self._started = self._over = self._pieces_changed = False
+        self._started = self._over = False
 
     # Events
 
@@ -177,7 +181,10 @@ class Coordinator:
         for broken in status.broken:
             if broken.serial > member.heard.broken_serial:
                 member.heard.broken_serial = broken.serial
-                self.reduction.collection_broke(broken.round or -1, now)
+                if broken.round:
+                    self.reduction.collection_broke(broken.round, now)
+                else:
+                    self.pieces.broke(member, broken, now)
                 if not was_silent:
                     self._transfer_broke(member, broken, now)
         member.note_activity(now)
@@ -204,6 +211,7 @@ class Coordinator:
             self._health.wake(now)
             self._health.check(now, is_reducing=self.reduction.is_tiled)
             self.attempts.decide(now)
+            self.pieces.review(now)
             place_nodes(roster, self.admit.user or self.admit.job)
             if self.attempts.fatal and not self._may_suit_other_nodes(self.attempts.fatal, now):
                 self._blame(self.attempts.fatal)
@@ -262,7 +270,7 @@ class Coordinator:
         self.link_rate = self._relays.link_rate or self.link_rate
         self._assignment.link_rate = self.link_rate or self.reduction.root_rate or ASSUMED_LINK_RATE
         self._assignment.plan(live, now)
-        changed = roster.changed or self._pieces_changed
+        changed = roster.changed or self.pieces.changed
         if not self._reduce(now):
             return
         if changed:
@@ -271,20 +279,21 @@ class Coordinator:
             self._assignment.help_the_late(live, now)
         link_rate = self.link_rate or ASSUMED_LINK_RATE
         if self._may_send_ahead and not self.reduction.rounds:
-            self.reduction.sending_ahead.plan(live, link_rate, now)
+            self._sending_ahead.plan(live, link_rate, now)
         if not self.reduction.rounds and (dial := self._likely_peers.plan(live, link_rate, now)):
             self._commands.append(dial)
 
     def _reduce(self, now: float) -> bool:
         """False if the round stands still."""
-        changed = self._roster.changed or self._pieces_changed
+        changed = self._roster.changed or self.pieces.changed
         if not changed and self.reduction.stands_still(now):
             for member in self._health.holding_up(self.reduction.rounds):
                 self.collection_broke(self.reduction.rounds, member.id, now)
             return False
-        self._roster.changed = self._pieces_changed = False
+        self._roster.changed = self.pieces.changed = False
         if collect := self.reduction.plan(self._roster.holding, now, changed=changed):
             self._commands.append(collect)
+            self._sending_ahead.stop(now)
         return True
 
     def _hopeless(self, now: float) -> errors.JobError | None:
@@ -376,8 +385,7 @@ class Coordinator:
             ):  # it has forgotten the job, and its part in the round too
                 self._roster.changed = True
                 self.reduction.collection_broke(member.ordered.round.id if member.ordered.round else -1, now)
-            self.reduction.held_items += ranges.size(pieces) - ranges.size(member.heard.pieces)
-            member.heard.pieces, self._pieces_changed = pieces, True
+            self.pieces.note(member, pieces)
             self.reduction.advanced(now)
         if member.ordered.round and (
             status.running or status.failed or not earlier or earlier.traffic != status.traffic

@@ -4,26 +4,18 @@ A piece's new node is its *heir*. It is given the piece's items too, so it merge
 it had mapped them. Otherwise pieces would pile up in a job whose nodes are replaced many times over.
 """
 
-from collections import Counter
+import functools
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from .. import ranges
-from ..messages import Copy, Peer, Status
+from ..messages import Status
 from ..ranges import Ranges
-from ..timings import LAST_ITEMS_S, LAST_RESULTS_S, MOST_PATIENCE_S, REDIAL_S
+from ..timings import HEIRS_PATIENCE_S, LAST_ITEMS_S, LAST_RESULTS_S, MOST_PATIENCE_S, REDIAL_S
 from ..tree import Span, children, length, parent
 from .member import Member
+from .pieces import Ending, Pieces, Transfer
 from .roster import Roster
-from .sending_ahead import MEMORY_SHARE
 from .standing import Cause
-
-
-class _Transfer(NamedTuple):
-    copy: Copy
-    heir: Member
-    has_items: bool
-    """The heir was given the items. It is not if others were, while the leaving node was silent."""
 
 
 @dataclass
@@ -32,9 +24,9 @@ class _Leaver:
     """Since when it has had work to hand over, and a node to take it."""
     arrived_at: list[float] = field(default_factory=list)
     """When each piece has reached its heir since then."""
-    transfers: dict[Span, _Transfer] = field(default_factory=dict)
-    failures: Counter[Member] = field(default_factory=Counter)
-    """By heir."""
+    transfers: dict[Span, Transfer] = field(default_factory=dict)
+    given: set[Span] = field(default_factory=set)
+    """Those whose heirs were given the items. One is not if others were, while the leaving node was silent."""
     retry_at: float = 0.0
     piece_count: int = 0
     merged_at: float = 0.0
@@ -42,8 +34,8 @@ class _Leaver:
 
 
 class Handover:
-    def __init__(self, count: int, roster: Roster) -> None:
-        self._count, self._roster = count, roster
+    def __init__(self, count: int, roster: Roster, pieces: Pieces) -> None:
+        self._count, self._roster, self._pieces = count, roster, pieces
         self._leavers: dict[Member, _Leaver] = {}
 
     def heard(self, member: Member, status: Status, was_silent: bool, now: float) -> None:
@@ -59,10 +51,6 @@ class Handover:
                 roster.left_items = ranges.union(roster.left_items, left)
             if not (status.done or status.mapping):  # it does not wait to be told
                 self._release(member, now)
-        for broken in status.broken if member.ordered.inherited else ():
-            source = roster.members.get(broken.peer)
-            if source and source in self._leavers and broken.serial > member.heard.broken_serial and not broken.round:
-                self._failed(self._leavers[source], member, now)
 
     def plan(self, now: float) -> None:
         """Call it after the leaving nodes' unstarted items have been given out, since pieces follow those."""
@@ -72,7 +60,8 @@ class Handover:
         safe = ranges.union(*(member.heard.done for member in roster.live))
         roster.needs_more_nodes |= not roster.live
         for member, leaver in list(self._leavers.items()):
-            self._end_transfers(member, leaver, safe, now)
+            for span in [span for span in leaver.transfers if ranges.contains(safe, span)]:  # another node has it
+                self._pieces.end(leaver.transfers[span], "void", now)
             at_risk = ranges.subtract(member.heard.done, safe) if member.holds else []
             if not (at_risk and roster.live):
                 leaver.busy_since, leaver.arrived_at = now, []
@@ -95,34 +84,22 @@ class Handover:
         return _worth_s(member, max(leaver.transfers, key=length)) / member.slots < busy_s / len(leaver.arrived_at)
 
     def _release(self, member: Member, now: float, detail: str = "") -> None:
-        leaver = self._leavers.pop(member)
-        for span in list(leaver.transfers):
-            self._end(leaver, span)
+        for transfer in list(self._leavers.pop(member).transfers.values()):
+            self._pieces.end(transfer, "void", now)
         self._roster.mark(member, Cause.LEFT, now, detail)
         self._roster.touched.add(member.id)
 
-    def _failed(self, leaver: _Leaver, heir: Member, now: float) -> None:
-        if spans := [span for span, transfer in leaver.transfers.items() if transfer.heir is heir]:
-            leaver.retry_at = now + REDIAL_S * bool(leaver.failures)
-            leaver.failures[heir] += 1
-        for span in spans:
-            self._end(leaver, span)
-
-    def _end_transfers(self, member: Member, leaver: _Leaver, safe: Ranges, now: float) -> None:
-        for span, (copy, heir, _) in list(leaver.transfers.items()):
-            if ranges.contains(safe, span):
-                leaver.arrived_at.append(now)
-                heir.inherited_s += _worth_s(member, span)
-            elif member.holds and heir.live and member.heard.pieces.get(span) == copy.form:
-                continue
-            self._end(leaver, span)
-
-    def _end(self, leaver: _Leaver, span: Span) -> None:
-        copy, heir, has_items = leaver.transfers.pop(span)
-        heir.ordered.inherited = [each for each in heir.ordered.inherited if each is not copy]
-        self._roster.touched.add(heir.id)
-        if has_items and not ranges.contains(heir.heard.done, span):  # or it would map them
+    def _ended(self, leaver: _Leaver, transfer: Transfer, ending: Ending, now: float) -> None:
+        span, heir = transfer.copy.span, transfer.target
+        del leaver.transfers[span]
+        if ending == "arrived":
+            leaver.arrived_at.append(now)
+            heir.inherited_s += _worth_s(transfer.source, span)
+        elif ending == "broke":
+            leaver.retry_at = now + REDIAL_S * (self._pieces.failures[transfer.source].total() > 1)
+        if span in leaver.given and not ranges.contains(heir.heard.done, span):  # or it would map them
             self._roster.take(heir, [span])
+        leaver.given.discard(span)
 
     def _due(self, member: Member, leaver: _Leaver, at_risk: Ranges, now: float) -> list[Span]:
         """Its longest pieces, but not those that it is about to merge, for as long as its merges are quick."""
@@ -146,30 +123,24 @@ class Handover:
         others = (other for other in self._roster.members.values() if other is not member and other.answers)
         claimed = ranges.union(*(ranges.union(other.ordered.wanted, other.heard.mapping) for other in others))
         for span in reversed(spans):  # a short piece lies beside unstarted items, and the longer ones beside it
-            heir = self._heir_of(span, member, leaver, heirs)
-            source = Peer(member.id, member.address, via_driver=member.id in heir.cut_from or len(leaver.failures) > 1)
-            copy = Copy(span, source, member.heard.pieces[span], attempt=1 + leaver.failures[heir])
-            leaver.transfers[span] = _Transfer(copy, heir, has_items := not ranges.intersect([span], claimed))
-            # The node may be killed at any moment, so the most work goes first.
-            heir.ordered.inherited = sorted([*heir.ordered.inherited, copy], key=lambda each: -length(each.span))
-            if has_items:
+            heir = self._heir_of(span, member, heirs)
+            is_cut = member.id in heir.cut_from or len(self._pieces.failures[member]) > 1
+            on_end = functools.partial(self._ended, leaver)
+            leaver.transfers[span] = self._pieces.copy(span, member, heir, HEIRS_PATIENCE_S, on_end, via_driver=is_cut)
+            if not ranges.intersect([span], claimed):
+                leaver.given.add(span)
                 heir.ordered.wanted = ranges.union(heir.ordered.wanted, [span])
-            self._roster.touched.add(heir.id)
 
-    def _heir_of(self, span: Span, member: Member, leaver: _Leaver, heirs: list[Member]) -> Member:
+    def _heir_of(self, span: Span, member: Member, heirs: list[Member]) -> Member:
         above = parent(span, self._count)
         next_item = span[0] - 1 if above and children(above)[1] == span else span[1]
 
         def rank(heir: Member) -> tuple[int, ...]:
-            forms = (
-                *heir.heard.pieces.values(),
-                *(copy.form for copy in heir.ordered.inherited),
-                member.heard.pieces[span],
-            )
-            is_full = sum(form.nbytes for form in forms) > MEMORY_SHARE * heir.memory
-            trouble = (leaver.failures[heir], member.id in heir.cut_from, heir.is_doubted, heir.role == "slow")
+            is_full = not self._pieces.has_room(heir, member.heard.pieces[span].nbytes)
+            failures = self._pieces.failures[member][heir]
+            trouble = (failures, member.id in heir.cut_from, heir.is_doubted, heir.role == "slow")
             is_beside = ranges.contains(heir.ordered.wanted, (next_item, next_item + 1))
-            return (*trouble, is_full, not is_beside, len(heir.ordered.inherited), len(heir.heard.pieces))
+            return (*trouble, is_full, not is_beside, len(heir.ordered.copies), len(heir.heard.pieces))
 
         return min(heirs, key=rank)
 

@@ -168,10 +168,9 @@ class Member:
             place=ordered.place,
             nodes=ordered.nodes,
             order=ordered.order,
-            copy=ordered.copy,
+            copies=ordered.copies,
             add=ordered.add,
             likely_peers=ordered.likely_peers,
-            inherited=ordered.inherited,
             may_leave=Cause.LEFT in self.causes,
             stand_ins_heard=(status.maker, status.work.maps_with_stand_ins) if status else ("", 0),
         )

@@ -18,9 +18,8 @@ class Ordered:
     sources: Sources | None = None
     retry_plan: RetryPlan = field(default_factory=RetryPlan)
     round: Round | None = None
-    copy: Copy | None = None
     add: Span | None = None
-    inherited: list[Copy] = field(default_factory=list)
+    copies: list[Copy] = field(default_factory=list)
     likely_peers: list[Peer] = field(default_factory=list)
     place: float = 0.0
     nodes: int = 1

@@ -11,12 +11,12 @@ from ..messages import DRIVER, Admit, Flow, NodeId, Peer, Round
 from ..ranges import Ranges
 from ..stand_ins import Makers, in_a_row
 from ..timings import BLIND_OVERDUE_S, MOST_PATIENCE_S, PATIENCE_S, PROOF_OF_CUTS_S, STILL_S
-from ..tree import Span, tile
+from ..tree import Span
 from .assignment import OVERDUE_TIMES
 from .member import Member
+from .pieces import Pieces
 from .roster import Roster
 from .rounds import LEAST_CHUNKS, buffer_bytes, plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
-from .sending_ahead import SendingAhead
 from .standing import Cause
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
@@ -42,9 +42,9 @@ _Making = tuple[Span, NodeId, float]
 
 
 class Reduction:
-    def __init__(self, admit: Admit, roster: Roster) -> None:
+    def __init__(self, admit: Admit, roster: Roster, pieces: Pieces) -> None:
         self._count, self._roster, self._members = admit.count, roster, roster.members
-        self.sending_ahead = SendingAhead(admit.count, roster)
+        self._pieces = pieces
         self.rounds = 0
         self.current: int | None = None
         """The last round's number, unless that has been called off."""
@@ -53,8 +53,6 @@ class Reduction:
         """The pieces of the current round."""
         self.why_whole = ""
         self.is_gathering = False
-        self.held_items = 0
-        """By all members, spare copies included."""
         self.is_tiled = False
         self._passed_over: set[NodeId] = set()
         self._merge_patience_s = BLIND_OVERDUE_S
@@ -146,13 +144,9 @@ class Reduction:
         self, live: list[Member], now: float, *, broken: bool, merges_move: bool
     ) -> CollectRoot | None:
         self.is_tiled = False
-        if self.held_items < self._count:
-            return None
-        held = self.sending_ahead.holders(live)
-        if not (tiling := tile(held, self._count)):
+        if not (tiling := self._pieces.tiling()):
             return None
         self.is_tiled = True
-        self.sending_ahead.stop()
         needed = set() if self.current else set(self.holders.values())
         intact = all(
             member.holds for member in self._members.values() if member.ordered.round or member.id in needed
@@ -163,7 +157,8 @@ class Reduction:
         if broken and intact and self.holders and not self.why_whole:  # other pieces would void the chunks so far
             return self._start_round(self.holders, live, now)
         if broken or merges_move or not intact or not self.holders:
-            return self._start_round({span: held[span].id for span in tiling}, live, now)
+            holders = self._pieces.best_holders(tiling)
+            return self._start_round({span: member.id for span, member in holders.items()}, live, now)
         return None
 
     def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:

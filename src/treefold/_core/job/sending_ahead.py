@@ -5,22 +5,22 @@ are added only if their sum is to go further, since the round merges them in pas
 """
 
 from collections import defaultdict
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from .. import ranges
 from ..form import Form
-from ..messages import Copy, Peer
 from ..ranges import Ranges
+from ..timings import MOST_PATIENCE_S
 from ..tree import Span, children, length, parent, tile
 from .layout import spans_of
 from .member import Member
+from .pieces import Ending, Pieces, Transfer
 from .roster import Roster
 from .rounds import weight
 
 LEAST_TRANSFER_S = 0.02  # a smaller result's round is short with any number of pieces
 MOST_LOAD = 1.25  # in results; the driver's link carries one in any case
-MEMORY_SHARE = 1 / 4
-"""A node whose pieces take so much of its memory makes and gets no more."""
 LOOK_S_PER_NODE = 2e-3
 
 
@@ -40,73 +40,67 @@ class _Known(NamedTuple):
     parts: list[_Subtree]
 
 
-class _Transfer(NamedTuple):
+@dataclass(eq=False)
+class _Sending:
     span: Span
     source: Member
     target: Member
-    broken_serial: int
-    """The target's, when this began."""
+    transfer: Transfer | None = None
+    """None while the source adds up its pieces of the span."""
 
 
 class SendingAhead:
-    def __init__(self, count: int, roster: Roster) -> None:
-        self._count, self._roster = count, roster
-        self._sent_to: dict[Span, Member] = {}
+    def __init__(self, count: int, roster: Roster, pieces: Pieces) -> None:
+        self._count, self._roster, self._pieces = count, roster, pieces
         self._gone: dict[Member, set[Span]] = defaultdict(set)
         """Pieces that another node has, or is getting, a copy of."""
         self._known: dict[Member, _Known] = {}
-        self._transfers: list[_Transfer] = []
-        self._failed: set[tuple[Member, Member]] = set()
+        self._sendings: dict[Member, _Sending] = {}
+        """By source."""
         self._next_look_at = float("-inf")
 
-    def holders(self, live: list[Member]) -> dict[Span, Member]:
-        """For each piece, the node whose copy is best used."""
-        held = {span: member for member in sorted(live, key=lambda m: m.role != "slow") for span in member.heard.pieces}
-        return held | {span: to for span, to in self._sent_to.items() if to.live and span in to.heard.pieces}
-
-    def stop(self) -> None:
-        for transfer in self._transfers:
-            self._end(transfer)
-        self._transfers = []
+    def stop(self, now: float) -> None:
+        for sending in list(self._sendings.values()):
+            self._call_off(sending, now)
 
     def plan(self, live: list[Member], link_rate: float, now: float) -> None:
-        self._transfers = [transfer for transfer in self._transfers if self._goes_on(transfer)]
+        for sending in list(self._sendings.values()):
+            self._advance(sending, now)
         if now < self._next_look_at or len(live) == 1:
             return
         self._next_look_at = now + LOOK_S_PER_NODE * len(live)
         dense_bytes = max(member.heard.work.dense_bytes for member in live)
         if dense_bytes > LEAST_TRANSFER_S * link_rate and any(member.heard.pieces for member in live):
-            self._begin_transfers(live, dense_bytes)
+            self._begin_transfers(live, dense_bytes, now)
 
-    def _goes_on(self, transfer: _Transfer) -> bool:
-        span, source, target, broken_serial = transfer
-        if span in target.heard.pieces:
-            self._gone[target].discard(span)
-            self._sent_to[span] = target
-        elif target.heard.broken_serial > broken_serial or not (source.live and target.live) or self._is_lost(transfer):
-            self._failed.add((source, target))
-            self._gone[source].discard(span)
+    def _advance(self, sending: _Sending, now: float) -> None:
+        (start, stop), source, target = sending.span, sending.source, sending.target
+        is_lost = not tile((span for span in source.heard.pieces if span[1] <= stop), stop, start)
+        if is_lost or not (source.live and target.live):
+            self._call_off(sending, now)
+        elif sending.span in source.heard.pieces and not sending.transfer:
+            sending.transfer = self._pieces.copy(sending.span, source, target, MOST_PATIENCE_S, self._copy_ended)
+            self._order_sum(sending, None)
+
+    def _call_off(self, sending: _Sending, now: float) -> None:
+        if sending.transfer:
+            self._pieces.end(sending.transfer, "void", now)
         else:
-            if span in source.heard.pieces and not target.ordered.copy:
-                source.ordered.add, target.ordered.copy = (
-                    None,
-                    Copy(span, Peer(source.id, source.address), source.heard.pieces[span]),
-                )
-                self._note_change(transfer)
-            return True
-        self._end(transfer)
-        return False
+            self._end(sending, "void")
 
-    def _is_lost(self, transfer: _Transfer) -> bool:
-        start, stop = transfer.span
-        return not tile((span for span in transfer.source.heard.pieces if span[1] <= stop), stop, start)
+    def _copy_ended(self, transfer: Transfer, ending: Ending, _: float) -> None:
+        self._end(self._sendings[transfer.source], ending)
 
-    def _end(self, transfer: _Transfer) -> None:
-        transfer.source.ordered.add = transfer.target.ordered.copy = None
-        self._note_change(transfer)
+    def _end(self, sending: _Sending, ending: Ending) -> None:
+        del self._sendings[sending.source]
+        self._gone[sending.target if ending == "arrived" else sending.source].discard(sending.span)
+        if ending == "arrived":
+            self._pieces.preferred[sending.span] = sending.target
+        self._order_sum(sending, None)
 
-    def _note_change(self, transfer: _Transfer) -> None:
-        for member in (transfer.source, transfer.target):
+    def _order_sum(self, sending: _Sending, span: Span | None) -> None:
+        sending.source.ordered.add = span
+        for member in (sending.source, sending.target):
             self._roster.touched.add(member.id)
             self._known.pop(member, None)
 
@@ -117,7 +111,7 @@ class SendingAhead:
             return known.parts
         pieces = ((span, form) for span, form in member.heard.pieces.items() if span not in self._gone[member])
         parts = [_Subtree(span, member, weight(form), form.signature) for span, form in pieces]
-        coming = [transfer.span for transfer in self._transfers if transfer.target is member]
+        coming = [sending.span for sending in self._sendings.values() if sending.target is member]
         unfinished = (span for items in member.unfinished for span in spans_of(items, self._count))
         usual_weight = min(member.heard.work.partial_bytes / dense_bytes, 1.0)
         parts += (_Subtree(span, member, usual_weight, b"") for span in (*unfinished, *coming))
@@ -144,14 +138,14 @@ class SendingAhead:
 
         return sum(part.weight for part in own if not is_above_own(part))
 
-    def _begin_transfers(self, live: list[Member], dense_bytes: int) -> None:
+    def _begin_transfers(self, live: list[Member], dense_bytes: int, now: float) -> None:
         each = {member: self._parts_of(member, dense_bytes) for member in live}
         if not (crowded := [m for m, own in each.items() if sum(part.weight for part in own) > MOST_LOAD]):
             return
         parts = {part.span: part for own in each.values() for part in own}
         loads = {member: load for member in crowded if (load := self._load(each[member], parts)) > MOST_LOAD}
-        sending = {transfer.source for transfer in self._transfers}
-        receiving = {transfer.target for transfer in self._transfers}
+        sending = set(self._sendings)
+        receiving = {each.target for each in self._sendings.values()}
         taken: set[Span] = set()
         for part in (part for member in sorted(loads, key=loads.__getitem__, reverse=True) for part in each[member]):
             if not (other := self._sibling(part.span)) or other not in parts or other in taken:
@@ -159,7 +153,7 @@ class SendingAhead:
             sent, to = self._direction(part, parts[other], parts)
             is_free = sent.holder not in sending and to.holder not in receiving
             if sent.signature and is_free and self._may_send(sent.holder, to.holder, dense_bytes):
-                self._begin(sent.span, sent.holder, to.holder)
+                self._begin(sent.span, sent.holder, to.holder, now)
                 sending.add(sent.holder)
                 receiving.add(to.holder)
                 taken.add(part.span)
@@ -173,20 +167,17 @@ class SendingAhead:
 
     def _may_send(self, source: Member, target: Member, dense_bytes: int) -> bool:
         def is_able(member: Member) -> bool:
-            held_bytes = sum(form.nbytes for form in member.heard.pieces.values())
-            has_room = held_bytes + dense_bytes <= MEMORY_SHARE * member.memory
+            has_room = self._pieces.has_room(member, dense_bytes)
             return has_room and member.heard.may_map and member.role != "slow" and not member.is_doubted
 
-        is_cut = target.id in source.cut_from or (source, target) in self._failed
+        is_cut = target.id in source.cut_from or target in self._pieces.failures[source]
         return is_able(source) and is_able(target) and not is_cut
 
-    def _begin(self, span: Span, source: Member, target: Member) -> None:
-        self._transfers.append(transfer := _Transfer(span, source, target, target.heard.broken_serial))
+    def _begin(self, span: Span, source: Member, target: Member, now: float) -> None:
+        sending = self._sendings[source] = _Sending(span, source, target)
         self._gone[source] |= {span, *(each for each in source.heard.pieces if ranges.contains([span], each))}
-        source.ordered.add = None if span in source.heard.pieces else span
-        self._note_change(transfer)
-        if not self._goes_on(transfer):
-            self._transfers.pop()
+        self._order_sum(sending, span)
+        self._advance(sending, now)
 
     def _sibling(self, span: Span) -> Span | None:
         above = parent(span, self._count)

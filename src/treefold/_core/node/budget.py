@@ -86,7 +86,7 @@ class MemoryBudget:
         job, task = worker.job, worker.task
         if worker.ending or job is None or task is None or task.id not in job.folding.running:
             return 0
-        foreseen = worker.unplaced_bytes or job.folding.output_bytes(job.folding.running[task.id])
+        foreseen = worker.unplaced_bytes or job.folding.peak.output_bytes(job.folding.running[task.id])
         return max(foreseen - self._ledger.in_memory(task.id), 0)
 
     def may_free_more(self) -> bool:
@@ -109,7 +109,8 @@ class MemoryBudget:
         if any(worker.ending for worker in self._workers.all.values()):
             return False
         at_rest = not self._workers.busy and not any(
-            other.folding.running or (other.admitted and other.folding.is_in_striped_round() and other not in silent)
+            other.folding.running
+            or (other.admitted and other.folding.shelf.is_in_striped_round and other not in silent)
             for other in self._jobs.values()
         )
         if warm and at_rest:
@@ -134,19 +135,19 @@ class MemoryBudget:
     def spill_for_a_task(self, nbytes: int, job: NodeJob, now: float) -> None:
         """A core would be idle. Partials that wait for slow items go to disk, if that is enough and nothing else is."""
         others = [other.folding for other in self._jobs.values() if other.admitted]
-        if self.spill or self._leaving_bytes() or any(other.is_merging() for other in others):
+        if self.spill or self._leaving_bytes() or any(other.unfinished.is_merging() for other in others):
             return
-        values = [value for other in others for value in other.long_waiting_values(now)]
+        values = [value for other in others for value in other.peak.long_waiting_values(now)]
         if sum(map(self._ledger.in_memory, values)) >= (short := nbytes - self.free_bytes()):
             self._begin_spill(short, values, set(), job, is_last_resort=False)
 
     def keeps_to_its_peak(self, job: NodeJob, kind: str, now: float) -> bool:
         """Whether a task may start. If not, what waits for slow items goes to disk. With no disk, memory is used."""
         spilling_bytes = self._spilling_bytes if self.spill and self.spill.job == job.id else 0
-        if job.has_met_a_full_disk or (surplus := job.folding.surplus_bytes(kind, spilling_bytes)) <= 0:
+        if job.has_met_a_full_disk or (surplus := job.folding.peak.surplus_bytes(kind, spilling_bytes)) <= 0:
             return True
-        if not (self.spill or job.folding.is_merging()):
-            values = job.folding.long_waiting_values(now if job.folding.running else inf)
+        if not (self.spill or job.folding.unfinished.is_merging()):
+            values = job.folding.peak.long_waiting_values(now if job.folding.running else inf)
             self._begin_spill(surplus, values, set(), job, is_optional=True)
         return not (job.folding.running or self.spill)
 
@@ -235,7 +236,7 @@ class MemoryBudget:
             return None
         had_it_all = not (others or culprit.bytes_before_task) and self._leaving_bytes() == culprit.private_bytes
         # A round may have begun since the task did, and its memory cannot be spilled.
-        had_it_all &= not any(each.admitted and each.folding.is_in_striped_round() for each in self._jobs.values())
+        had_it_all &= not any(each.admitted and each.folding.shelf.is_in_striped_round for each in self._jobs.values())
         is_too_large = sum(job.admit.buffer_sizes) + grown > self._usable and not culprit.task.is_divisible
         if culprit.is_frugal and (is_too_large or (had_it_all and culprit.promised_bytes >= self._usable)):
             return job, self.explain(job, culprit.task, grown + self._shared_bytes(job, culprit.task))
@@ -281,9 +282,9 @@ class MemoryBudget:
                 self._is_spilling_inputs = True
                 return True
         for job in resting:
-            if job.folding.is_in_striped_round():  # Its driver is silent.
-                job.folding.leave_round()
-        values = [value for job in resting for value in job.folding.resting_values()]
+            if job.folding.shelf.is_in_striped_round:  # Its driver is silent.
+                job.folding.shelf.set_round(None)
+        values = [value for job in resting for value in job.folding.peak.resting_values()]
         calls = {job.call for job in resting}.union(self._holds.by_call if is_last_resort else ())
         blocks_of = calls.union(job.id for job in resting) - {needy.id, needy.call}
         self._begin_spill(nbytes, values, blocks_of, needy, is_last_resort)

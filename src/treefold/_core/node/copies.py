@@ -1,7 +1,6 @@
 """Fetches other nodes' pieces outside a round, one at a time."""
 
 from ..messages import Copy, JobId
-from ..timings import HEIRS_PATIENCE_S, MOST_PATIENCE_S
 from .commands import Command, FetchPiece, StopCopy, ValueId
 from .ledger import Ledger
 
@@ -34,5 +33,4 @@ class Copies:
         self.value = None
         if self.awaited:
             self.value, copy = self._ledger.reserve(self._job, 0), self.awaited[0]
-            patience_s = HEIRS_PATIENCE_S if copy.attempt else MOST_PATIENCE_S
-            self._commands.append(FetchPiece(self._job, 0, copy.span, copy.source, self.value, patience_s))
+            self._commands.append(FetchPiece(self._job, 0, copy.span, copy.source, self.value, copy.patience_s))

@@ -49,7 +49,7 @@ class Departure:
         folding = job.folding
         if not job.admitted or (job.orders and job.orders.may_leave) or not (folding.running or folding.done()):
             return False
-        headway = (job.traffic.partials_sent, len(folding.pieces))
+        headway = (job.traffic.partials_sent, len(folding.shelf.pieces))
         if job.id not in self._headway or self._headway[job.id][0] != headway:
             self._headway[job.id] = headway, now
         waits_since = min(driver_heard_at, self._headway[job.id][1] if self._items_until < inf else inf)

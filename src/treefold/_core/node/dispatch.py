@@ -164,10 +164,12 @@ class Dispatch:
             warm = None
         if (gpus := warm.gpus if warm else self._gpus.for_new_worker(job)) is None:
             return False
-        kind = "merge" if job.folding.waiting_operands() else step.kind  # or maps would take what that merge needs
+        kind = (
+            "merge" if job.folding.unfinished.waiting_operands() else step.kind
+        )  # or maps would take what that merge needs
         private = max(job.bytes_for(kind) - (warm.private_bytes if warm else 0), 0)
         owed = sum(map(self._budget.owed_bytes, self._workers.busy.values()))
-        if not self._budget.make(nbytes := owed + private + job.folding.output_bytes(step), job, silent, warm):
+        if not self._budget.make(nbytes := owed + private + job.folding.peak.output_bytes(step), job, silent, warm):
             self._budget.spill_for_a_task(nbytes, job, now)
             if job not in silent and self._budget.is_taken_by_lower_tasks(nbytes, job):
                 self._awaited_by = max(self._awaited_by, job.admit.priority)
@@ -179,7 +181,7 @@ class Dispatch:
         return True
 
     def _start_add(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float) -> bool:
-        nbytes = job.folding.output_bytes(step)
+        nbytes = job.folding.peak.output_bytes(step)
         if nbytes and not self._budget.make(nbytes, job, silent):
             return False
         free, task = self._budget.free_bytes(), job.folding.start(step, now)

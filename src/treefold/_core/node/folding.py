@@ -1,9 +1,7 @@
 """One job's tree inside one node: what to map next, what to merge, and what is a finished piece."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import replace
-from itertools import chain, islice
-from math import inf
 from typing import Literal
 
 import msgspec
@@ -11,24 +9,24 @@ import msgspec
 from .. import ranges
 from ..form import Checking, Form
 from ..joining import join_siblings
-from ..messages import Admit, Copy, Doubt, FailedAttempt, Flow, Opinion, Orders, Round, Work, WorkKind
+from ..messages import Admit, Copy, Doubt, FailedAttempt, Opinion, Orders, Work, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandIns
-from ..tree import Span, children, first_span, length, parent, tile
+from ..tree import Span, children, first_span, length, parent
 from .backlog import Backlog
-from .commands import Command, FetchPiece, Publish, SetRound, Task, ValueId
+from .commands import Command, Task, ValueId
 from .copies import Copies
 from .doubts import Doubted, Doubts
 from .evidence import Evidence
 from .ledger import Ledger, least_bytes
 from .pages import Pages
-from .sizing import SMALL_PARTIAL_BYTES, Sizing
-from .steps import Partial, Step, are_numbers, combining, merges_of_pieces, side_bytes, with_makers_of
+from .peak import Peak
+from .shelf import Shelf
+from .sizing import Sizing
+from .steps import Partial, Step, Unfinished, are_numbers, combining, side_bytes, with_makers_of
 
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
 EARLY_SHARE = 1 / 8  # of the bytes in flight that would hold up the maps
-DISK_RATE = 200e6  # bytes a second
-MOST_FETCHES = 32  # of a whole round's pieces at once, since each takes a thread and a connection
 SIDE_BYTES, SIDE_SHARE = 1 << 20, 1 / 64  # sides beyond both go to a worker, since `op` may shrink them
 
 
@@ -37,7 +35,7 @@ class Folding:
         self, admit: Admit, slots: int, usable: int, ledger: Ledger, commands: list[Command], maker: str
     ) -> None:
         self._admit, self._count, self.slots = admit, admit.count, slots
-        self._ledger, self._commands = ledger, commands
+        self._ledger = ledger
         self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
         self.work = Work()
         self.evidence = Evidence(maker * admit.has_on_error, self.work)
@@ -45,22 +43,17 @@ class Folding:
         self.sizing = Sizing(admit, slots, self._spare_bytes, self.work)
         self.pages = Pages(admit, slots, self._spare_bytes, ledger, commands)
         self.backlog = Backlog(admit.count)
-        self.pieces: dict[Span, Partial] = {}
-        self.running: dict[ValueId, Step] = {}
-        self.round: Round | None = None
+        self.shelf = Shelf(admit.job, admit.count, self.backlog, ledger, commands)
+        self.unfinished = unfinished = Unfinished()
+        self.running, self._merges, self._unpaired = unfinished.running, unfinished.merges, unfinished.unpaired
+        self.peak = Peak(
+            admit.count, slots, unfinished, self.shelf, self.doubts, self.pages, self.sizing, self.work, ledger
+        )
         self._mergeable: Ranges = []
-        self._unpaired: dict[Span, tuple[Partial, ...]] = {}
-        """Spans that wait for their siblings. One of several partials also waits to be added up."""
-        self._merges: list[Step] = []
-        self._fetched: dict[Span, Partial] = {}
-        self._fetching: dict[ValueId, Span] = {}
-        self._unfetched: list[Flow] = []
         self._copies = Copies(admit.job, ledger, commands)
         self._awaits_maps = True
-        self._sum_wanted: Span | None = None
         self._most_side_bytes = SIDE_BYTES
         self._probe: Span | None = None
-        self._round_buffers: list[ValueId] = []
         self.timings: list[tuple[int, int, float]] = []
 
     # Events
@@ -68,10 +61,10 @@ class Folding:
     def obey(self, orders: Orders) -> None:
         self.backlog.obey(orders)
         self.evidence.obey(orders)
-        self._set_copies(orders)
-        if orders.round != self.round:
-            self._set_round(orders.round)
-        self._sum_wanted = orders.add
+        self._want_copies(orders.copies)
+        if orders.round != self.shelf.round:
+            self.shelf.set_round(orders.round)
+        self.shelf.sum_wanted = orders.add
         for _, partial, stand_ins, mapped in self.doubts.obey(orders.retry_plan):
             self.evidence.count(stand_ins, mapped)
             self._unpaired[partial.span] = (partial,)
@@ -87,7 +80,7 @@ class Folding:
             self._rethink()
 
     def expects(self, value: ValueId) -> bool:
-        is_fetching = value in self._fetching or value in self.pages.fetching or value == self._copies.value
+        is_fetching = value in self.shelf.fetching or value in self.pages.fetching or value == self._copies.value
         return is_fetching or value in self.running
 
     def fetched(self, value: ValueId, form: Form) -> bool:
@@ -99,10 +92,9 @@ class Folding:
             if form.nbytes != self._copies.awaited[0].form.nbytes:
                 return False
             copy = self._copies.arrived()
-            self._take_in(copy, Partial(copy.span, value, msgspec.structs.replace(copy.form, makers=form.makers)))
-        elif span := self._fetching.pop(value, None):
-            self._fetched[span] = Partial(span, value, form)
-            self._fetch_more()
+            self._take_in(Partial(copy.span, value, msgspec.structs.replace(copy.form, makers=form.makers)))
+        else:
+            self.shelf.fetched(value, form)
         return is_expected
 
     def shorten(self, task: Task, reached: int) -> Task:
@@ -151,7 +143,7 @@ class Folding:
             self._drop_value_of(task)
             return None
         if step.for_round:
-            self._ledger.discard(*(self._fetched.pop(s).value for s in children(step.span) if s in self._fetched))
+            self.shelf.merged(step.span)
             self._publish(Partial(step.span, task.id, form, now))
             self._rethink()
             return None
@@ -198,8 +190,8 @@ class Folding:
 
     def next_merge(self) -> Step | None:
         free = (step for step in reversed(self._merges) if not self.backlog.holds_back(step.span))
-        merge = next(free, None) or self._next_round_merge() or self._wanted_sum() or self._last_merge()
-        if merge and merge.kind == "merge" and self._must_wait_for_merges(2 * self.sizing.mapped_bytes):
+        merge = next(free, None) or self._next_merge_of_pieces()
+        if merge and merge.kind == "merge" and self.peak.must_wait_for_merges(2 * self.sizing.mapped_bytes):
             return None
         return merge if merge and (merge.kind == "add" or self._may_start(merge.span)) else None
 
@@ -210,13 +202,13 @@ class Folding:
         if span is None or len(self._unpaired[span]) == 1:
             return
         step = Step("add", span, self._unpaired[span])
-        is_adding = any(other.kind == step.kind for other in (*self.running.values(), *self._merges))
+        is_adding = any(other.kind == step.kind for other in self.unfinished.steps())
         is_ending = not self.backlog.queue and 2 * len(self.running) <= self.slots
         is_due = (
             is_ending
             or not self.running
-            or self._addable_bytes() > EARLY_SHARE * self.sizing.most_in_flight_bytes()
-            or self.surplus_bytes("map") > 0
+            or self.peak.addable_bytes() > EARLY_SHARE * self.sizing.most_in_flight_bytes()
+            or self.peak.surplus_bytes("map") > 0
         )
         if is_short_of_memory or (is_due and not is_adding):
             del self._unpaired[span]
@@ -224,7 +216,7 @@ class Folding:
 
     def next_map(self, task_s: float) -> Step | None:
         partials = 1 if self.work.dense_bytes else 3  # A worker's merge must find room too.
-        if not self.backlog.queue or self._must_wait_for_merges(partials * self.sizing.mapped_bytes):
+        if not self.backlog.queue or self.peak.must_wait_for_merges(partials * self.sizing.mapped_bytes):
             return None
         if opinion := self.doubts.unanswered().get(span := self.backlog.queue[0]):
             step = Step("map", span, opinion=opinion)
@@ -232,24 +224,6 @@ class Folding:
             span = self.backlog.next_span(self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted)))
             step = Step("map", span, is_probe=span == self._probe and not ranges.contains(self.backlog.unstarted, span))
         return step if self._may_start(span) and not self.awaits_items() else None
-
-    def surplus_bytes(self, kind: str, spilling_bytes: int = 0) -> int:
-        """What has to be merged, or go to disk, before a further task keeps the job within its peak.
-
-        Maps leave room for a merge. As many partials may always wait as do in a serial fold.
-        """
-        each, merges = self.sizing.partial_bytes, sum(step.kind == "merge" for step in self.running.values())
-        for_a_merge = 2 * each  # its result, and the copy of an operand that `op` writes to
-        wanted = each + for_a_merge * (not (self.work.dense_bytes or merges)) if kind == "map" else for_a_merge
-        room = self.sizing.most_stored_bytes() - wanted - merges * each - spilling_bytes
-        if self._ledger.value_bytes + len(self.running) * each <= room:
-            return 0
-        steps = (*self.running.values(), *self._merges)
-        operands = (step.operands for step in steps if not step.for_round)
-        partials = chain(self.pieces.values(), self.doubts.partials, *self._unpaired.values(), *operands)
-        waiting = sum(min(self._ledger.in_memory(one.value), each) for one in partials)  # however one has grown
-        surplus = waiting + sum(min(self.output_bytes(step), each) for step in self.running.values()) - room
-        return min(surplus, waiting + spilling_bytes - (self._count.bit_length() - (kind == "map")) * each)
 
     def is_retry(self, step: Step) -> bool:
         """Whether a failure would count against its work, or its node, beyond an earlier one."""
@@ -260,24 +234,12 @@ class Folding:
     def is_copying(self) -> bool:
         return bool(self._copies.awaited)
 
-    def is_merging(self) -> bool:
-        return any(step.kind != "map" for step in self.running.values())
-
     def awaits_items(self) -> bool:
         """Whether the page of the next item has yet to come."""
         return bool(self.backlog.queue) and self.pages.lacks(self.backlog.queue[0][0])
 
     def has_a_remainder(self, task: Task) -> bool:
         return self._first_span(task) != task.span
-
-    def output_bytes(self, step: Step) -> int:
-        if step.kind == "map":
-            return 0 if step.opinion else self.sizing.mapped_bytes
-        sizes = [operand.form.nbytes for operand in step.operands]
-        if step.kind == "merge":
-            return max(sizes)
-        most = step.operands[0].form.dense_bytes + side_bytes(step.operands)
-        return min(2 * sum(sizes), most) if not step.targets else 0
 
     def start(self, step: Step, now: float) -> Task:
         operands = tuple(operand.value for operand in step.operands)
@@ -286,7 +248,7 @@ class Folding:
             operands = self.pages.operands(step.span)
         elif not step.for_round:
             del self._merges[next(at for at in reversed(range(len(self._merges))) if self._merges[at] is step)]
-        value = self._ledger.reserve(self._admit.job, self.output_bytes(step))
+        value = self._ledger.reserve(self._admit.job, self.peak.output_bytes(step))
         self.running[value] = replace(step, began_at=now, first_task=value)
         spans = tuple(operand.span for operand in step.operands)
         signature = step.operands[0].form.signature if step.kind == "add" else b""
@@ -305,21 +267,11 @@ class Folding:
         mapping = (step.span for step in self.running.values() if step.kind == "map")
         self.pages.stream(self.backlog.queue, mapping, may_map, room)
 
-    def most_pooled_bytes(self) -> float:
-        """Memory is kept for reuse only as far as results in flight could fill it, and within the job's peak."""
-        sizing = self.sizing
-        if sizing.has_large_leaves():
-            return sizing.most_in_flight_bytes() - self._addable_bytes()
-        if sizing.mapped_bytes < SMALL_PARTIAL_BYTES:
-            return inf
-        copied_bytes = sizing.mapped_bytes * sum(step.kind == "merge" for step in self.running.values())
-        return max(sizing.most_stored_bytes() - self._ledger.value_bytes - copied_bytes, 0)
-
     def done(self) -> Ranges:
         """What it holds. A round's merge adds nothing until it ends, since it only borrows other nodes' pieces."""
-        steps = (*self.running.values(), *self._merges)
+        steps = self.unfinished.steps()
         merges = (step.span for step in steps if step.kind != "map" and not step.for_round)
-        return ranges.union(self.pieces, self._unpaired, merges)
+        return ranges.union(self.shelf.pieces, self._unpaired, merges)
 
     def is_unwanted(self, task: Task) -> bool:
         step, backlog = self.running[task.id], self.backlog
@@ -333,35 +285,7 @@ class Folding:
             step.for_round or ranges.intersect([step.span], backlog.wanted)
         )
 
-    def resting_values(self) -> list[ValueId]:
-        """The partials and pages that no task or round is using."""
-        waiting = [operand for step in self._merges for operand in step.operands] + self.doubts.partials
-        in_use = {operand for step in self.running.values() for operand in step.operands}
-        everything = (*self._resting_pieces(), *chain(*self._unpaired.values()), *self._fetched.values(), *waiting)
-        pages = [] if self.running else self.pages.arrived()
-        return [partial.value for partial in everything if partial not in in_use] + pages
-
-    def long_waiting_values(self, now: float) -> list[ValueId]:
-        """The partials that lack a sibling or room to merge, and that have waited for as long as a disk would take."""
-        alone = (partials[0] for partials in self._unpaired.values() if len(partials) == 1)
-        waiting = sorted((*alone, *(() if self.round else self.pieces.values())), key=lambda each: each.made_at)
-        waiting += self.waiting_operands() + self.doubts.partials
-        return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
-
-    def waiting_operands(self) -> list[Partial]:
-        return [operand for step in self._merges if step.kind == "merge" for operand in step.operands]
-
-    def is_in_striped_round(self) -> bool:
-        return bool(self.round and self.round.chunk_bytes)
-
-    def leave_round(self) -> None:
-        self._set_round(None)
-
     # Internals
-
-    def _resting_pieces(self) -> Iterable[Partial]:
-        """A striped round keeps its pieces in memory, even if they are copied to disk."""
-        return () if self.is_in_striped_round() else self.pieces.values()
 
     def _first_span(self, task: Task) -> Span:
         return first_span(*task.span, self._count, self._count)
@@ -388,21 +312,19 @@ class Folding:
             if self.backlog.is_closed or not ranges.contains(self.backlog.wanted, span):
                 self._ledger.discard(self.doubts.held.pop(span).partial.value)
                 self.backlog.changes += 1
-        self._mergeable = ranges.subtract(self.backlog.wanted, ranges.union(self.pieces))
+        self._mergeable = ranges.subtract(self.backlog.wanted, ranges.union(self.shelf.pieces))
         if self.backlog.is_closed:
             running = (step.span for step in self.running.values() if self._awaits_maps)
             self._mergeable = ranges.intersect(self._mergeable, ranges.union(self.done(), running))
-        waiting = [*chain(*(step.operands for step in self._merges), *self._unpaired.values())]
-        self._unpaired, self._merges = {}, []
-        for partial in waiting:
+        for partial in self.unfinished.take_waiting():
             self._settle(partial.span, (partial,))
-        under_way = [step.span for step in (*self.running.values(), *self._merges) if not step.for_round]
+        under_way = [step.span for step in self.unfinished.steps() if not step.for_round]
         probe = self.backlog.retry_plan.probe
         is_due = probe and probe.after >= self.work.last_mapped and probe.item not in under_way
         self._probe = probe.item if probe and is_due else None
-        inherited = (copy.span for copy in self._copies.awaited if copy.attempt)
+        coming = (copy.span for copy in self._copies.awaited)
         asked = [span for span in self.doubts.unanswered() if span not in under_way]
-        begun = ranges.union(self.pieces, self._unpaired, self.doubts.held, under_way, inherited, asked)
+        begun = ranges.union(self.shelf.pieces, self._unpaired, self.doubts.held, under_way, coming, asked)
         self.backlog.refill(begun, self._probe, asked, is_held=self.doubts.are_too_many)
 
     def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
@@ -435,92 +357,26 @@ class Folding:
                     self._merges.append(combining(child, side))
 
     def _publish(self, partial: Partial) -> None:
-        span = partial.span
-        if span in self.pieces:
-            self._ledger.discard(partial.value)
-            return
-        self.pieces[span] = partial
-        self._mergeable = ranges.subtract(self._mergeable, [span])
-        self._commands.append(Publish(self._admit.job, span, partial.value, partial.form.makers))
+        self.shelf.publish(partial)
+        self._mergeable = ranges.subtract(self._mergeable, [partial.span])
 
-    def _set_round(self, plan: Round | None) -> None:
-        self.round = plan
-        self._ledger.discard(*self._fetching, *self._round_buffers)
-        self._round_buffers = [self._ledger.reserve(self._admit.job, plan.buffer_bytes)] if plan else []
-        self._fetching.clear()
-        self._commands.append(SetRound(self._admit.job, plan))
-        inbound = plan.inbound if plan and not plan.chunk_bytes else []
-        self._unfetched = sorted(inbound, key=lambda flow: length(flow.span))[::-1]
-        self._fetch_more()
+    def _want_copies(self, copies: list[Copy]) -> None:
+        done = self.done() if copies else []
+        self._copies.want([copy for copy in copies if not (self.backlog.is_closed or ranges.contains(done, copy.span))])
 
-    def _fetch_more(self) -> None:
-        """The shortest go first. A piece waits only for shorter ones, so no two nodes can wait for each other."""
-        while (plan := self.round) and self._unfetched and len(self._fetching) < MOST_FETCHES:
-            if (flow := self._unfetched.pop()).span not in self._fetched and flow.span not in self.pieces:
-                value = self._ledger.reserve(self._admit.job, 0)
-                self._fetching[value] = flow.span
-                self._commands.append(
-                    FetchPiece(self._admit.job, plan.id, flow.span, flow.peer, value, plan.patience_s)
-                )
-
-    def _set_copies(self, orders: Orders) -> None:
-        done = self.done() if orders.inherited else []
-        copies = [copy for copy in orders.inherited if not ranges.contains(done, copy.span)]
-        copies += [orders.copy] if orders.copy and orders.copy.span not in self.pieces else []
-        self._copies.want([] if self.backlog.is_closed else copies)
-
-    def _take_in(self, copy: Copy, partial: Partial) -> None:
-        begun = ranges.union(self.done(), (step.span for step in self.running.values()))
-        if copy.attempt and not ranges.intersect([copy.span], begun):
-            self._settle(copy.span, (partial,))
-            self.backlog.changes += 1
+    def _take_in(self, copy: Partial) -> None:
+        begun = ranges.union(self.done(), self.doubts.held, (step.span for step in self.running.values()))
+        if ranges.intersect([copy.span], begun):
+            self._publish(copy)
         else:
-            self._publish(partial)
+            self._settle(copy.span, (copy,))
+        self.backlog.changes += 1
         self._rethink()
 
-    def _wanted_sum(self) -> Step | None:
-        span = self._sum_wanted
-        if not span or span in self.pieces or any(step.for_round for step in self.running.values()):
-            return None
-        tiling = tile((each for each in self.pieces if each[1] <= span[1]), span[1], span[0])
-        return Step("add", span, tuple(self.pieces[each] for each in tiling), for_round=True) if tiling else None
-
-    def _last_merge(self) -> Step | None:
-        if not self.backlog.is_closed or any(step.for_round for step in self.running.values()):
-            return None
-        merges = merges_of_pieces(self.pieces, self._count)
-        return next((step for step in merges if not self.backlog.holds_back(step.span)), None)
-
-    def _next_round_merge(self) -> Step | None:
-        # One at a time, because finishing one drops its fetched operands.
-        if not self.round or self.round.chunk_bytes or any(step.for_round for step in self.running.values()):
-            return None
-        for span in self.round.merges:
-            left, right = (self.pieces.get(child) or self._fetched.get(child) for child in children(span))
-            if left and right and span not in self.pieces and not self.backlog.holds_back(span):
-                return Step("merge", span, (left, right), for_round=True)
-        return None
+    def _next_merge_of_pieces(self) -> Step | None:
+        merge = self.shelf.next_merge()
+        return None if merge and any(step.for_round for step in self.running.values()) else merge
 
     def _may_start(self, span: Span) -> bool:
         in_workers = [step.span for step in self.running.values() if step.kind != "add"]
         return not in_workers or not any(item == span or item in in_workers for item in self.backlog.retry_plan.alone)
-
-    def _in_flight_bytes(self) -> int:
-        """The running tasks' results, and what can be merged now, but no partial that waits for a slow item."""
-        steps = (*self.running.values(), *self._merges)
-        sizes = [each.form.nbytes for step in steps if step.kind == "merge" for each in step.operands]
-        sizes += map(self.output_bytes, self.running.values())
-        if not self.work.dense_bytes:  # Workers merge in pairs, so this many wait for a sibling even with even items.
-            sizes += [partials[0].form.nbytes for partials in islice(self._unpaired.values(), self.slots // 2)]
-        # Values that grow as they are merged take their memory whether or not the maps wait.
-        return self._addable_bytes() + sum(min(nbytes, self.sizing.mapped_bytes) for nbytes in sizes)
-
-    def _addable_bytes(self) -> int:
-        """What adds could free now."""
-        adds = (step.operands for step in (*self.running.values(), *self._merges) if step.kind == "add")
-        sizes = ([each.form.nbytes for each in group] for group in (*self._unpaired.values(), *adds) if len(group) > 1)
-        return sum(sum(each) - max(each) for each in sizes)
-
-    def _must_wait_for_merges(self, nbytes: int) -> bool:
-        room = self.sizing.most_in_flight_bytes() - nbytes
-        return self._ledger.value_bytes > room and self.is_merging() and self._in_flight_bytes() > room

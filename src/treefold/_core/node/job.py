@@ -157,7 +157,7 @@ class NodeJob:
     def is_of_use_here(self) -> bool:
         """Not if it has nothing to run, nor while it keeps failing and only tries again now and then."""
         folding, plan = self.folding, self.folding.backlog.retry_plan
-        if not self.may_map or folding.round or folding.is_copying():
+        if not self.may_map or folding.shelf.round or folding.is_copying():
             return True
         is_failing = plan.only_retried or (plan.acknowledged and not folding.work.returned)
         spans = (*(step.span for step in folding.running.values()), *folding.backlog.queue)
@@ -207,7 +207,11 @@ class NodeJob:
 
     def blocked_merge(self) -> Span | None:
         """A merge of the round that has its operands, but no room to start."""
-        step = self.folding.next_merge() if self.admitted and self.folding.round and not self.folding.running else None
+        step = (
+            self.folding.next_merge()
+            if self.admitted and self.folding.shelf.round and not self.folding.running
+            else None
+        )
         return step.span if step and step.for_round else None
 
     def count_waiting(self, seconds: float, running: int, other_cores: int) -> None:
@@ -228,7 +232,7 @@ class NodeJob:
             self.outward_state,
             self.may_map,
             self.has_inputs,
-            len(folding.pieces),
+            len(folding.shelf.pieces),
             bool(folding.backlog.unstarted),
             self.broken[-1:],
             folding.backlog.changes,
@@ -255,7 +259,7 @@ class NodeJob:
             state=self.outward_state,
             may_map=self.may_map,
             has_inputs=self.has_inputs,
-            pieces=[(span, piece.form) for span, piece in folding.pieces.items()],
+            pieces=[(span, piece.form) for span, piece in folding.shelf.pieces.items()],
             unstarted=backlog.unstarted,
             mapping=ranges.subtract(mapping, ranges.union(task.span for task in running if task.stopping_s >= STOP_S)),
             done=folding.done() if self.admitted else [],

@@ -1,7 +1,7 @@
 """The partials of a job inside a node, and the tasks that could make more."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from msgspec.structs import replace
@@ -44,6 +44,33 @@ class Step:
         """The operands that an add could overwrite with its sum."""
         dense = (operand.value for operand in self.operands if not (operand.form.sparse or operand.form.side_bytes))
         return list(dense) if self.kind == "add" and not self.for_round else []
+
+
+@dataclass
+class Unfinished:
+    """A job's work between its items and its pieces."""
+
+    running: dict[ValueId, Step] = field(default_factory=dict)
+    merges: list[Step] = field(default_factory=list)
+    """Those that have their operands, and have yet to start."""
+    unpaired: dict[Span, tuple[Partial, ...]] = field(default_factory=dict)
+    """Spans that wait for their siblings. One of several partials also waits to be added up."""
+
+    def steps(self) -> tuple[Step, ...]:
+        return *self.running.values(), *self.merges
+
+    def is_merging(self) -> bool:
+        return any(step.kind != "map" for step in self.running.values())
+
+    def waiting_operands(self) -> list[Partial]:
+        return [operand for step in self.merges if step.kind == "merge" for operand in step.operands]
+
+    def take_waiting(self) -> list[Partial]:
+        """All the partials that no task is using."""
+        groups = (*(step.operands for step in self.merges), *self.unpaired.values())
+        self.merges.clear()
+        self.unpaired.clear()
+        return [partial for group in groups for partial in group]
 
 
 def side_bytes(partials: tuple[Partial, ...]) -> int:

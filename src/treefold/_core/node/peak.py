@@ -1,0 +1,111 @@
+"""What one job's partials take of a node's memory, whether a further task fits its peak, and what may go to disk."""
+
+from dataclasses import dataclass
+from itertools import chain, islice
+from math import inf
+
+from ..messages import Work
+from .commands import ValueId
+from .doubts import Doubts
+from .ledger import Ledger
+from .pages import Pages
+from .shelf import Shelf
+from .sizing import SMALL_PARTIAL_BYTES, Sizing
+from .steps import Step, Unfinished, side_bytes
+
+DISK_RATE = 200e6  # bytes a second
+
+
+@dataclass
+class Peak:
+    _count: int
+    _slots: int
+    _unfinished: Unfinished
+    _shelf: Shelf
+    _doubts: Doubts
+    _pages: Pages
+    _sizing: Sizing
+    _work: Work
+    _ledger: Ledger
+
+    def output_bytes(self, step: Step) -> int:
+        if step.kind == "map":
+            return 0 if step.opinion else self._sizing.mapped_bytes
+        sizes = [operand.form.nbytes for operand in step.operands]
+        if step.kind == "merge":
+            return max(sizes)
+        most = step.operands[0].form.dense_bytes + side_bytes(step.operands)
+        return min(2 * sum(sizes), most) if not step.targets else 0
+
+    def surplus_bytes(self, kind: str, spilling_bytes: int = 0) -> int:
+        """What has to be merged, or go to disk, before a further task keeps the job within its peak.
+
+        Maps leave room for a merge. As many partials may always wait as do in a serial fold.
+        """
+        each, merges = (
+            self._sizing.partial_bytes,
+            sum(step.kind == "merge" for step in self._unfinished.running.values()),
+        )
+        for_a_merge = 2 * each  # its result, and the copy of an operand that `op` writes to
+        wanted = each + for_a_merge * (not (self._work.dense_bytes or merges)) if kind == "map" else for_a_merge
+        room = self._sizing.most_stored_bytes() - wanted - merges * each - spilling_bytes
+        if self._ledger.value_bytes + len(self._unfinished.running) * each <= room:
+            return 0
+        steps = self._unfinished.steps()
+        operands = (step.operands for step in steps if not step.for_round)
+        partials = chain(
+            self._shelf.pieces.values(), self._doubts.partials, *self._unfinished.unpaired.values(), *operands
+        )
+        waiting = sum(min(self._ledger.in_memory(one.value), each) for one in partials)  # however one has grown
+        surplus = waiting + sum(min(self.output_bytes(step), each) for step in self._unfinished.running.values()) - room
+        return min(surplus, waiting + spilling_bytes - (self._count.bit_length() - (kind == "map")) * each)
+
+    def most_pooled_bytes(self) -> float:
+        """Memory is kept for reuse only as far as results in flight could fill it, and within the job's peak."""
+        sizing = self._sizing
+        if sizing.has_large_leaves():
+            return sizing.most_in_flight_bytes() - self.addable_bytes()
+        if sizing.mapped_bytes < SMALL_PARTIAL_BYTES:
+            return inf
+        copied_bytes = sizing.mapped_bytes * sum(step.kind == "merge" for step in self._unfinished.running.values())
+        return max(sizing.most_stored_bytes() - self._ledger.value_bytes - copied_bytes, 0)
+
+    def resting_values(self) -> list[ValueId]:
+        """The partials and pages that no task or round is using."""
+        waiting = [operand for step in self._unfinished.merges for operand in step.operands] + self._doubts.partials
+        in_use = {operand for step in self._unfinished.running.values() for operand in step.operands}
+        # A striped round keeps its pieces in memory, even if they are copied to disk.
+        pieces = () if self._shelf.is_in_striped_round else self._shelf.pieces.values()
+        everything = (*pieces, *chain(*self._unfinished.unpaired.values()), *self._shelf.borrowed.values(), *waiting)
+        pages = [] if self._unfinished.running else self._pages.arrived()
+        return [partial.value for partial in everything if partial not in in_use] + pages
+
+    def long_waiting_values(self, now: float) -> list[ValueId]:
+        """The partials that lack a sibling or room to merge, and that have waited for as long as a disk would take."""
+        alone = (partials[0] for partials in self._unfinished.unpaired.values() if len(partials) == 1)
+        waiting = sorted(
+            (*alone, *(() if self._shelf.round else self._shelf.pieces.values())), key=lambda each: each.made_at
+        )
+        waiting += self._unfinished.waiting_operands() + self._doubts.partials
+        return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
+
+    def addable_bytes(self) -> int:
+        """What adds could free now."""
+        adds = (step.operands for step in self._unfinished.steps() if step.kind == "add")
+        groups = (*self._unfinished.unpaired.values(), *adds)
+        sizes = ([each.form.nbytes for each in group] for group in groups if len(group) > 1)
+        return sum(sum(each) - max(each) for each in sizes)
+
+    def must_wait_for_merges(self, nbytes: int) -> bool:
+        room = self._sizing.most_in_flight_bytes() - nbytes
+        return self._ledger.value_bytes > room and self._unfinished.is_merging() and self._in_flight_bytes() > room
+
+    def _in_flight_bytes(self) -> int:
+        """The running tasks' results, and what can be merged now, but no partial that waits for a slow item."""
+        steps = self._unfinished.steps()
+        sizes = [each.form.nbytes for step in steps if step.kind == "merge" for each in step.operands]
+        sizes += map(self.output_bytes, self._unfinished.running.values())
+        if not self._work.dense_bytes:  # Workers merge in pairs, so this many wait for a sibling even with even items.
+            sizes += [each[0].form.nbytes for each in islice(self._unfinished.unpaired.values(), self._slots // 2)]
+        # Values that grow as they are merged take their memory whether or not the maps wait.
+        return self.addable_bytes() + sum(min(nbytes, self._sizing.mapped_bytes) for nbytes in sizes)

@@ -1,0 +1,85 @@
+"""A node's finished pieces of one job, and what its driver has it do with them: rounds and sums."""
+
+from ..form import Form
+from ..messages import Flow, JobId, Round
+from ..tree import Span, children, length, tile
+from .backlog import Backlog
+from .commands import Command, FetchPiece, Publish, SetRound, ValueId
+from .ledger import Ledger
+from .steps import Partial, Step, merges_of_pieces
+
+MOST_FETCHES = 32  # of a whole round's pieces at once, since each takes a thread and a connection
+
+
+class Shelf:
+    def __init__(self, job: JobId, count: int, backlog: Backlog, ledger: Ledger, commands: list[Command]) -> None:
+        self._job, self._count, self._backlog, self._ledger, self._commands = job, count, backlog, ledger, commands
+        self.pieces: dict[Span, Partial] = {}
+        self.round: Round | None = None
+        self.sum_wanted: Span | None = None
+        self.borrowed: dict[Span, Partial] = {}
+        """Other nodes' pieces, each until a round's merge has used it."""
+        self.fetching: dict[ValueId, Span] = {}
+        self._unfetched: list[Flow] = []
+        self._buffers: list[ValueId] = []
+
+    @property
+    def is_in_striped_round(self) -> bool:
+        return bool(self.round and self.round.chunk_bytes)
+
+    def publish(self, partial: Partial) -> None:
+        if partial.span in self.pieces:
+            self._ledger.discard(partial.value)
+        else:
+            self.pieces[partial.span] = partial
+            self._commands.append(Publish(self._job, partial.span, partial.value, partial.form.makers))
+
+    def set_round(self, plan: Round | None) -> None:
+        self.round = plan
+        self._ledger.discard(*self.fetching, *self._buffers)
+        self._buffers = [self._ledger.reserve(self._job, plan.buffer_bytes)] if plan else []
+        self.fetching.clear()
+        self._commands.append(SetRound(self._job, plan))
+        inbound = plan.inbound if plan and not plan.chunk_bytes else []
+        self._unfetched = sorted(inbound, key=lambda flow: length(flow.span))[::-1]
+        self._fetch_more()
+
+    def fetched(self, value: ValueId, form: Form) -> None:
+        if span := self.fetching.pop(value, None):
+            self.borrowed[span] = Partial(span, value, form)
+            self._fetch_more()
+
+    def merged(self, span: Span) -> None:
+        self._ledger.discard(*(self.borrowed.pop(each).value for each in children(span) if each in self.borrowed))
+
+    def next_merge(self) -> Step | None:
+        """Only one may run at a time, because finishing one drops its borrowed operands."""
+        return self._round_merge() or self._wanted_sum() or self._last_merge()
+
+    def _fetch_more(self) -> None:
+        """The shortest go first. A piece waits only for shorter ones, so no two nodes can wait for each other."""
+        while (plan := self.round) and self._unfetched and len(self.fetching) < MOST_FETCHES:
+            if (flow := self._unfetched.pop()).span not in self.borrowed and flow.span not in self.pieces:
+                value = self._ledger.reserve(self._job, 0)
+                self.fetching[value] = flow.span
+                self._commands.append(FetchPiece(self._job, plan.id, flow.span, flow.peer, value, plan.patience_s))
+
+    def _round_merge(self) -> Step | None:
+        for span in self.round.merges if self.round and not self.round.chunk_bytes else ():
+            left, right = (self.pieces.get(child) or self.borrowed.get(child) for child in children(span))
+            if left and right and span not in self.pieces and not self._backlog.holds_back(span):
+                return Step("merge", span, (left, right), for_round=True)
+        return None
+
+    def _wanted_sum(self) -> Step | None:
+        if not (span := self.sum_wanted) or span in self.pieces:
+            return None
+        tiling = tile((each for each in self.pieces if each[1] <= span[1]), span[1], span[0])
+        return Step("add", span, tuple(self.pieces[each] for each in tiling), for_round=True) if tiling else None
+
+    def _last_merge(self) -> Step | None:
+        """A node that is leaving makes its pieces as few as it can."""
+        if not self._backlog.is_closed:
+            return None
+        merges = merges_of_pieces(self.pieces, self._count)
+        return next((step for step in merges if not self._backlog.holds_back(step.span)), None)
