@@ -8,7 +8,6 @@ import ctypes
 import functools
 import gzip
 import importlib
-import inspect
 import io
 import logging.handlers
 import multiprocessing
@@ -35,8 +34,8 @@ import treefold
 from tests.memory.gauge import wait_until
 from treefold._driver import stages
 from treefold._launch.local import LocalNodes
+from treefold._supervision.protocol import CLOSE_FILES
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*Close it in each item")
 GFORTRANS = [*Path(np.__file__).parent.parent.glob("*.libs/libgfortran*.so.5*")]
 
 
@@ -96,6 +95,7 @@ def warm():
 def test_files_are_whole_when_the_result_comes(warm, tmp_path, folder, kind, is_submitted, has_checkpoint):
     write = functools.partial(WRITERS[kind], str(folder))
     options = {"checkpoint": tmp_path / "saved" if has_checkpoint else None, "scratch": [own_archive, own_gzip]}
+    options["ignore_files"] = [folder] * has_checkpoint
     call = (lambda item: (write(item), item)[1]), operator.add, range(6)
     assert (warm.submit(*call, **options).result() if is_submitted else warm.map_reduce(*call, **options)) == 15
     assert written(folder) == [*range(6)]
@@ -248,7 +248,9 @@ def test_another_callers_short_jobs_keep_no_checkpointed_calls_file_open(tmp_pat
         treefold.Cluster(nodes.address, key=key) as cluster,
         treefold.Cluster(nodes.address, key=key) as other,
     ):
-        job = cluster.submit(write, operator.add, range(6), checkpoint=tmp_path / "saved", timeout=100)
+        job = cluster.submit(
+            write, operator.add, range(6), checkpoint=tmp_path / "saved", ignore_files=[folder], timeout=100
+        )
         while not job.done():
             other.map_reduce(abs, max, range(2))
         assert job.result() == 15
@@ -293,7 +295,10 @@ def test_progress_goes_on_until_the_files_are_closed(warm, tmp_path, folder, has
         shown.append(written(folder) if progress.phase == "done" else None)
 
     shown, options = [], {"checkpoint": tmp_path / "saved" if has_checkpoint else None, "scratch": [own_archive]}
-    assert warm.map_reduce(write, operator.add, range(6), progress=note, **options) == 15
+    assert (
+        warm.map_reduce(write, operator.add, range(6), progress=note, ignore_files=[folder] * has_checkpoint, **options)
+        == 15
+    )
     assert shown == [None] * (len(shown) - 1) + [[*range(6)]]
 
 
@@ -517,6 +522,17 @@ class Tee(io.TextIOBase):
         self.file, self.write = file, file.write
 
 
+class Log:
+    def __init__(self, path):
+        self.file = open(path, "wb")  # noqa: SIM115
+
+    def write(self, text):
+        self.file.write(text)
+
+    def __del__(self):
+        self.file.close()
+
+
 def fortran_unit(path):
     """What gfortran makes of `open(newunit=u, file=path)` and `call fputc(u, c)`, with a wheel's runtime."""
     runtime, name, unit = ctypes.CDLL(str(GFORTRANS[0])), ctypes.create_string_buffer(path.encode()), ctypes.c_int()
@@ -553,6 +569,10 @@ def own_plain(folder, kind):
     if kind == "wrapper":
         tee = Tee(open(path, "w"))  # noqa: SIM115
         return lambda text: tee.write(text.decode())
+    if kind == "closing finalizer":
+        return Log(path).write
+    if kind == "without open":
+        return io.BufferedWriter(io.FileIO(path, "w")).write
     if kind == "unused gzip":
         unused = gzip.open(f"{folder}/../errors.gz", "wt")  # noqa: SIM115
         return lambda text: (unused, own_plain(folder, "open")(text))
@@ -583,16 +603,13 @@ def killed_once_in_the_last(write, folder):
     "kind",
     [
         "open",
-        "bare",
-        "dup",
         "wrapper",
+        "closing finalizer",
+        "without open",
         "log",
         "C",
-        "unused C",
-        "unbuffered C",
         "unused gzip",
         "server",
-        "database",
         "FortranFile",
         pytest.param("gfortran", marks=pytest.mark.skipif(not GFORTRANS, reason="no wheel has brought libgfortran")),
     ],
@@ -650,16 +667,6 @@ def test_a_job_fails_if_a_finished_items_output_went_with_its_worker(one_worker,
         one_worker.submit(*call, **options).result() if is_submitted else one_worker.map_reduce(*call, **options)
 
 
-def test_no_item_is_saved_before_its_output_is(one_worker, tmp_path, folder, caplog):
-    def write(item):
-        own_gzip(str(folder)).write(f"{item}\n")
-        return item
-
-    assert one_worker.map_reduce(write, max, range(6), scratch=[own_gzip], checkpoint=tmp_path / "saved") == 5
-    assert one_worker.last_report.items_saved == 0
-    assert "Close it in each item" in caplog.text
-
-
 def test_a_job_fails_if_such_output_went_with_its_node(tmp_path, folder):
     def write(item):
         own_gzip(str(folder)).write(f"{item}\n")
@@ -693,7 +700,7 @@ def test_the_loser_of_a_speculation_closes_its_files(tmp_path, folder, kind):
         if len(done()) == 2:
             with contextlib.suppress(FileExistsError):
                 (tmp_path / "slow").touch(exist_ok=False)
-                time.sleep(600)
+                until_given_up()
         time.sleep(0.1)
         write(str(folder), item)
         done().append(item)
@@ -722,8 +729,8 @@ own_batches = functools.cache(Batches)
 
 
 def until_given_up():
-    """The worker has been told to end, and has put that off, once it handles its timer's signal."""
-    wait_until(lambda: inspect.ismethod(signal.getsignal(signal.SIGALRM)))
+    worker = signal.getsignal(CLOSE_FILES).__self__
+    wait_until(lambda: worker._is_to_end)
 
 
 def in_mid_flush(folder, item, is_slow):
@@ -748,11 +755,20 @@ def in_a_local(folder, item, is_slow):
     put(folder, [*rows, f"{item}\n"])
 
 
+def leaving_no_gap(folder, item, is_slow):
+    rows = take(folder)
+    put(folder, [""] * len(rows))
+    if is_slow:
+        until_given_up()
+    take(folder)
+    put(folder, [*rows, f"{item}\n"])
+
+
 def after_a_flush(folder, item, is_slow):
     put(folder, [f"{item}\n"])
     if is_slow:
-        operator.methodcaller("flush")(own_batches(folder))
-        time.sleep(600)
+        own_batches(folder).flush()
+        until_given_up()
 
 
 def in_a_thread(folder, item, is_slow):
@@ -770,18 +786,12 @@ def in_a_pool(folder, item, is_slow):
     own_pipe(folder).write(f"{item}\n")
     if is_slow:
         with multiprocessing.get_context("fork").Pool(1) as pool:
-            pool.apply(time.sleep, (600,))
+            pool.apply_async(time.sleep, (600,))
+            until_given_up()
 
 
-def in_a_read(folder, item, is_slow):
-    own_gzip(folder).write(f"{item}\n")
-    if is_slow:
-        with open(os.pipe()[0], "rb") as pipe:
-            gzip.GzipFile(fileobj=pipe).read()
-
-
-@pytest.mark.parametrize("write", [in_mid_flush, in_a_local, after_a_flush, in_a_thread, in_a_pool, in_a_read])
-def test_it_loses_nothing_wherever_it_has_stalled(tmp_path, folder, write):
+@pytest.mark.parametrize("write", [in_mid_flush, in_a_local, after_a_flush, in_a_thread, in_a_pool, leaving_no_gap])
+def test_it_loses_nothing_wherever_it_is_given_up(tmp_path, folder, write):
     done = functools.cache(lambda: [])
 
     def fn(item):

@@ -211,7 +211,8 @@ class Links:
             if what := told.lost.get(call) or (node in self._ended and unfinished):
                 raise JobError(
                     f"fn left {what} open, and a worker was lost before it had closed that, or failed to. What finished"
-                    " items wrote to it may be gone. Close each file in the item that writes it, or return the values."
+                    " items wrote to it may be gone. Close each file in the item that writes it, open it read-only,"
+                    " or list it in ignore_files=."
                 )
             if unfinished:
                 self._listener.warn(f"fn left {unfinished} open, which is incomplete until its node answers again")

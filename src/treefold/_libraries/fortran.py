@@ -24,10 +24,11 @@ def runtimes() -> list[ctypes.CDLL]:
     return found
 
 
-def flush(runtime: ctypes.CDLL, fd: int) -> None:
-    """As `inquire(file=..., number=unit)` and `flush(unit)`. `call flush()` would pass over those of `newunit=`."""
+def flush(runtime: ctypes.CDLL, fd: int) -> bool:
+    """False if the runtime has no unit for that file. `call flush()` would pass over those of `newunit=`."""
     unit, path = ctypes.c_int(-1), ctypes.create_string_buffer(b"/proc/self/fd/%d" % fd)
     question = _INQUIRE.pack(_HAS_NUMBER | _HAS_FILE, ctypes.addressof(unit), ctypes.addressof(path), len(path.value))
     runtime._gfortran_st_inquire(ctypes.create_string_buffer(question))
     if unit.value != -1:
         runtime._gfortran_st_flush(ctypes.create_string_buffer(_FLUSH.pack(unit.value)))
+    return unit.value != -1

@@ -1,7 +1,5 @@
 """Which libraries write files where Python's audit events do not show it."""
 
-import contextlib
-import io
 import sys
 from typing import Any
 
@@ -39,19 +37,16 @@ _BUFFERING = frozenset({"gzip", "bz2", "lzma", "compression", "zipfile", "tarfil
 """Their objects around one of Python's files complete it only as they are closed."""
 NATIVE_BUFFERING = frozenset({"h5py", "netCDF4", "tables", "pyarrow"})
 """So do these, with descriptors of their own."""
-SIGNATURES = (b"\x89HDF", b"CDF\1", b"CDF\2", b"CDF\5")
-"""How the files of the HDF5 and netCDF libraries begin."""
+_PASSING_ON = ("_io", "io", "codecs", "logging", "tempfile", "tqdm", "scipy.io._fortran")
+"""Their objects around one of Python's files hold nothing back."""
 
 
 def is_buffering(module: str) -> bool:
     return any(f"{module}.".startswith(f"{each}.") for each in _BUFFERING)
 
 
-def is_a_reader(file: Any) -> bool:
-    """For an object of those libraries."""
-    with contextlib.suppress(AttributeError, OSError, ValueError):
-        return not file.writable() if isinstance(file, io.IOBase) else bool(file.mode == "r")
-    return False
+def passes_writes_on(module: str) -> bool:
+    return any(f"{module}.".startswith(f"{each}.") for each in _PASSING_ON)
 
 
 def descriptor_of_a_tar_stream(each: Any) -> int | None:

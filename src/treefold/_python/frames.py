@@ -4,11 +4,10 @@ import fnmatch
 import functools
 import os
 import sys
-import threading
 import traceback
 import types
 from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
 _SETDEFAULT = os._Environ.setdefault.__code__
 
@@ -51,24 +50,6 @@ def running_globals() -> list[dict[str, Any]]:
 def running_code() -> list[tuple[object, types.CodeType]]:
     """Of each function that this thread is in, with its module's name."""
     return [(frame.f_globals.get("__name__"), frame.f_code) for frame, _ in traceback.walk_stack(sys._getframe(1))]
-
-
-class Call(NamedTuple):
-    module: str
-    names: tuple[str, ...]
-    """The globals and attributes that its code mentions."""
-    owner: Callable[[], Any]
-    """Gives its `self`, or None."""
-
-
-def calls_of_all_threads() -> list[list[Call]]:
-    """This thread's come first. Each list begins with the outermost call."""
-
-    def call(frame: types.FrameType) -> Call:
-        return Call(str(frame.f_globals.get("__name__")), frame.f_code.co_names, lambda: frame.f_locals.get("self"))
-
-    others = [frame for thread, frame in sys._current_frames().items() if thread != threading.get_ident()]
-    return [[call(frame) for frame, _ in traceback.walk_stack(top)][::-1] for top in (sys._getframe(2), *others)]
 
 
 def add_to_recursion_limit(frames: int) -> None:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from treefold._libraries.open_files import mappings
 
-_NOT_DATA = ("/proc/", "/sys/", "/dev/", f"{sys.prefix}/lib/")
+_NOT_DATA = ("/proc/", "/sys/", f"{sys.prefix}/lib/")
 Descriptors = dict[int, os.stat_result]
 
 
@@ -24,6 +24,9 @@ class Handle(NamedTuple):
             return os.path.samestat(os.fstat(self.fd), self.status)
         except OSError:
             return False
+
+    def path(self) -> str:
+        return os.readlink(f"/proc/self/fd/{self.fd}")
 
     def is_a_file(self) -> bool:
         return stat.S_ISREG(self.status.st_mode)

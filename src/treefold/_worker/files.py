@@ -35,6 +35,11 @@ class _TrackedOpen:
         return opened
 
 
+def flush_from_now_on(opened: list[Any]) -> None:
+    """They may have been made without `open`."""
+    _written.update(opened)
+
+
 def count_holders() -> int:
     """It changes when a task wraps one of them, as in a `GzipFile`."""
     return total_references([*_written])

@@ -77,7 +77,7 @@ class Runner:
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self.looks = Looks(self._manifest.standpoint, ask)
-        self.open_files = OpenFiles()
+        self.open_files = OpenFiles(self._manifest.ignored_files)
         self.builds = BuildCheck(self._manifest.builds, ask)
         self._variables = variables
         self._replaced: ranges.Ranges = []

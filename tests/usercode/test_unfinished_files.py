@@ -1,0 +1,173 @@
+"""A file that is open for writing, and that treefold cannot flush, is unfinished. No other descriptor is."""
+
+import contextlib
+import ctypes
+import functools
+import importlib
+import mmap
+import operator
+import os
+import select
+import socket
+import sqlite3
+import tempfile
+import time
+import wave
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import treefold
+from tests.usercode.test_files_left_open import BUFFERED, killed_once_in_the_last, own_plain, written
+
+IN_ORDER = {"scratch": True, "costs": [1] * 6}
+
+
+@pytest.fixture
+def folder(tmp_path):
+    (folder := tmp_path / "out").mkdir()
+    return folder
+
+
+@functools.cache
+def own_zlib_file(folder):
+    zlib = ctypes.CDLL("libz.so.1")
+    zlib.gzopen.restype = ctypes.c_void_p
+    return functools.partial(zlib.gzputs, ctypes.c_void_p(zlib.gzopen(f"{folder}/{os.getpid()}.gz".encode(), b"w")))
+
+
+@functools.cache
+def own_wave(folder):
+    file = wave.open(f"{folder}/{os.getpid()}", "wb")  # noqa: SIM115
+    file.setparams((1, 1, 8000, 0, "NONE", ""))
+    return file
+
+
+class Printer(list):
+    def __init__(self, folder):
+        self.file = open(f"{folder}/{os.getpid()}", "w")  # noqa: SIM115
+
+    def __del__(self):
+        print(*self, file=self.file)
+
+
+own_printer = functools.cache(Printer)
+UNKNOWN_BUFFERS = {
+    "a C library's": lambda folder, item: own_zlib_file(folder)(b"%d " % item),
+    "a Python library's": lambda folder, item: own_wave(folder).writeframesraw(bytes([item])),
+    "a finalizer that prints": lambda folder, item: own_printer(folder).append(item),
+}
+
+
+@pytest.mark.parametrize("kind", UNKNOWN_BUFFERS)
+def test_a_job_fails_if_an_unknown_buffer_went_with_its_worker(one_worker, folder, kind):
+    fn = killed_once_in_the_last(UNKNOWN_BUFFERS[kind], folder)
+    with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
+        one_worker.map_reduce(fn, operator.add, range(6), **IN_ORDER)
+
+
+@pytest.mark.parametrize("kind", ["bare", "dup", "unused C", "unbuffered C", "database"])
+def test_one_that_holds_nothing_back_survives_once_its_file_is_ignored(one_worker, folder, kind):
+    fn = killed_once_in_the_last(lambda folder, item: own_plain(folder, kind)(b"%d " % item), folder)
+    assert one_worker.map_reduce(fn, operator.add, range(6), ignore_files=[folder.parent], **IN_ORDER) == 15
+    assert {*written(folder)} == {*range(6)}
+    (folder.parent / "killed").unlink()
+    with pytest.raises(treefold.JobError, match=f"{folder.parent}.*ignore_files="):
+        one_worker.map_reduce(fn, operator.add, range(6), ignore_files=[folder / "other"], **IN_ORDER)
+
+
+def deleted(inputs):
+    descriptor, path = tempfile.mkstemp(dir=inputs)
+    os.remove(path)
+    return descriptor
+
+
+def in_a_cache(inputs):
+    os.environ["CUDA_CACHE_PATH"] = str(inputs)
+    return os.open(inputs / "model", os.O_RDWR)
+
+
+def with_torch(_):
+    torch = importlib.import_module("torch")
+    loader = torch.utils.data.DataLoader(torch.ones(4), num_workers=1, generator=torch.Generator())
+    return [*loader], torch.ones(4).share_memory_()
+
+
+def with_devito(_):
+    devito = importlib.import_module("devito")
+    u = devito.TimeFunction(name="u", grid=devito.Grid(shape=(8, 8)))
+    return devito.Operator(devito.Eq(u.forward, u + 1)).apply(time_M=2)
+
+
+NO_OUTPUT = {
+    "device": lambda _: os.open("/dev/zero", os.O_RDWR),
+    "pipe": lambda _: os.pipe(),
+    "socket": lambda _: socket.socketpair(),
+    "events": lambda _: select.epoll(),
+    "memfd": lambda _: ctypes.CDLL(None).memfd_create(b"kernel", 0),
+    "deleted": deleted,
+    "temporary": lambda _: tempfile.mkstemp(),
+    "cache": in_a_cache,
+    "memory map": lambda inputs: mmap.mmap(os.open(inputs / "model", os.O_RDWR), 0),
+    "reader": lambda inputs: os.open(inputs / "model", os.O_RDONLY),
+    "read-only database": lambda inputs: sqlite3.connect(f"file:{inputs}/model?mode=ro", uri=True),
+}
+LIBRARIES = {
+    "h5py": lambda inputs: importlib.import_module("h5py").File(inputs / "model"),
+    "torch": with_torch,
+    "jax": lambda _: importlib.import_module("jax").jit(lambda x: x * 2)(1.0),
+    "numba": lambda _: importlib.import_module("numba").njit(parallel=True)(lambda x: (x * 2).sum())(np.ones(4)),
+    "devito": with_devito,
+}
+
+
+@pytest.mark.parametrize("kind", NO_OUTPUT | LIBRARIES)
+def test_a_job_with_no_output_saves_its_work_and_survives_its_worker(one_worker, tmp_path, folder, kind):
+    library = kind in LIBRARIES and pytest.importorskip(kind)
+    (folder / "model").write_bytes(bytes(8))
+    if kind == "h5py":
+        library.File(folder / "model", "w").close()
+    make, kept = (NO_OUTPUT | LIBRARIES)[kind], []
+    fn = killed_once_in_the_last(lambda *_: kept or kept.append(make(folder)), folder)
+    assert one_worker.map_reduce(fn, operator.add, range(6), checkpoint=tmp_path / "saved", **IN_ORDER) == 15
+    assert (tmp_path / "killed").exists()
+    assert one_worker.last_report.items_saved == 6
+
+
+@pytest.mark.parametrize("kind", ["gzip", "finalizer", "pipe", "a C library's"])
+def test_a_checkpoint_that_could_save_nothing_is_refused_at_the_first_task(one_worker, tmp_path, folder, kind):
+    def fn(item):
+        (BUFFERED | UNKNOWN_BUFFERS)[kind](str(folder), item)
+        (tmp_path / f"mapped {item}").touch()
+        return item
+
+    options = {"scratch": True, "checkpoint": tmp_path / "saved", "on_error": lambda *_: 0}
+    with pytest.raises(treefold.JobError, match=r"could save nothing.*ignore_files="):
+        one_worker.map_reduce(fn, max, range(64), **options)
+    assert one_worker.last_report.items_saved == 0
+    assert not (tmp_path / "mapped 63").exists()
+
+
+def test_with_the_file_ignored_it_saves_and_the_file_is_still_closed(one_worker, tmp_path, folder):
+    options = {"scratch": True, "checkpoint": tmp_path / "saved", "ignore_files": [folder / "*.gz"]}
+    assert one_worker.map_reduce(functools.partial(BUFFERED["gzip"], str(folder)), max, range(6), **options) == 2
+    assert one_worker.last_report.items_saved == 6
+    assert written(folder) == [*range(6)]
+
+
+def test_a_loser_that_never_ends_its_item_fails_the_job(tmp_path, folder):
+    done = []
+
+    def fn(item):
+        if len(done) == 2:
+            with contextlib.suppress(FileExistsError):
+                Path(tmp_path, "slow").touch(exist_ok=False)
+                time.sleep(600)
+        time.sleep(0.1)
+        done.append(BUFFERED["gzip"](str(folder), item))
+        return item
+
+    refusal = pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item")
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster, refusal:
+        cluster.map_reduce(fn, operator.add, range(40), scratch=True, speculate=True, timeout=120)
