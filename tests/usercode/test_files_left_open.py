@@ -166,6 +166,7 @@ class Writer:
 
     def close(self):
         os.write(self._file, "".join(self._lines).encode())
+        os.close(self._file)
 """
 SURVEY = """
 import atexit, functools, os, tables_writer
@@ -828,7 +829,9 @@ def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, fold
             assert job.result() == 28
         finally:
             os.kill(node, signal.SIGCONT)
-        wait_until(lambda: not cluster._session.links.unfinished_output(job.id))
+        wait_until(
+            lambda: not any(each.lost or each.unfinished for each in [*cluster._session.links._outputs.values()])
+        )
     assert {*written(folder)} == {*range(8)}
 
 

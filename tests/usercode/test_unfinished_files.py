@@ -1,5 +1,6 @@
 """A file that is open for writing, and that treefold cannot flush, is unfinished. No other descriptor is."""
 
+import atexit
 import contextlib
 import ctypes
 import functools
@@ -13,13 +14,12 @@ import sqlite3
 import tempfile
 import time
 import wave
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import treefold
-from tests.usercode.test_files_left_open import BUFFERED, killed_once_in_the_last, own_plain, written
+from tests.usercode.test_files_left_open import BUFFERED, killed_once_in_the_last, own_plain, until_given_up, written
 
 IN_ORDER = {"scratch": True, "costs": [1] * 6}
 
@@ -30,11 +30,20 @@ def folder(tmp_path):
     return folder
 
 
-@functools.cache
-def own_zlib_file(folder):
-    zlib = ctypes.CDLL("libz.so.1")
-    zlib.gzopen.restype = ctypes.c_void_p
-    return functools.partial(zlib.gzputs, ctypes.c_void_p(zlib.gzopen(f"{folder}/{os.getpid()}.gz".encode(), b"w")))
+class ZlibFile:
+    def __init__(self, folder):
+        zlib = ctypes.CDLL("libz.so.1")
+        zlib.gzopen.restype = ctypes.c_void_p
+        file = ctypes.c_void_p(zlib.gzopen(f"{folder}/{os.getpid()}.gz".encode(), b"w"))
+        self.put, self.end = functools.partial(zlib.gzputs, file), functools.partial(zlib.gzclose, file)
+
+
+class ClosingZlibFile(ZlibFile):
+    def __del__(self):
+        self.end()
+
+
+own_zlib_file = functools.cache(ClosingZlibFile)
 
 
 @functools.cache
@@ -54,7 +63,7 @@ class Printer(list):
 
 own_printer = functools.cache(Printer)
 UNKNOWN_BUFFERS = {
-    "a C library's": lambda folder, item: own_zlib_file(folder)(b"%d " % item),
+    "a C library's": lambda folder, item: own_zlib_file(folder).put(b"%d " % item),
     "a Python library's": lambda folder, item: own_wave(folder).writeframesraw(bytes([item])),
     "a finalizer that prints": lambda folder, item: own_printer(folder).append(item),
 }
@@ -83,11 +92,6 @@ def deleted(inputs):
     return descriptor
 
 
-def in_a_cache(inputs):
-    os.environ["CUDA_CACHE_PATH"] = str(inputs)
-    return os.open(inputs / "model", os.O_RDWR)
-
-
 def with_torch(_):
     torch = importlib.import_module("torch")
     loader = torch.utils.data.DataLoader(torch.ones(4), num_workers=1, generator=torch.Generator())
@@ -108,7 +112,6 @@ NO_OUTPUT = {
     "memfd": lambda _: ctypes.CDLL(None).memfd_create(b"kernel", 0),
     "deleted": deleted,
     "temporary": lambda _: tempfile.mkstemp(),
-    "cache": in_a_cache,
     "memory map": lambda inputs: mmap.mmap(os.open(inputs / "model", os.O_RDWR), 0),
     "reader": lambda inputs: os.open(inputs / "model", os.O_RDONLY),
     "read-only database": lambda inputs: sqlite3.connect(f"file:{inputs}/model?mode=ro", uri=True),
@@ -135,6 +138,13 @@ def test_a_job_with_no_output_saves_its_work_and_survives_its_worker(one_worker,
     assert one_worker.last_report.items_saved == 6
 
 
+def test_nor_is_a_file_in_a_librarys_cache_an_output(folder, monkeypatch):
+    monkeypatch.setenv("CUDA_CACHE_PATH", str(folder))
+    fn = killed_once_in_the_last(lambda folder, _: own_plain(folder, "bare"), folder)
+    with treefold.Cluster.local(workers=1) as cluster:
+        assert cluster.map_reduce(fn, operator.add, range(6), **IN_ORDER) == 15
+
+
 @pytest.mark.parametrize("kind", ["gzip", "finalizer", "pipe", "a C library's"])
 def test_a_checkpoint_that_could_save_nothing_is_refused_at_the_first_task(one_worker, tmp_path, folder, kind):
     def fn(item):
@@ -156,18 +166,42 @@ def test_with_the_file_ignored_it_saves_and_the_file_is_still_closed(one_worker,
     assert written(folder) == [*range(6)]
 
 
-def test_a_loser_that_never_ends_its_item_fails_the_job(tmp_path, folder):
+@pytest.mark.parametrize("kind", [ZlibFile, ClosingZlibFile])
+def test_a_job_fails_if_only_pythons_exit_would_close_a_file(one_worker, folder, kind):
+    @functools.cache
+    def writer():
+        file = kind(folder)
+        if kind is ZlibFile:
+            atexit.register(file.end)
+        else:
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(file))  # as a library's registry might keep it
+        return file
+
+    with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
+        one_worker.map_reduce(lambda item: writer().put(b"%d " % item), max, range(6), scratch=True)
+
+
+def with_a_loser(folder, stall):
     done = []
 
     def fn(item):
         if len(done) == 2:
             with contextlib.suppress(FileExistsError):
-                Path(tmp_path, "slow").touch(exist_ok=False)
-                time.sleep(600)
+                (folder.parent / "slow").touch(exist_ok=False)
+                stall()
         time.sleep(0.1)
-        done.append(BUFFERED["gzip"](str(folder), item))
+        done.append(own_zlib_file(folder).put(b"%d " % item))
         return item
 
-    refusal = pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item")
-    with treefold.Cluster.local(nodes=2, workers=1) as cluster, refusal:
-        cluster.map_reduce(fn, operator.add, range(40), scratch=True, speculate=True, timeout=120)
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        return cluster.map_reduce(fn, operator.add, range(40), scratch=True, speculate=True, timeout=120)
+
+
+def test_the_loser_of_a_speculation_ends_its_item_and_then_closes_an_unknown_buffer(folder):
+    assert with_a_loser(folder, until_given_up) == 780
+    assert {*written(folder)} == {*range(40)}
+
+
+def test_one_that_never_ends_its_item_fails_the_job(folder):
+    with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
+        with_a_loser(folder, lambda: time.sleep(600))

@@ -199,11 +199,6 @@ class Links:
             meanwhile()
             time.sleep(0.002)
 
-    def unfinished_output(self, call: str) -> str:
-        """Some that the call's finished items may have written, and that is not in its file. For any thread."""
-        told = [*self._outputs.values()]
-        return next(filter(None, (each.lost.get(call) or each.unfinished.get(call) for each in told)), "")
-
     def check_output(self, call: str, *, has_ended: bool) -> None:
         """A node that is only silent has lost nothing. One that seems to have gone has until the call's end."""
         for node, told in [*self._outputs.items()]:

@@ -41,7 +41,6 @@ class Saver:
         self._path, self._packed = folder.path, packed
         self.is_over: Callable[[], bool] = lambda: False
         """Whether the caller has been told that the job has ended."""
-        self.unfinished_output: Callable[[], str] = lambda: ""
         self.work = Work(folder, entry, packed, self.say)
         self.notes: list[str] = []
         packed.on_unwatched = self._warn_of_no_evidence
@@ -174,10 +173,7 @@ class Saver:
 
     def _save(self) -> None:
         before = self.work.failure
-        if what := self.unfinished_output():  # A run that resumed after a kill would not write it again.
-            self.work.failure = f"fn keeps {what} open. Close it in each item"
-        else:
-            self.work.save()
+        self.work.save()
         if (failure := self.work.failure) and not before:
             self.say(text := f"a save failed ({failure}). The job goes on, and the last good save stays")
             self._packed.add_warning(f"checkpoint {self._path}: {text}.")

@@ -104,7 +104,7 @@ class Stages:
         self._is_resuming = False
         """After a change of kind, until the saver has found what is saved for the new one."""
         self._timer = self._loop.call_later(0, self._tick)
-        saver.is_over, saver.unfinished_output = job.done, partial(session.links.unfinished_output, admit.job)
+        saver.is_over = job.done
         session.savers.add(self._save_now)
         session.staged_calls.add(admit.job)
         job.add_done_callback(lambda _: self._post(self._end))

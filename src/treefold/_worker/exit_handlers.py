@@ -31,6 +31,8 @@ closers: list[Callable[[], object]] = []
 """Libraries' `close` methods that tasks have left to `atexit`. These are run if a file is still open."""
 in_doubt: list[tuple[Any, ...]] = []
 """The user's handlers, with their arguments, that will write a file if they come to hold one."""
+of_the_task: list[Callable[..., object]] = []
+"""All the user's handlers since the last task ended."""
 _writers: list[str] = []
 
 
@@ -44,6 +46,7 @@ def install() -> None:
         elif not (guard and guard.is_callers) and is_the_users(next(callers())[0]):
             # Those of a module that the caller has imported are for the caller's own data.
             names, _ = reach_of(*(call := (function, *arguments, *options.values())))
+            of_the_task.append(function)
             if _opens_a_file_to_write(names):
                 _writers.append(_name_of(function))
             elif names & {*TO_OPEN_FILES, "commit"}:

@@ -1,8 +1,10 @@
 """Finishes the files that a job's tasks have left open, and tells which could lose output if the worker were killed."""
 
+import contextlib
 import ctypes
 import io
 import stat
+import sys
 import time
 from typing import Any, ClassVar
 
@@ -32,6 +34,7 @@ class OpenFiles:
         """Those whose output may be incomplete until they are closed."""
         self._pipelines: list[Pipeline] = []
         self._holder_count = 0
+        self._is_held_by_a_task = self._has_an_exit_handler = False
         self._fortran_runtimes: list[ctypes.CDLL] = []
         self._fortrans_units: set[Handle] = set()
 
@@ -66,6 +69,8 @@ class OpenFiles:
 
     def note(self, before: Descriptors, now: Descriptors) -> None:
         """After a task."""
+        self._has_an_exit_handler |= bool(exit_handlers.of_the_task)
+        exit_handlers.of_the_task.clear()
         self._files += (new := [each for each in new_handles(before, now) if each.is_a_file()])
         pipes = {fd for fd, status in now.items() if stat.S_ISFIFO(status.st_mode) and is_new(fd, status, before)}
         self._pipelines += pipelines_fed_by(pipes) if pipes else []
@@ -91,13 +96,17 @@ class OpenFiles:
             for each in writing_finalizers(outputs, holders_of(outputs, with_libraries=False)):
                 finalizers.finalize(each)
 
-    def close(self, *, ends_forks: bool = False) -> bool:
+    def give_up(self, *, is_in_a_task: bool) -> None:
+        """The node no longer wants the task. While that or its error lives, so do the job's objects."""
+        self._is_held_by_a_task = is_in_a_task
+        for each in self._pipelines:
+            each.end_forks()
+
+    def close(self) -> bool:
         """Once the job is unloaded. False if the worker has to end, since something else has kept one."""
         if self:
             collector.collect()
         released, closed_at = [self._close_files(), *map(Pipeline.close, self._pipelines)], time.monotonic()
-        for each in self._pipelines if ends_forks else ():
-            each.end_forks()
         for each in self._pipelines:
             if each.is_cut_short(closed_at):
                 OpenFiles.lost = each.output
@@ -122,7 +131,11 @@ class OpenFiles:
         paths = self._unfinished_files()
         for close in [
             *reversed(exit_handlers.closers),
-            *(each.close for each in (*holders, *_parquet_writers()) if has_a_librarys_close(each)),
+            *(
+                each.close
+                for each in (*holders, *_parquet_writers(), *_committed_databases())
+                if has_a_librarys_close(each)
+            ),
         ]:
             try:
                 close()
@@ -132,7 +145,15 @@ class OpenFiles:
                 continue
         if is_compiled:
             exit_handlers.run_those_of_compiled_code()
+        bare = {held.path for held in self._buffered.values() if held.is_bare}
+        if (left := bare.intersection(self._unfinished_files())) and self._may_python_yet_close_one():
+            OpenFiles.lost = min(left)
         return False
+
+    def _may_python_yet_close_one(self) -> bool:
+        """As a script's end would, with code that a worker never runs."""
+        objects = collector.instances_that(finalizers.has_users_finalizer)
+        return self._is_held_by_a_task or self._has_an_exit_handler or not all(map(finalizers.is_finalized, objects))
 
 
 def _flushed_streams() -> set[int]:
@@ -142,3 +163,11 @@ def _flushed_streams() -> set[int]:
 def _parquet_writers() -> list[Any]:
     kind = parquet_writers_class()
     return [each for each in collector.instances_of(kind) if getattr(each, "is_open", False)] if kind else []
+
+
+def _committed_databases() -> list[Any]:
+    kind, found = getattr(sys.modules.get("sqlite3"), "Connection", None), []
+    for each in collector.instances_of(kind) if kind else ():
+        with contextlib.suppress(Exception):  # It is closed.
+            found += [] if each.in_transaction else [each]
+    return found
