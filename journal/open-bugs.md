@@ -5,8 +5,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | Scripts | Cause | Lead |
 |---|---|---|
 | `untraced_import_empties_a_file`, `untraced_import_keeps_its_lock` | Only a tracer sees compiled code and other programs, and the node forbids `ptrace`. | None known. [A trial in a fork](bugs/untraced-import-destroyed-files.md) did more harm than good. |
-| `unknown_buffer_is_lost_with_its_worker` | Nothing shows whether compiled code holds output back for a descriptor. [To assume so](bugs/open-files-failed-healthy-jobs.md) failed healthy jobs. | None left. gfortran's units are now flushed. To run the exit handlers in a fork and see whether they write [was tried](bugs/fortrans-buffers-were-lost.md), and harmed the live worker. |
-| `batch_that_leaves_no_gap_is_lost` | A speculation's loser [closes its files in mid-item](bugs/closing-in-mid-item-lost-output.md), and nothing shows that it holds finished items' rows. | [Rows that leave a gap](bugs/batch-in-a-local-was-lost.md) are now waited for. To wait after any change, or never to run a `__del__` in mid-item, fails healthy jobs whose loser has stalled, which the rows `finalizer` and `after_a_flush` of `test_files_left_open.py` forbid. |
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `output_that_is_read_back_goes_astray` | Writing a file and reading it back is just what work space is for. | None. See [the attempts](bugs/cached-unique-name-meant-otherwise.md). |
@@ -34,7 +32,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `wide_guard_fails_the_restart` | Any `if not ...exists(...):` around a rename passes for its guard. | To read only the line above [gave wrong files](bugs/redone-rounds-spilled-into-a-later-folder.md). Checking that the test names the rename's target was not tried. |
 | `handler_in_memory_gets_no_records` | A module's own handler stays in the worker, since it may need the record as it was made. | Running it in the caller was tried, and lost the rows of handlers that read `args` or use SQLite. |
 | `listing_for_removal_redoes_rounds` | A listing that no removal by name follows cannot be told from one whose names or count the script uses. | None. To pass over such listings [gave short answers](bugs/script-listed-too-few-outputs.md). |
-| `open_work_file_never_resumes` | A work file that stays open cannot be told from [a worker's results](bugs/file-kept-open-was-not-written-again.md). | None. [To spare `tempfile`'s default names](bugs/cleared-temporary-file-dropped-saved-work.md) was tried and taken out. |
 | `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
@@ -114,7 +111,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `module_that_rewrites_its_settings_is_refused` | An import may only read a database that exists, and SQLite refuses a statement before it knows that no row would change. b040fc4 let it write. | Not tried: run it in a transaction, compare, and roll back. |
 | `pytables_store_in_memory_is_refused` | [The guard of PyTables](bugs/store-in-its-default-mode-was-refused.md) ignores the driver. | Tried: leave such a store its mode. In mode "a" workers then failed now and then to open the file, which HDF5 locks, so it was taken out. |
 | `cached_generator_of_one_item_is_refused` | To drain it [changes a cached value](bugs/cached-generator-was-drained-again.md), and a worker cannot tell whether another item uses its key. | None. To allow it gave wrong answers. |
-| `loser_that_has_written_its_batch_is_waited_for` | The writer's list is shorter and the file has not grown, since zlib holds the rows, so they count as [on their way](bugs/batch-in-a-local-was-lost.md). A tester saw `JobError` after 69 s, and three runs that still waited at 100 s or more. The delay is not traced: the worker's retries may count as work. | Compare the compressor's `tell()` too. Not tried. The rule stays, since rows were lost without it. |
 | `fill_that_keeps_no_kernels_draw_is_refused` | A fill is tried under other seeds only for the generators that Python code watches, and [not for numba's](bugs/cache-fill-drew-in-a-kernel.md). | Seed numba's states for those trials too. Not tried. |
 | `op_that_only_counts_a_table_is_refused` | [The check of changed keys](bugs/op-changed-its-own-key.md) knows which tables `op` names, and not what it asks of them. | Skip a table that the code passes only to `len`. Not tried. |
 | `load_of_a_cached_dataset_is_refused` | Not traced. `load()` replaces each variable's lazy data, which seems to count as a write. | Not tried. |
