@@ -26,6 +26,17 @@ def has_users_finalizer(kind: type) -> bool:
     return is_users_function(getattr(kind, "__del__", None))
 
 
+def only_closes(owner: Any, kinds: tuple[type, ...]) -> bool:
+    """Whether its `__del__`, and any `close` of its own, can name only `close` and its fields of those kinds."""
+    fields = object.__getattribute__(owner, "__dict__") if type(owner).__dictoffset__ else {}
+    harmless = {"close", "closed", *(name for name, field in fields.items() if type(field) in kinds)}
+    methods = type(owner).__del__, getattr(type(owner), "close", type(owner).__del__)
+    codes = [getattr(each, "__code__", None) for each in methods]
+    return all(
+        code and not code.co_freevars and not code.co_cellvars and harmless >= {*code.co_names} for code in codes
+    )
+
+
 def is_finalized(obj: Any) -> bool:
     """As a copy is, from the start."""
     return gc.is_finalized(obj)

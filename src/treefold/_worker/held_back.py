@@ -79,19 +79,8 @@ def writing_finalizers(handles: list[Handle], holders: list[Any]) -> list[Any]:
         each
         for each in collector.instances_that(finalizers.has_users_finalizer)
         if any(id(part) in layers or (type(part) is int and part in fds) for part in collector.fields(each))
-        and not _only_closes_files(each)
+        and not finalizers.only_closes(each, FLUSHED)
     ]
-
-
-def _only_closes_files(owner: Any) -> bool:
-    """Its `__del__`, and any `close` of its own, can name nothing else."""
-    fields = object.__getattribute__(owner, "__dict__") if type(owner).__dictoffset__ else {}
-    harmless = {"close", "closed", *(name for name, field in fields.items() if type(field) in FLUSHED)}
-    methods = type(owner).__del__, getattr(type(owner), "close", type(owner).__del__)
-    codes = [getattr(each, "__code__", None) for each in methods]
-    return all(
-        code and not code.co_freevars and not code.co_cellvars and harmless >= {*code.co_names} for code in codes
-    )
 
 
 def _is_an_unknown_writer(holder: Any) -> bool:
