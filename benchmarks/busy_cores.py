@@ -30,6 +30,7 @@ class Layout(NamedTuple):
 
 LAYOUTS = {shape: Layout(shape) for shape in ("even", "mild", "heavy", "clustered", "hot")}
 LAYOUTS["heavy-dense"] = Layout("heavy", 1, 32, 48, 1.5, 66, is_dense=True)  # it needs 20 GB
+TOY = {"nodes": 2, "workers": 2, "waves": 10, "item_s": 0.01, "image_mb": 1}
 
 
 def make_shot(costs: np.ndarray, model: np.ndarray, cells: int, width: int) -> Callable:
@@ -76,11 +77,13 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=1, help="how many, from --seed on")
     parser.add_argument("--calls", type=int, default=2)
     parser.add_argument("--costs", action="store_true", help="pass costs=, with an error of 10%%")
+    parser.add_argument("--toy", action="store_true", help="a size that only checks the answers")
     parser.add_argument("--save", type=Path, help="append the runs to this file of JSON lines")
     args = parser.parse_args()
     for shape in args.shapes:
+        layout = LAYOUTS[shape]._replace(**TOY) if args.toy else LAYOUTS[shape]
         for seed in range(args.seed, args.seed + args.seeds):
-            for row in measure(LAYOUTS[shape], seed, args.calls, gives_costs=args.costs):
+            for row in measure(layout, seed, args.calls, gives_costs=args.costs):
                 wall_s, queue, ideal = row["wall_s"], row["queue_s"], row["ideal_s"]
                 print(
                     f"{shape}, seed {seed}, call {row['call']}: {wall_s:.1f} s; queue {queue:.1f}"

@@ -135,7 +135,9 @@ def measure(cluster, ways, model, count, order, options):
         for items in [range(min(count, 8 * options.workers)), *[range(count)] * options.runs]:
             began = time.monotonic()
             if way == "accumulate":
-                result = treefold.accumulate(*calls[way], items, shape=model.shape, dtype="f4", cluster=cluster)
+                result = treefold.accumulate(
+                    *calls[way], items, shape=model.shape, dtype="f4", block=BLOCK, cluster=cluster
+                )
             else:
                 result = cluster.map_reduce(*calls[way], items)
             seconds.append(time.monotonic() - began)

@@ -35,11 +35,11 @@ def fingerprint(value):
     return sorted(value.items()) if isinstance(value, Counter) else value
 
 
-def start(system: str, case_name: str, workers: int) -> None:
+def start(system: str, case_name: str, workers: int, most_items: int | None) -> None:
     case, map_reduce = CASES[case_name], STARTERS[system.removesuffix(BY_HAND)](workers)
     if system.endswith(BY_HAND):
         map_reduce = by_hand(map_reduce, workers, case.in_place_op)
-    items = case.make_items()
+    items = case.make_items()[:most_items]
     kept().update(call=lambda: map_reduce(case.fn, case.op, items), calls=case.calls)
 
 
@@ -52,13 +52,13 @@ def time_run():
     return statistics.median(seconds), fingerprint(result)
 
 
-def measure(system: str, case: str, workers: int, runs: int):
+def measure(system: str, case: str, workers: int, runs: int, most_items: int | None):
     """(seconds, fingerprint) of each run."""
     with fresh_site(1) as site:
         if system.startswith("ray"):
             site.env["RAY_ADDRESS"] = on_ray.start_cluster(site, [workers], psutil.virtual_memory().total // 6)
         driver = site.driver()
-        driver.run(start, system, case, workers)
+        driver.run(start, system, case, workers, most_items)
         warm_ups = 0 if system == "serial" else 1
         return [driver.submit(time_run).result(LIMIT_SECONDS) for _ in range(warm_ups + runs)][warm_ups:]
 
@@ -69,7 +69,7 @@ def compare(case: str, systems: list[str], args: argparse.Namespace) -> None:
     for system in dict.fromkeys(["serial", *systems]):
         labels = {"case": case, "system": system, "workers": args.workers}
         try:
-            times, answers = zip(*measure(system, case, args.workers, args.runs), strict=True)
+            times, answers = zip(*measure(system, case, args.workers, args.runs, args.most_items), strict=True)
         except TimeoutError:
             if system in ("serial", "treefold"):
                 raise
@@ -99,6 +99,7 @@ def main() -> None:
     option("--systems", nargs="+", choices=SYSTEMS, metavar="SYSTEM", help=f"{' '.join(SYSTEMS)} ({default})")
     option("--workers", type=positive, default=16, help="(16)")
     option("--runs", type=positive, default=3, help="(3)")
+    option("--most-items", type=positive, help="use only the first so many of each job's items")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
     args = parser.parse_args()
     plan = {case: args.systems or (SYSTEMS if CASES[case].with_peers else ["treefold"]) for case in args.cases}

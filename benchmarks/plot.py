@@ -1,5 +1,6 @@
 """Draw docs/overhead.png from results/main_job.jsonl. Needs matplotlib."""
 
+import argparse
 import json
 import statistics
 from collections import defaultdict
@@ -21,6 +22,9 @@ def load_runs():
 
 
 def main():
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.plot", description=__doc__)
+    parser.add_argument("--out", type=Path, default=HERE.parent / "docs/overhead.png")
+    out = parser.parse_args().out
     figure, axes = plt.subplots(figsize=(7, 3.2), layout="constrained")
     for (name, kind), values in sorted(load_runs().items(), key=lambda run: -statistics.median(run[1])):
         median = statistics.median(values)
@@ -31,7 +35,7 @@ def main():
     axes.axvline(1, color="grey", linestyle=":", zorder=0)
     axes.margins(x=0.1)
     axes.set(xlabel="overhead / wire floor on 16 nodes (median and range)")
-    figure.savefig(HERE.parent / "docs/overhead.png", dpi=110)
+    figure.savefig(out, dpi=110)
 
 
 if __name__ == "__main__":

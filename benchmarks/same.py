@@ -6,6 +6,8 @@ import numpy as np
 import pandas as pd
 import scipy.sparse
 
+import treefold
+
 
 def same(a, b) -> bool:
     if dataclasses.is_dataclass(a) or (type(a).__eq__ is object.__eq__ and hasattr(a, "__dict__")):
@@ -18,4 +20,4 @@ def same(a, b) -> bool:
         return a.equals(b)
     if scipy.sparse.issparse(a):
         return not (a != b).nnz
-    return np.array_equal(a, b) if isinstance(a, np.ndarray) else a == b
+    return np.array_equal(a, b) if isinstance(a, np.ndarray | treefold.Window) else a == b

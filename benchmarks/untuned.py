@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import argparse
 import functools
+import itertools
 import multiprocessing
 import operator
 import os
@@ -128,6 +129,12 @@ def plain_reduce(case: Case, fn, op, items):
     return functools.reduce(case.plain_op or op, map(fn, items))
 
 
+def first_items(case: Case, most: int | None) -> Iterable[Any]:
+    if callable(case.items):
+        return itertools.islice(case.items(), most) if most else case.items()
+    return case.items[:most] if most else case.items
+
+
 def run_case(name: str, args: argparse.Namespace) -> None:
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.workers])
     case, answers, cells = CASES[name](), [], []
@@ -144,7 +151,7 @@ def run_case(name: str, args: argparse.Namespace) -> None:
                 calls[call](lambda i: time.sleep(0.02) or 1, operator.add, range(4 * args.workers))
             walls, cpus = [], []
             for _ in range(args.runs):
-                items = case.items() if callable(case.items) else case.items
+                items = first_items(case, args.most_items)
                 cpu, began = cpu_seconds(), time.perf_counter()
                 answer = calls[call](case.fn, case.op, items)
                 walls.append(time.perf_counter() - began)
@@ -169,6 +176,7 @@ def main() -> None:
     option("--cold", action="store_true", help="time a fresh process's first call, which starts the workers")
     option("--workers", type=positive, default=8, help="(8)")
     option("--runs", type=positive, default=1, help="(1)")
+    option("--most-items", type=positive, help="use only the first so many of each job's items")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
     args = parser.parse_args()
     print_row("wall s (CPU s)", args.calls)

@@ -31,12 +31,13 @@ def start(system: str, workers: int) -> None:
     kept()["map_reduce"] = treefold.serial_map_reduce if system == "serial" else STARTERS[system](workers)
 
 
-def time_runs(program: str, runs: int):
+def time_runs(program: str, runs: int, most_items: int | None):
     """The seconds and the answer of each."""
-    job, outcomes = importlib.import_module(f"benchmarks.programs.{program}").job(), []
+    (fn, op, items), outcomes = importlib.import_module(f"benchmarks.programs.{program}").job(), []
+    items = items[:most_items]
     for _ in range(runs):
         began = time.perf_counter()
-        answer = kept()["map_reduce"](*job)
+        answer = kept()["map_reduce"](fn, op, items)
         answer = np.asarray(answer) if isinstance(answer, treefold.Window) else answer
         outcomes.append((time.perf_counter() - began, answer))
     return outcomes
@@ -52,7 +53,7 @@ def measure(system: str, args: argparse.Namespace, expected: dict[str, object]) 
         driver = site.driver()
         driver.run(start, system, args.workers)
         for program in args.programs:
-            outcomes = driver.submit(time_runs, program, warm_ups + runs).result(LIMIT_SECONDS)
+            outcomes = driver.submit(time_runs, program, warm_ups + runs, args.most_items).result(LIMIT_SECONDS)
             times, answers = zip(*outcomes, strict=True)
             if not all(same(expected.setdefault(program, answer), answer) for answer in answers):
                 raise AssertionError(f"{program}: {system} did not give the serial call's answer")
@@ -74,6 +75,7 @@ def main() -> None:
     option("--systems", nargs="+", choices=STARTERS, default=list(STARTERS), help="the serial call always runs")
     option("--workers", type=positive, default=16, help="(16)")
     option("--runs", type=positive, default=3, help="after one that is not counted (3)")
+    option("--most-items", type=positive, help="use only the first so many of each job's items")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
     args = parser.parse_args()
     require_installed(args.systems)

@@ -1,0 +1,103 @@
+"""Every benchmark runs at a toy size, for its answers and not its times. Most check their answers themselves."""
+
+import contextlib
+import json
+import os
+import re
+import secrets
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import treefold
+from benchmarks import untuned
+from benchmarks.same import same
+from treefold._launch.local import LocalNodes
+
+ROOT = Path(__file__).parent.parent
+LOCAL = [
+    "busy_cores even heavy-dense --toy --costs",
+    "full_node --workers 2 --megabytes 2 --items 20 --runs 1",
+    "items --count 100 --stream-gb 0.002",
+    "last_round --nodes 2 --pieces 5 --mb 1 --runs 1",
+    "memory --toy",
+    "shot_cost --shots 20 --seconds 0.001",
+]
+ON_THE_TEST_BED = [
+    "broadcast --nodes 2 --model-mb 4 --runs 1",
+    "crowd --users 2 --nodes 2 --workers 1 --seconds 3 --shot-s 0.01 --think-s 0.1 --items 4",
+    "main_job --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
+    "one_machine --systems treefold --workers 2 --most-items 2 --runs 1",
+    "programs --systems treefold --workers 2 --most-items 8 --runs 1",
+]
+
+
+def run(command, **variables):
+    environment = os.environ | variables
+    done = subprocess.run([sys.executable, *command.split()], cwd=ROOT, env=environment, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def name_of(command):
+    return command.split()[0]
+
+
+def test_every_command_has_a_test():
+    modules = (path for path in (ROOT / "benchmarks").rglob("*.py") if "ArgumentParser(" in path.read_text())
+    commands = {path.parent.name if path.stem == "__main__" else path.stem for path in modules}
+    assert {name for name in commands if f"test_{name}" not in globals()} == {*map(name_of, LOCAL + ON_THE_TEST_BED)}
+
+
+@pytest.mark.parametrize("command", LOCAL, ids=name_of)
+def test_a_local_benchmark(command):
+    assert run(f"-m benchmarks.{command}")
+
+
+@pytest.mark.parametrize("command", ON_THE_TEST_BED, ids=name_of)
+def test_a_benchmark_on_the_test_bed(testbed, command):
+    testbed(1, mbit=100)  # to be skipped where there can be none
+    assert run(f"-m benchmarks.{command}")
+
+
+@pytest.mark.parametrize("case", untuned.CASES)
+def test_untuned(case):
+    assert case in run(f"-m benchmarks.untuned --cases {case} --workers 2 --most-items 40")
+
+
+def test_windows_are_compared_by_their_cells():
+    here, there = (treefold.Window(np.ones(2), (offset,), (5,)) for offset in (0, 3))
+    assert same(here, np.asarray(here))
+    assert not same(here, there)
+
+
+def test_checkpoints(tmp_path):
+    size = f"--seconds 2 --shot-s 0.05 --nodes 2 --workers 1 --image-mb 10 --model-mb 1 --folder {tmp_path}"
+    runs = [json.loads(run(f"-m benchmarks.checkpoints {mode} {size}")) for mode in ("plain", "checkpoint", "resume")]
+    assert len({each["digest"] for each in runs}) == 1
+    assert runs[-1]["resumed"]
+
+
+def test_target_job():
+    command, key = "-m benchmarks.target_job --model-mb 4 --image-mb 1 --shots 200 --seconds 0", secrets.token_hex(32)
+    with contextlib.closing(LocalNodes(2, 1, None, key)) as nodes:
+        printed = run(f"{command} --cluster {nodes.address} --nodes 2 --mbit 1000", TREEFOLD_KEY=key)
+    assert re.search(r"digest \w+", run(f"{command} --digests"))[0] in printed
+
+
+def test_core_share():
+    assert float(run(f"-m benchmarks.core_share {os.getpid()} --seconds 0.1")) >= 0
+
+
+def test_devito_fwi():
+    pytest.importorskip("devito")
+    assert "loop" in run("benchmarks/devito_fwi.py --cells 41 --shots 4 --iterations 1 --workers 2")
+
+
+def test_plot(tmp_path):
+    pytest.importorskip("matplotlib")
+    run(f"-m benchmarks.plot --out {tmp_path}/plot.png")
+    assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
