@@ -4,16 +4,36 @@ import os
 import pytest
 
 from testbed import Testbed, Unavailable
+from tests import lane_plugin, lanes
 from treefold._launch.resources import available_cores, available_memory
+
+LANE, RECORD, IS_FULL = os.getenv("CI_LANE"), os.getenv("CI_RECORD"), bool(os.getenv("CI_FULL"))
 
 
 def pytest_addoption(parser):
-    parser.addoption("--all-layouts", action="store_true", help="run each case of tests/answers on every layout")
+    parser.addoption("--all-layouts", action="store_true", default=IS_FULL, help="run tests/answers on every layout")
+
+
+def pytest_configure(config):
+    if LANE:
+        config.pluginmanager.register(lane_plugin.Selection(LANE, RECORD, IS_FULL))
+        if not hasattr(config, "workerinput"):
+            config.pluginmanager.register(lane_plugin.Recording(RECORD))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection_modifyitems(config, items):
+    yield
+    if hasattr(config, "workerinput"):
+        seconds = {result.test: float(result.seconds) for result in lanes.read(lanes.HERE / "longest.tsv")}
+        items[:] = lanes.longest_first(items, seconds, config.workerinput["workercount"])
 
 
 def pytest_xdist_auto_num_workers():
     """Most tests start a cluster, so beyond eight at once each gets two cores and 6 GB."""
     cores = available_cores()
+    if LANE:
+        return max(int(cores * lanes.LANES[LANE].tests_per_core), 1)
     return max(min(cores, 8), min(cores // 2, available_memory() // (6 * 10**9)))
 
 
