@@ -491,6 +491,8 @@ CACHES = {
 @pytest.mark.parametrize("how", CACHES)
 def test_what_fn_made_since_it_was_missing_must_be_as_it_was_left_or_gone(run, tmp_path, how):
     body, correction = CACHES[how]
+    if "h5py" in body:
+        pytest.importorskip("h5py")
     GAIN(tmp_path, 1)
     text("gain1")(tmp_path, 7)
     assert [run(body), run(body)] == [(9, 0), (9, 9)], run.said
