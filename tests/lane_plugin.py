@@ -18,7 +18,9 @@ class Selection:
     def pytest_ignore_collect(self, collection_path):
         return (collection_path.is_file() and not lanes.is_in_lane(collection_path, self.lane, self.is_full)) or None
 
+    @pytest.hookimpl(wrapper=True, trylast=True)  # after each case has got its layout, and before the order is set
     def pytest_collection_modifyitems(self, items):
+        yield
         items[:] = [item for item in items if item.nodeid not in self.done]
 
     def pytest_sessionfinish(self, session):
