@@ -26,6 +26,9 @@ Its value is dropped, and the task's items go to the witness as ordinary work. T
 | Any other node will do, and a busy one can be passed over | With five of six nodes sick, the sound one had a queue, so sick ones confirmed each other | Nodes where `fn` returns go first, are waited for, and others cannot use up the tries |
 | A node that answers will get to it | Seed 1097: its only worker could not be killed, and the job hung | After 60 s of that it is not asked |
 
+The new timing also uncovered an older gap, in seed 306912. The last node was 20 times slower, and one merge of its own made the round's merges look usual, so a sick node that had recovered was never recalled.
+The last node's times are now no measure until the others have had that one chance.
+
 Two more rules have tests of their own. If items fail again on the node that got them, only the one that returned moves, so a job ends where each node has half of the files.
 An item that returns only when its value is dropped is replaced after `retries` such moves.
 

@@ -71,5 +71,6 @@ def test_a_stand_in_that_was_lost_with_its_node_is_not_listed(tmp_path, wrap, op
 
     with treefold.Cluster.local(nodes=2, workers=1) as cluster:
         options = {"on_error": lambda *_: wrap(1), "progress": kill_its_node, "rebalance": False, "timeout": 60}
-        assert (cluster.map_reduce(fn, op, range(16), **options) == 1).all()
+        # With retries, the other node would map item 0, and its stand-in would never count.
+        assert (cluster.map_reduce(fn, op, range(16), retries=0, **options) == 1).all()
         assert cluster.last_report.bad_items == {15: "ValueError: a dead shot"}

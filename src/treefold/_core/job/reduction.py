@@ -54,6 +54,7 @@ class Reduction:
         self.why_whole = ""
         self.is_gathering = False
         self.is_tiled = False
+        self._lacks_a_measure = False
         self._passed_over: set[NodeId] = set()
         self._merge_patience_s = BLIND_OVERDUE_S
         self._round_broken_at: float | None = None
@@ -121,7 +122,11 @@ class Reduction:
 
     def _pass_over_the_stuck(self, live: list[Member], now: float) -> bool:
         """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
-        overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * max(member.heard.longest_task_s for member in live))
+        sick = [m for m in self._roster.set_aside() if m.cause is Cause.SICK and not m.recalls]
+        # The last node's own times do not show whether it is slow.
+        self._lacks_a_measure |= bool(sick) and len(live) == 1
+        usual_s = 0.0 if self._lacks_a_measure else max(member.heard.longest_task_s for member in live)
+        overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * usual_s)
         stuck = {
             member.id
             for member in live
@@ -132,9 +137,10 @@ class Reduction:
         }
         others = {member.id for member in live if member.live and member.heard.may_map} - stuck
         if stuck and not others:  # a sick node may have recovered, and to find out costs only a failed merge
-            self._roster.recall([m for m in self._roster.set_aside() if m.cause is Cause.SICK and not m.recalls], now)
+            self._roster.recall(sick, now)
         if not (stuck and others):
             return False
+        self._lacks_a_measure = False
         # Once all have been passed over, those that were so earlier get another turn.
         self._passed_over = self._passed_over | stuck if others - self._passed_over else stuck
         self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
