@@ -45,6 +45,18 @@ JAX's arrays never change, so their identity does.
 
 A worker collected cycles only when its heap had grown, which a model on the device does not make it do. One with GPUs now collects after every job.
 
+## A broken device
+
+`on_error` catches an exception inside the task, so "a worker whose task raised ends" did not apply. With a stand-in for CuPy, one illegal access among 200 items left 5 counted, and none of the next job's 200.
+Matching the errors' texts would be a guess, and ending the worker at every exception would cost an upload for each bad item. So the worker asks the device, and exits if that fails: 199 and 200 now count.
+It asks CUDA's driver, through which torch, JAX, numba and a user's own library all go, and only about contexts that exist. CuPy is also tried with a download of one number, which is all that a stand-in can answer.
+To wait after every item names the item whose kernel failed late, and makes side streams safe to download from. It gives up the overlap of one item's kernels with the next one's Python.
+
+## Views
+
+Each captured array was downloaded by itself, so `interior = field[2:-2]` lost its tie to `field`, and a sum of 3600 came out as 0. A view also lost its strides, which can change a sum's bits.
+Refusing overlaps would have ended programs that only read both. So a captured array travels as its allocation, once, with an offset and strides. Items and results do not, or each page of slices would carry the whole.
+
 ## What is not shown
 
 No real GPU was to be had, so nothing above is measured on one, and the 30 s is an estimate. CuPy 14.3 was read and imported without a driver, which showed its flag and the error that a caller with no GPU gets.

@@ -158,3 +158,30 @@ def test_only_workers_load_cuda(cluster, library):
         return ["libcuda.so" in Path(f"/proc/{each.pid}/maps").read_text() for each in family]
 
     assert cluster.map_reduce(fn, operator.add, [0], gpus_per_worker=0.5) == [True, False, False]
+
+
+@needs_a_gpu
+@pytest.mark.parametrize("name", ["torch", "cupy"])
+def test_captured_views_share_their_memory_and_keep_their_strides(cluster, name):
+    field = upload(pytest.importorskip(name).__name__, np.zeros((40, 50), "f4"))
+    interior = field[3:-2, 1::2].T
+
+    def fn(item):
+        interior[:] = item / 7
+        return [(float(field.sum()), float(interior.sum()), interior.stride() if name == "torch" else interior.strides)]
+
+    result = cluster.map_reduce(fn, operator.add, ITEMS, gpus_per_worker=0.5, scratch=[field, interior])
+    assert result == treefold.serial_map_reduce(fn, operator.add, ITEMS)
+
+
+@needs_a_gpu
+@pytest.mark.parametrize("gpus", [0, 1])
+def test_a_kernel_that_fails_costs_only_its_item(cluster, gpus):
+    torch = pytest.importorskip("torch")
+
+    def fn(item):
+        return torch.ones(2, device="cuda")[torch.tensor([9 * (item == 5)], device="cuda")].item()
+
+    with pytest.warns(UserWarning, match=r"failed: 5\."):
+        total = cluster.map_reduce(fn, operator.add, ITEMS, gpus_per_worker=gpus, on_error=lambda *_: 0, retries=1)
+    assert total == len(ITEMS) - 1

@@ -14,7 +14,38 @@ def is_cupy_array(value: Any) -> bool:
 
 
 def reduce_cupy_array(array: Any) -> Any:
+    gpu_arrays.wait_for_devices()
     return _cupy_array, (array.get(order="A"),)
+
+
+def view_of_cupy_array(array: Any) -> gpu_arrays.View | None:
+    """None if it lies in memory that another library has allocated, and whose size CuPy was not told."""
+    if not (is_cupy_array(array) and array.data.mem.size):
+        return None
+    cupy, whole = sys.modules["cupy"], array.data.mem
+    memory = cupy.ndarray(whole.size, "u1", cupy.cuda.MemoryPointer(whole, 0))
+    place = array.data.ptr - whole.ptr, array.shape, array.dtype, array.strides
+    return gpu_arrays.View(whole.ptr, memory, _view, place) if _lies_within(array, place[0], whole.size) else None
+
+
+def _lies_within(array: Any, offset: int, nbytes: int) -> bool:
+    steps = [(count - 1) * stride for count, stride in zip(array.shape, array.strides, strict=True)]
+    low, high = (offset + sum(end(step, 0) for step in steps) for end in (min, max))
+    return bool(low >= 0 and high + array.itemsize <= nbytes)
+
+
+def _view(memory: Any, offset: int, shape: tuple[int, ...], dtype: Any, strides: tuple[int, ...]) -> Any:
+    return sys.modules["cupy"].ndarray(shape, dtype, memory.data + offset, strides)
+
+
+def try_cupys_device() -> None:
+    """It raises `RuntimeError` if CuPy has a device and cannot use it."""
+    if "cupy" in sys.modules:
+        try:
+            sys.modules["cupy"].cuda.runtime.getDeviceCount()
+        except RuntimeError:
+            return
+        sys.modules["cupy"].zeros(1).get()
 
 
 def _cupy_array(values: np.ndarray) -> Any:
@@ -25,7 +56,9 @@ def _cupy_array(values: np.ndarray) -> Any:
         if gpu_arrays.is_gpu_required:
             raise
         return values
-    return cupy.array(values)
+    array = cupy.array(values)
+    gpu_arrays.wait_for_devices()
+    return array
 
 
 def mark_of_cupy_array(array: Any) -> Any:

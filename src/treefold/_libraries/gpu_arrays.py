@@ -1,6 +1,9 @@
 """What the libraries' arrays on a GPU have in common. They travel through main memory."""
 
-from typing import Any
+import ctypes
+import os
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 _CHECKSUM_WORDS = 1 << 22  # The device needs 100 MB to work on so many.
 
@@ -8,6 +11,48 @@ is_gpu_required = False
 """True in a worker, whose bits would otherwise follow its node. A caller with no GPU gets values in main memory."""
 has_own_gpus = False
 """Whether this is a worker that was given some."""
+
+
+class View(NamedTuple):
+    """An array is `make(memory, *arguments)`."""
+
+    address: int
+    memory: Any
+    """The whole allocation at that address, as an array of bytes."""
+    make: Callable[..., Any]
+    arguments: tuple[Any, ...]
+    state: tuple[Any, ...] = ()
+    """The rest of what a reducer gives."""
+
+
+def wait_for_devices() -> None:
+    """For all the work that any library has queued on any stream. It raises `RuntimeError` if some has failed.
+
+    Libraries share each device's primary context. This starts neither one of those nor CUDA.
+    """
+    try:
+        cuda = ctypes.CDLL("libcuda.so.1", os.RTLD_NOLOAD)
+    except OSError:
+        return
+    count, device, flags, is_active = (ctypes.c_int() for _ in range(4))
+    context, text, to = ctypes.c_void_p(), ctypes.c_char_p(), ctypes.byref
+
+    def check(code: int) -> None:
+        if code:
+            cuda.cuGetErrorString(code, to(text))
+            raise RuntimeError(f"CUDA error {code}: {(text.value or b'').decode()}")
+
+    cuda.cuDeviceGetCount(to(count))  # It stays 0 until CUDA has started.
+    for number in range(count.value):
+        check(cuda.cuDeviceGet(to(device), number))
+        check(cuda.cuDevicePrimaryCtxGetState(device, to(flags), to(is_active)))
+        if is_active.value:
+            check(cuda.cuDevicePrimaryCtxRetain(to(context), device))
+            check(cuda.cuCtxPushCurrent_v2(context))
+            code = cuda.cuCtxSynchronize()
+            cuda.cuCtxPopCurrent_v2(to(context))
+            cuda.cuDevicePrimaryCtxRelease_v2(device)
+            check(code)
 
 
 def checksum(words: Any, arange: Any) -> int:

@@ -9,6 +9,8 @@ import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from blake3 import blake3
+
 from treefold._libraries.row import Recipe, WorkerFacts
 
 _OTHER_NUMBA_MODULES = ("numba.stencils.stencil", "numba.core.ccallback", "numba.experimental.jitclass.base")
@@ -219,3 +221,9 @@ def adapt_numba(numba: Any, worker: WorkerFacts) -> None:
         cache.__class__, cache._cache_file = caching.NullCache, None
 
     caching.Cache.__init__ = build_if_as_sent
+
+
+def mark_of_numbas_array(array: Any) -> Any:
+    """numba has no arithmetic on a device without a compiler, so this takes a download."""
+    is_on_a_gpu = getattr(type(array), "__cuda_ndarray__", False)
+    return (array.shape, blake3(array.copy_to_host().tobytes()).digest()) if is_on_a_gpu else None

@@ -132,6 +132,8 @@ class Library(NamedTuple):
     """Its subclass of `ndarray` whose pickle is only the data and the attributes."""
     gpu_mark: Callable[[Any], Any] | None = None
     """For its array on a GPU: what differs whenever that does, and takes no download. For other objects, None."""
+    gpu_view: Callable[[Any], Any] | None = None
+    """For its array on a GPU: a `gpu_arrays.View`. For other objects, None."""
     gpu_variables: Mapping[str, str] = {}
     """Defaults for the environment of a worker that has GPUs."""
     only_peeks_at_modules: bool = False

@@ -20,7 +20,7 @@ from treefold._libraries.compiled_files import (
     guard_segyio,
     guard_sqlite,
 )
-from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array
+from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array, view_of_cupy_array
 from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
 from treefold._libraries.expressions import adapt_numexpr, adapt_pandas
@@ -41,6 +41,7 @@ from treefold._libraries.measures import measures_of_expression, measures_of_sha
 from treefold._libraries.numba import (
     adapt_numba,
     cannot_gain_loops,
+    mark_of_numbas_array,
     numbas_compiled_versions,
     recipe_of_numba_kernel,
     reduce_typed_dict,
@@ -65,6 +66,7 @@ from treefold._libraries.torch import (
     set_torch,
     set_torch_in_thread,
     torchs_generator,
+    view_of_tensor,
 )
 from treefold._libraries.xarray_datasets import essence_of_dataset, reduce_dataset
 from treefold._libraries.xarray_files import close_xarrays_files, essence_of_file_manager, reduce_file_manager
@@ -157,6 +159,12 @@ def extensions_in_use(names: Set[str], modules: Set[str]) -> list[str]:
 def gpu_mark(obj: Any) -> Any:
     mark_of = row_of(type(obj).__module__).gpu_mark
     return mark_of and mark_of(obj)
+
+
+def gpu_view(obj: Any) -> Any:
+    """It may give `NotImplemented`, as a reducer may."""
+    view_of = row_of(type(obj).__module__).gpu_view
+    return view_of and _if_it_fits(view_of, obj)
 
 
 def gpu_variables() -> dict[str, str]:
@@ -274,8 +282,9 @@ TABLE = {
         global_generator=torchs_generator,
         has_own_pool=True,
         gpu_mark=mark_of_tensor,
+        gpu_view=view_of_tensor,
     ),
-    "cupy": Library(reducers={"ndarray": reduce_cupy_array}, gpu_mark=mark_of_cupy_array),
+    "cupy": Library(reducers={"ndarray": reduce_cupy_array}, gpu_mark=mark_of_cupy_array, gpu_view=view_of_cupy_array),
     "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
         readers=("DataFrame.iterrows",),
         on_import=adapt_pandas,
@@ -349,6 +358,7 @@ TABLE = {
     "numba": Library(
         reducers={"List": reduce_typed_list, "Dict": reduce_typed_dict},
         on_import=adapt_numba,
+        gpu_mark=mark_of_numbas_array,
         compiled_generators=NumbasGenerators,
         has_own_pool=True,
         is_compiler=True,

@@ -82,14 +82,47 @@ def reduce_tensor(tensor: Any) -> Any:
             "it would lose the graph that leads to its parameters. Use `.detach()`, or compute it and its gradient "
             "inside fn."
         )
-    if tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None):
+    if _has_hooks(tensor):
         raise pickle.PicklingError("it would lose its gradient hooks. Apply them inside fn, or to the result.")
     torch = sys.modules["torch"]
     if not _is_plain(tensor):
         return NotImplemented
-    array = tensor.detach().cpu().view(getattr(torch, _SAME_WIDTH[tensor.element_size()])).numpy()
+    array = _when_ready(tensor).detach().cpu().view(getattr(torch, _SAME_WIDTH[tensor.element_size()])).numpy()
     arguments = array, type(tensor), tensor.dtype, tensor.requires_grad, *[tensor.device.index] * tensor.is_cuda
     return _tensor, arguments, _state_of(tensor), None, None, _set_attributes
+
+
+def view_of_tensor(tensor: Any) -> gpu_arrays.View | None:
+    """None also for one that `reduce_tensor` refuses."""
+    if not (_is_plain(tensor) and tensor.is_cuda and tensor.numel()) or tensor.grad_fn or _has_hooks(tensor):
+        return None
+    torch, storage = sys.modules["torch"], tensor.untyped_storage()
+    memory = torch.empty(0, dtype=torch.uint8, device=tensor.device).set_(storage)
+    place = tensor.storage_offset(), tuple(tensor.shape), tensor.stride()
+    arguments = place, type(tensor), tensor.dtype, tensor.requires_grad
+    return gpu_arrays.View(
+        storage.data_ptr(), memory, _view, arguments, (_state_of(tensor), None, None, _set_attributes)
+    )
+
+
+def _view(memory: Any, place: tuple[Any, ...], kind: Any, dtype: Any, requires_grad: bool) -> Any:
+    tensor = memory.new_empty(0, dtype=dtype).set_(memory.untyped_storage(), *place)
+    return _as_kind(tensor, kind, requires_grad)
+
+
+def _as_kind(tensor: Any, kind: Any, requires_grad: bool) -> Any:
+    return tensor.requires_grad_(requires_grad) if type(tensor) is kind else kind(tensor, requires_grad)
+
+
+def _when_ready(tensor: Any) -> Any:
+    """A copy waits only for its own stream, and the user's code may be on another."""
+    if tensor.is_cuda:
+        gpu_arrays.wait_for_devices()
+    return tensor
+
+
+def _has_hooks(tensor: Any) -> bool:
+    return bool(tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None))
 
 
 def _is_plain(tensor: Any) -> bool:
@@ -122,13 +155,15 @@ def words_of(tensor: Any) -> Any:
 def _on_gpu(tensor: Any, index: int) -> Any:
     """Each process numbers its devices from 0, so the sender's number may be none of this one's."""
     count = sys.modules["torch"].cuda.device_count()
-    return tensor.cuda(index if 0 < index < count else None) if count or gpu_arrays.is_gpu_required else tensor
+    if not (count or gpu_arrays.is_gpu_required):
+        return tensor
+    return _when_ready(tensor.cuda(index if 0 < index < count else None))
 
 
 def _tensor(array: np.ndarray, kind: Any, dtype: Any, requires_grad: bool, gpu: int | None = None) -> Any:
     tensor = sys.modules["torch"].from_numpy(array).view(dtype)
     tensor = tensor if gpu is None else _on_gpu(tensor, gpu)
-    return tensor.requires_grad_(requires_grad) if type(tensor) is kind else kind(tensor, requires_grad)
+    return _as_kind(tensor, kind, requires_grad)
 
 
 def _set_attributes(obj: Any, state: dict[str, Any]) -> None:
@@ -150,7 +185,7 @@ def array_of(value: Any) -> np.ndarray | None:
         return None
     if any(getattr(value, "names", ())):
         return None
-    if value.is_cuda and not value.isfinite().all():  # Opposite infinities give another NaN there.
+    if value.is_cuda and not _when_ready(value).isfinite().all():  # Opposite infinities give another NaN there.
         return None
     array: np.ndarray = value.cpu().numpy()
     # Of two different NaNs, torch and numpy may keep different ones.
@@ -164,7 +199,7 @@ def tensor_over(array: Any, *, is_on_gpu: bool = False) -> Any:
 
 def numbers_of(tensor: Any) -> tuple[np.ndarray, bool]:
     """Any tensor's values, and whether they were widened from short floats, most of which numpy lacks."""
-    dense = tensor.detach().cpu().to_dense()
+    dense = _when_ready(tensor).detach().cpu().to_dense()
     is_short = dense.is_floating_point() and dense.itemsize < 4
     return (dense.float() if is_short else dense).numpy(), is_short
 
@@ -185,7 +220,9 @@ def plain_copy(tensor: Any) -> Any:
     """None if `deepcopy` is needed. That would take all the storage behind a view, and fail on a loss's graph."""
     if tensor.is_leaf and tensor.grad is not None:
         return None
-    return None if vars(tensor) or (tensor.is_leaf and tensor.requires_grad) else tensor.detach().clone()
+    if vars(tensor) or (tensor.is_leaf and tensor.requires_grad):
+        return None
+    return _when_ready(_when_ready(tensor).detach().clone())
 
 
 def filled_with_first(tensor: Any) -> Any:

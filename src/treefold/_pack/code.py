@@ -116,11 +116,23 @@ class InputPickler(Pickler):
                 self._note_hooks(kind)
             if needs_a_token(obj) and (libraries.reducer_for(kind) or reducer_of_subclass(kind) or kind is SENTINEL):
                 self.noted[id(obj)] = obj
+            if self._shipment and (reduction := self._reduce_gpu_view(obj, self._shipment.gpu_memory)) is not None:
+                return reduction
             return NotImplemented if obj is array_at or obj is np.dtype else super().reducer_override(obj)
         self.reductions += 1
         if by_identity:
             self.noted[id(obj)] = obj
         return NotImplemented
+
+    def _reduce_gpu_view(self, obj: Any, sent: dict[tuple[type, int, int], Any]) -> Any:
+        """An allocation travels once, so that its arrays still share it and keep their strides."""
+        if (view := libraries.gpu_view(obj)) is None or view is NotImplemented:
+            return view
+        memory = sent.setdefault((type(view.memory), view.address, len(view.memory)), view.memory)
+        if obj is memory:
+            self.noted[id(obj)] = obj
+            return None
+        return view.make, (memory, *view.arguments), *view.state
 
     def _check_traces(self, function: Any) -> None:
         """JAX finds a trace by the plain function, so `jax.jit` inside `fn` would use it too."""
@@ -327,6 +339,7 @@ class Shipment:
         self.left_behind = {} if left_behind is None else left_behind
         self.buffer_owners: set[int] = set()
         """The ids of objects such as `bytearray`s that are pickled themselves, and that arrays are views of."""
+        self.gpu_memory: dict[tuple[type, int, int], Any] = {}
         self.is_stamp, self.table_bytes = is_stamp, 0
         self.captured: list[Any] = []
         """What a worker finds in the root of that name, if there is one."""

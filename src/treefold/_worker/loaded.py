@@ -45,6 +45,7 @@ from treefold._pack.tables import KeptTables
 from treefold._pack.variables import Variables, leaves
 from treefold._python.notes import note_place
 from treefold._values.arrays import Array
+from treefold._worker import devices
 from treefold._worker.builds import BuildCheck
 from treefold._worker.caches import KeptCaches, State
 from treefold._worker.environ import reads
@@ -134,7 +135,7 @@ class LoadedJob(Originals):
         except BaseException as error:
             note_place(error, "loading fn, op and the modules that they use")
             raise
-        fn, op, initial = self.roots["fn"], self.roots["op"], self.roots.get("initial", NO_INITIAL)
+        fn, op, initial = devices.watching(self.roots["fn"]), self.roots["op"], self.roots.get("initial", NO_INITIAL)
         retried = (*MAY_BE_THE_NODES, *self.roots.get("retry_on", ()))
         self.bad_items = BadItems(self.roots["on_error"], retried) if "on_error" in self.roots else None
         self.folder = Folder(
