@@ -9,12 +9,11 @@ site = pathlib.Path("site-packages").absolute()
 (site / "orbits-1.dist-info/METADATA").write_text("Name: orbits\\nVersion: 1\\n")
 (site / "orbits-1.dist-info/RECORD").write_text("orbits.py,,\\n")
 (site / "orbits.py").write_text('''
-import contextlib, os, sys
+import os, sys
 _loaded = set()
 def load(level): _loaded.add(level)
 def write(path): open(path, "x").close()
 def create(path): open(path, "w").close()
-def reading(path): return contextlib.nullcontext(write(path))
 def first_folder_is_searched_first(): return sys.path[0] == next(iter(sys.path))
 ''')
 sys.path.append(str(site))
@@ -31,28 +30,35 @@ def fn(i):
     return ready()[0]
 fn(0)
 """
-FILLED = """
-pathlib.Path("out/first").write_text("the caller's")
-def fn(i):
-    return [ready()[0], pathlib.Path("out/first").read_text() == "the caller's"]
-assert treefold.map_reduce(fn, operator.add, range(2)) == [1, True] * 2
+REFUSED = """
+for path in pathlib.Path("out").iterdir():
+    path.write_text("the caller's")
+files = [*pathlib.Path("out").iterdir()]
+try:
+    sys.exit(f"it gave {treefold.map_reduce(fn, operator.add, range(2))}")
+except (treefold.ImpureFunction, FileExistsError) as error:
+    assert "`value = ready()`" in str([error, error.__notes__]), error
+assert all(path.read_text() == "the caller's" for path in files)
+value = ready()
+fn = lambda i: value[0]
 """
 
 PROGRAMS = {
     "value that the caller has changed": READY.format(step="orbits.load(5)") + "ready()[0] = 100",
-    "cleared": READY.format(step="orbits.load(5)")
-    + "ready()[0] = 100\ndef fn(i):\n    ready.cache_clear()\n    return ready()[0]",
-    "output is not made again": "RUN = os.getpid()" + READY.format(step="orbits.write(str(RUN))"),
-    "volume is not created again": "os.mkdir('out')" + READY.format(step="orbits.create('out/first')") + FILLED,
+    "output is not made again": READY.format(step="orbits.write('out/first')"),
+    "volume is not created again": READY.format(step="orbits.create('out/first')"),
     "folder is not cleared again": "import shutil"
-    + READY.format(step="shutil.rmtree('out', ignore_errors=True); os.mkdir('out'); orbits.load(5)")
-    + FILLED,
-    "with is no set-up": "RUN = os.getpid()" + READY.format(step="with orbits.reading(str(RUN)): pass"),
+    + READY.format(step="shutil.rmtree('out', ignore_errors=True); os.mkdir('out'); orbits.create('out/first')"),
 }
 
 
-@table({name: LIBRARY + program for name, program in PROGRAMS.items()})
-def test_workers_have_the_callers_value_and_do_not_repeat_its_effects(script, program):
+@table({name: LIBRARY + "os.mkdir('out')\n" + program + REFUSED for name, program in PROGRAMS.items()})
+def test_a_call_that_cannot_be_repeated_is_refused_until_its_value_is_captured(script, program):
+    script(program)
+
+
+@table({"loaded": LIBRARY + READY.format(step="orbits.load(5)") + "fn = lambda i: ready() + [*orbits._loaded]"})
+def test_workers_set_the_library_up_too(script, program):
     script(program)
 
 

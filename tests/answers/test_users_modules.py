@@ -517,7 +517,8 @@ CACHES = {
         speeds = np.full(SIZE, 2.0)
         address = functools.cache(lambda: speeds.ctypes.data)
         def step(run, k):
-            return run(lambda i: np.ones(SIZE)[0] * ctypes.c_double.from_address(address()).value, max, range(COUNT))
+            read = lambda i: np.ones(SIZE)[0] * ctypes.c_double.from_address(address()).value
+            return run(read, max, range(COUNT), scratch=[address])
     """,
     "read-only view of a work array": """
         work = np.zeros(SIZE)

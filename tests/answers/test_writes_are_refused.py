@@ -196,7 +196,7 @@ WRITES = {
     ),
     "generator that is drained": (
         "shots = functools.cache(lambda: (i for i in range(8)))\nfn = lambda i: len([*shots()])",
-        "`<lambda>` has cached",
+        "`shots` has cached a generator",
         None,
     ),
     "position in an archive": (

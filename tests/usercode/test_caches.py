@@ -1,23 +1,17 @@
 """A cache or a compiled kernel is state: a job starts from the caller's, and leaves nothing that could be wrong."""
 
+import contextlib
 import contextvars
-import ctypes
 import dataclasses
 import functools
 import importlib
-import multiprocessing
 import operator
-import os
 import secrets
 import shutil
 import subprocess
 import sys
 import sysconfig
-import tempfile
-import threading
 import time
-import uuid
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -35,11 +29,14 @@ CALLS = [((), {}), ((1,), {}), (("a",), {}), (((1, 2),), {}), ((1, 2), {"x": 3})
 
 
 @pytest.mark.parametrize("cache", CACHES.values(), ids=CACHES)
-def test_the_callers_entries_travel(one_worker, cache):
-    token = cache(lambda *_, **__: {"token": secrets.token_hex(8)})
-    expected = [token(*arguments, **keywords) for arguments, keywords in CALLS]
+@pytest.mark.parametrize("is_data", [True, False])
+def test_each_of_the_callers_entries_is_found_by_its_call(one_worker, cache, is_data):
+    token = cache(lambda *_, **__: (secrets.token_hex(8), is_data and np.ones(1)))
+    expected = [token(*arguments, **keywords)[0] for arguments, keywords in CALLS]
     assert [each[:2] for each in entries_of(token)] == CALLS
-    assert one_worker.map_reduce(lambda call: [token(*call[0], **call[1])], operator.add, CALLS) == expected
+    for call, text in zip(CALLS, expected, strict=True):
+        with contextlib.nullcontext() if is_data else pytest.raises(treefold.ImpureFunction, match=text):
+            assert one_worker.map_reduce(lambda call: token(*call[0], **call[1])[0], max, [call]) == text
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])
@@ -52,7 +49,7 @@ def test_a_cached_model_that_the_caller_updates(cluster, tmp_path, has_checkpoin
 
 
 def test_a_late_cache_is_as_it_was_at_submit(cluster, write_module, tmp_path):
-    write_module("late.py", "import functools\n@functools.cache\ndef settings(): return {'gain': 1}")
+    write_module("late.py", "import functools, numpy\nsettings = functools.cache(lambda: {'vp': numpy.ones(1)})")
     importlib.import_module("late").settings()["gain"] = 2
 
     def fn(names):
@@ -64,36 +61,6 @@ def test_a_late_cache_is_as_it_was_at_submit(cluster, write_module, tmp_path):
     importlib.import_module("late").settings()["gain"] = 3
     (tmp_path / "go").touch()
     assert job.result() == 2
-
-
-def test_what_means_nothing_in_a_worker_is_computed_again(one_worker):
-    import ctypes
-
-    values, made = np.arange(4.0), functools.cache(lambda: os.environ.update(MADE_IN=str(os.getpid())))
-    address = functools.cache(lambda: values.ctypes.data)
-    held = functools.cache(lambda name: (threading.Lock(), os.getpid()) if name == "lock" else os.getpid())
-    made(), address(), held("lock"), held("plain"), os.environ.pop("MADE_IN")
-
-    def fn(_):
-        made()
-        pids = int(os.environ["MADE_IN"]), held("lock")[1], held("plain")
-        return ctypes.c_double.from_address(address() + 8).value, [pid == os.getpid() for pid in pids]
-
-    assert one_worker.map_reduce(fn, max, range(1)) == (1.0, [True, True, False])
-
-
-@pytest.mark.parametrize("sign", ["True", "'ready'", "1", "os"])
-def test_a_cached_set_up_that_returns_a_sign_runs_in_workers(one_worker, write_module, tmp_path, sign):
-    text = f"""
-        import functools, os
-        @functools.cache
-        def ready():
-            os.mkdir(f"{tmp_path}/{{os.getpid()}}")
-            return {sign}
-    """
-    write_module("set_up.py", text)
-    (ready := importlib.import_module("set_up").ready)()
-    assert one_worker.map_reduce(lambda _: ready() and (tmp_path / str(os.getpid())).exists(), max, range(1))
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
@@ -112,131 +79,7 @@ def test_a_cached_set_up_of_the_users_compiled_module_runs_in_workers(one_worker
     importlib.invalidate_caches()
     levels = importlib.import_module("levels")
     (ready := functools.cache(lambda: levels.step(5)))()
-    (model := functools.cache(lambda: [levels.step(0)]))()[0] = 7
-    assert one_worker.map_reduce(lambda _: [ready(), levels.step(0), *model()], max, range(1)) == [5, 5, 7]
-
-
-def test_each_process_has_its_own_cached_work_folder(one_worker, tmp_path):
-    folders = [
-        functools.cache(lambda: Path(tempfile.mkdtemp(dir=tmp_path))),
-        functools.cache(lambda: {"input": tempfile.mkdtemp(dir=tmp_path) + "/solver.in"}),
-        functools.cache(lambda: f"work-{os.getpid()}"),
-        functools.cache(lambda: f"work-{multiprocessing.current_process().pid}"),
-        functools.cache(lambda: Path(tempfile.mkdtemp(dir=tmp_path), "run", "solver.in")),
-        functools.cache(lambda: tempfile.mktemp(dir=tmp_path)),
-        functools.cache(lambda: Path(f"work-{uuid.uuid4()}")),
-        functools.cache(lambda: f"{tmp_path}/{secrets.token_hex(4)}"),
-    ]
-    here = [each() for each in folders]
-    assert one_worker.map_reduce(lambda i: [folders[i]() == here[i]], operator.add, range(8)) == [False] * 8
-
-
-PATHS = {
-    "uuid": lambda: Path(uuid.uuid4().hex),
-    "pid": lambda: f"run-{os.getpid()}",
-    "temporary": lambda: tempfile.mkdtemp(dir="."),
-}
-LABELS = {"uuid": lambda: f"{uuid.uuid4().hex}.h5", "pid": lambda: os.getpid()}
-
-
-def write(folder, name, text, mode="w"):
-    os.makedirs(folder, exist_ok=True)
-    with open(Path(folder, name), mode) as file:
-        file.write(str(text))
-    return Path(folder, name)
-
-
-@pytest.mark.parametrize("make", PATHS.values(), ids=PATHS)
-def test_a_cached_unique_path_is_for_work_and_not_for_outputs(cluster, tmp_path, monkeypatch, make):
-    monkeypatch.chdir(tmp_path)
-    folder = functools.cache(make)
-    write(folder(), "log", "header"), write(folder(), "solver.in", 0)
-    works = [
-        lambda i: int(write(folder(), f"{i}.in", i).read_text()),
-        lambda i: subprocess.call(["sh", "-c", "exit $(cat solver.in)"], cwd=write(folder(), "solver.in", i).parent),
-        lambda i: int(subprocess.check_output(["cat", write(folder(), f"{i}.deck", i).name], cwd=folder())),
-        lambda i: int(subprocess.check_output(f"cd {write(folder(), f'{i}.x', i).parent}; cat {i}.x", shell=True)),
-    ]
-    for work in works:
-        assert cluster.map_reduce(work, operator.add, range(8)) == 28
-    for output in lambda i: write(folder(), f"{i}.out", i) and i, lambda i: write(folder(), "log", i, "a") and i:
-        with pytest.raises(treefold.NotSerializable, match=r"made up.*would not find it.*capture the value"):
-            cluster.map_reduce(output, operator.add, [5])
-
-
-@pytest.mark.parametrize(
-    "step",
-    [lambda folder, i: write(folder, f"{i}.out", i), lambda folder, i: next(folder.glob(f"{i}.i*"), None)],
-    ids=["outputs_that_are_read_back", "inputs_that_are_listed"],
-)
-def test_a_cached_fixed_name_in_the_temporary_folder_is_the_callers(one_worker, tmp_path, monkeypatch, step):
-    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
-    folder = functools.cache(lambda: Path(tempfile.gettempdir(), "survey"))
-    for i in range(4):
-        write(folder(), f"{i}.in", i)
-    found = one_worker.map_reduce(lambda i: [(path := step(folder(), i)) and path.read_text()], operator.add, range(4))
-    files = {path.name: path.read_text() for path in folder().iterdir()}
-    assert found == [files.get(step(folder(), i).name) for i in range(4)] == ["0", "1", "2", "3"]
-
-
-def test_a_log_that_each_item_begins_anew_is_no_output(one_worker, tmp_path):
-    folder = functools.cache(lambda: tempfile.mkdtemp(dir=tmp_path))
-    write(folder(), "solver.log", "old")
-    assert one_worker.map_reduce(lambda i: write(folder(), "solver.log", i) and i, operator.add, range(20)) == 190
-    with pytest.raises(treefold.NotSerializable, match="would not find it"):
-        one_worker.map_reduce(lambda i: write(folder(), f"{i}.log", i) and i, max, range(2))
-
-
-def test_an_output_is_refused_though_the_caller_has_an_older_one(one_worker, tmp_path):
-    folder = functools.cache(lambda: tempfile.mkdtemp(dir=tmp_path))
-    os.utime(old := write(folder(), "image", "old"), (0, 0))
-    if old.read_text() and not old.stat().st_atime:
-        pytest.skip("this file system keeps no times of access")
-
-    def read_in_c(i):
-        libc = ctypes.CDLL(None)
-        with open(libc.open(bytes(write(folder(), "image", i)), os.O_RDONLY)) as file:
-            return int(file.read())
-
-    assert one_worker.map_reduce(read_in_c, operator.add, range(8)) == 28
-    with pytest.raises(treefold.NotSerializable, match="would not find it"):
-        one_worker.map_reduce(lambda i: write(folder(), "image", i) and i, max, [1])
-
-
-@pytest.mark.parametrize("make", LABELS.values(), ids=LABELS)
-def test_any_other_cached_unique_name_is_for_outputs_and_not_for_work(cluster, tmp_path, make):
-    label = functools.cache(make)
-    folder = tmp_path / str(label())
-    assert cluster.map_reduce(lambda i: int(write(tmp_path / str(label()), str(i), i).read_text()), max, range(8)) == 7
-    assert len(os.listdir(folder)) == 8
-
-    def work(i):
-        write(tmp_path / "begun", str(os.getpid()), "")
-        while len(os.listdir(tmp_path / "begun")) < 2:  # One worker alone would be right.
-            time.sleep(0.01)
-        return i if write(tmp_path, f"work-{label()}", i).read_text() == str(i) else 100
-
-    def in_its_own_folder(i):
-        with tempfile.TemporaryDirectory() as own:
-            return int(write(own, str(label()), i).read_text())
-
-    for right in (
-        in_its_own_folder,
-        lambda i: int(write(tmp_path / f"shot{i}", str(label()), i).read_text()),
-        lambda i: int(write(tmp_path, f"{label()}_{'abcdefgh'[i]}", i).read_text()),
-    ):
-        assert cluster.map_reduce(right, operator.add, range(8)) == 28
-
-    with pytest.raises(treefold.NotSerializable, match=r"made up.*as a work file at once.*cache_clear"):
-        cluster.map_reduce(work, operator.add, range(8))
-    label.cache_clear()
-    assert cluster.map_reduce(work, operator.add, range(8)) == 28
-
-
-def test_a_cached_unique_name_that_is_no_path_travels(one_worker):
-    run = functools.cache(lambda: {"id": uuid.uuid4().hex, "data": "/usr/share", "gain": 1})
-    run()["gain"] = 2
-    assert one_worker.map_reduce(lambda _: run(), max, range(1)) == run()
+    assert one_worker.map_reduce(lambda _: [ready(), levels.step(0)], max, range(1)) == [5, 5]
 
 
 def test_a_cached_function_keeps_its_attributes(one_worker):

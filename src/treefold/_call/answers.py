@@ -10,7 +10,6 @@ from treefold import _appending
 from treefold._call.builds import CallsBuilds
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
 from treefold._call.late_files import LateFiles
-from treefold._core.tree import Span
 from treefold._pack.code import Part, Shipment
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.modules import catalogue
@@ -61,7 +60,6 @@ class Answers:
         self.at_submit: GlobalsAtSubmit | None = None
         self.calls_builds = CallsBuilds()
         self._called_at = time.monotonic()
-        self._work_files: dict[str, tuple[Span, str]] = {}
         self._left_variables: dict[str, str] = {}
         self._left_in_order: set[str] = set()
         self.lock = threading.RLock()
@@ -142,14 +140,6 @@ class Answers:
         if self.at_submit:
             self.at_submit.check_loans()
         return self.parts(0)
-
-    def shared_work_file(self, paths: tuple[str, ...], span: Span, worker: str) -> str:
-        """One of the paths that another worker has used for other items, or ""."""
-        for path in paths:
-            (start, stop), first = self._work_files.setdefault(path, (span, worker))
-            if first != worker and (stop <= span[0] or span[1] <= start):
-                return path
-        return ""
 
     def names(self) -> dict[Space, list[str]]:
         reach = self._shipment.reach

@@ -22,6 +22,7 @@ from treefold._call.instructions import LateInstructions
 from treefold._call.iterators import as_sequence
 from treefold._call.last_step import LastStep
 from treefold._call.pages import ItemPages
+from treefold._call.rollback import rolling_back
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
 from treefold._errors import JobError, JobTimeout, WorkerCrashed
@@ -40,6 +41,7 @@ from treefold._options import CallOptions
 from treefold._pack.buffers import Buffer
 from treefold._pack.code import Shipment
 from treefold._pack.exceptions import call_here, rebuild
+from treefold._pack.fills import FirstFills, most_told_by_each
 from treefold._pack.identity import Originals
 from treefold._pack.manifest import Imports, Manifest
 from treefold._pack.mapped_files import MappedFiles
@@ -100,6 +102,7 @@ class PackedJob:
         self._shared: SharedContainers | None = None
         self.notes: set[bytes] = set()
         """What nodes have told of their workers."""
+        self.first_fills = FirstFills()
         self._bad_items: dict[int, str] = {}
         self.verdicts = ChainMap[int, Verdict]()
         """Each of the call's jobs adds its own."""
@@ -164,6 +167,7 @@ class PackedJob:
             check_op=options["check_op"],
             check_fn=scratch is not True,
             separates_views=has_separate_totals(op, initial),
+            most_fills_told=most_told_by_each(workers),
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
             patches=patches_in_reach(shipment.reach, builds),
             ignored_files=IgnoredFiles.of(options["ignore_files"]),
@@ -237,7 +241,8 @@ class PackedJob:
                 observers = {index: functools.partial(expect, index)}
                 call_here(folder.fold, [Ownership().copy(self.items[index])], index, observers)
 
-        with default_float_state():
+        roots = [self._fn, self._op, self._on_error, *self._common]
+        with default_float_state(), rolling_back(self._shipment.reach, roots, self._scratch):
             in_one_thread(map_all)
 
     def release(self) -> None:
@@ -329,6 +334,7 @@ class PackedJob:
         """Raises if what workers have found shows their values to be wrong."""
         self._mapped_files.check()
         self._pages.check_writes()
+        self.first_fills.check()
 
     def finish(self, load: Callable[[Callable[[Any, Any], Any]], Any]) -> Any:
         """`load` takes `op`, and gives the root's value."""

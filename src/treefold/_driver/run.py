@@ -128,6 +128,10 @@ class Run:
         self.coordinator.named(names)
         self._decide_soon()
 
+    def compare_fills(self, fills: list[bytes]) -> None:
+        if packed := self._packed:
+            packed.first_fills.compare(fills)
+
     def heard(self, node: NodeId, status: Status) -> None:
         if packed := self._packed:
             packed.notes.update(status.notes)

@@ -24,6 +24,7 @@ from .._wire.protocol import (
     AskStamp,
     Busy,
     Dial,
+    Filled,
     Logged,
     NodeSays,
     Output,
@@ -238,6 +239,9 @@ class Session:
                 before, self._welcome_jobs = self._welcome_jobs, message.most_jobs
                 if message.most_jobs > before:
                     self._advance()
+            case Filled(job, fills) if job in self.runs:
+                with _failing(run := self.runs[job]):
+                    run.compare_fills(fills)
             case Undeliverable(job, why) if job in self.runs:
                 self.runs[job].fail(NotSerializable(f"between the caller and node {address}, {why}"))
             case Undeliverable("", why):

@@ -11,7 +11,7 @@ from typing import Any
 from treefold._libraries.c_libraries import open_library_of
 from treefold._libraries.row import InstancesOf
 
-PACKAGE, API, BACKEND = "cffi", "cffi.api", "_cffi_backend"
+API, BACKEND = "cffi.api", "_cffi_backend"
 """The names of its modules."""
 
 

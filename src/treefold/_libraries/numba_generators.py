@@ -142,6 +142,15 @@ class NumbasGenerators:
                 elif each.stamp == _NO_ITEM and each in seeded:
                     each.stamp = item
 
+    @contextlib.contextmanager
+    def kept(self) -> Iterator[None]:
+        saved = {get(): ctypes.string_at(get(), ctypes.sizeof(_State)) for get in self._getters}
+        try:
+            yield
+        finally:
+            for address, state in saved.items():
+                ctypes.memmove(address, state, len(state))
+
     def drawn(self) -> set[str]:
         return {name for name, flag in self._drawn.items() if flag.value}
 

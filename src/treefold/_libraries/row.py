@@ -58,6 +58,9 @@ class CompiledGenerators(Protocol):
         A draw from such a seed gives other numbers, so it must lead to a refusal.
         """
 
+    def kept(self) -> AbstractContextManager[None]:
+        """This thread's states are afterwards as they were."""
+
     def drawn(self) -> set[str]:
         """Those that have had an unseeded draw, by the name of the module that a user draws from."""
 

@@ -32,6 +32,7 @@ from .block_store import BlockStore
 from .broadcast import Broadcast
 from .client import Client
 from .disputes import Disputes
+from .fills import FillRelay
 from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
@@ -75,6 +76,7 @@ class JobTransfers:
         self._likely_peers: list[Peer] = []
         self.joined_round = 0
         """The last round whose flows have started here."""
+        self.fills = FillRelay(job)
         self._answers: dict[bytes, Future[Segment]] = {}
         self._delayed_answers: set[bytes] = set()
         self._damage: Counter[NodeId] = Counter()

@@ -226,6 +226,7 @@ class Runtime:
             case do.Report(driver, status):
                 if job_here := self._jobs.get(status.job):
                     status.root, status.joined_round = job_here.tiny_root(), job_here.joined_round
+                    job_here.fills.send(job_here.client.control)
                 if client := self.clients.get(driver):
                     client.send(status)
             case do.StartTask(task, None):

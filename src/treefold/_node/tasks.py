@@ -296,6 +296,8 @@ class Tasks:
             if message.left_files or process.output:
                 self._scheduler.retire(process.id)
         else:
+            if job := self._jobs.get(task.job):
+                job.fills.add(message.fills)
             if not result and message.inline is None:
                 result = process.output
                 self._scheduler.used_its_output(process.id, message.form.nbytes)

@@ -1,15 +1,15 @@
 """`functools` caches and compiled kernels, which a worker builds anew."""
 
-import contextlib
 import functools
 import secrets
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 from treefold._libraries.row import Recipe
 from treefold._libraries.table import recipe_of_kernel
-from treefold._pack import cache_entries
+from treefold._pack.cache_entries import CACHE as CACHE
+from treefold._pack.cache_entries import Entry, pairs_in
 from treefold._python.frames import add_to_recursion_limit
 
 ONE_COPY_ONLY = ""
@@ -18,15 +18,26 @@ ONE_COPY_ONLY = ""
 fill_listeners: list[Callable[[Any, Any], None]] = []
 """Each is called with a worker's cache and a value that it is about to keep."""
 
-CACHE: Any = type(functools.cache(len))
+_FRAMES_OF_A_FILL = 2
+_given: dict[int, Any] = {}
+"""By the id of a cache: the value of the entry that it is being given."""
 _lru_cache = functools.lru_cache  # A worker replaces it.
 _listened_to: weakref.WeakSet[Any] = weakref.WeakSet()
 _tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
 
-def filling(cache: str, arguments: Sequence[Any]) -> Any:
-    """A worker replaces it. See `_worker/generators`."""
-    return contextlib.nullcontext(lambda *_: None)
+def compute(cache: Any, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    """The value of a new entry. A worker replaces it: see `_worker/cached_values`."""
+    return function(*arguments, **keywords)
+
+
+def fill(cache: Any, entries: list[Entry]) -> None:
+    """A cache takes an entry only from what it calls."""
+    try:
+        for arguments, keywords, _given[id(cache)] in entries:
+            cache(*arguments, **keywords)
+    finally:
+        _given.pop(id(cache), None)
 
 
 def recipe_of(obj: Any) -> Recipe | None:
@@ -36,7 +47,7 @@ def recipe_of(obj: Any) -> Recipe | None:
 
 def results_in(cache: Any) -> list[Any]:
     if type(cache) is CACHE:
-        return [value for _, value in cache_entries.pairs_in(cache)]
+        return [value for _, value in pairs_in(cache)]
     return list(store_of(cache).values())
 
 
@@ -61,16 +72,14 @@ def is_listened_to(cache: Any) -> bool:
 
 
 def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
-    frames = 1 + (getattr(function, "__globals__", None) is vars(cache_entries))  # `fillable` has a wrapper too.
-
     def fill(*arguments: Any, **keywords: Any) -> Any:
-        add_to_recursion_limit(frames)
+        if id(own()) in _given:
+            return _given.pop(id(own()))
+        add_to_recursion_limit(_FRAMES_OF_A_FILL)
         try:
-            with filling(getattr(own(), "__name__", ""), (*arguments, *keywords.values())) as examine:
-                value = function(*arguments, **keywords)
-                examine(value, functools.partial(function, *arguments, **keywords))
+            value = compute(own(), function, arguments, keywords)
         finally:
-            add_to_recursion_limit(-frames)
+            add_to_recursion_limit(-_FRAMES_OF_A_FILL)
         for listener in fill_listeners:
             listener(own(), value)
         return value

@@ -26,6 +26,7 @@ from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, arra
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
 from treefold._pack.by_attributes import goes_by_its_name, is_a_decorator, would_not_load
+from treefold._pack.fingerprints import Fingerprinter
 from treefold._pack.hooks import has_hooks, in_order, reducers_in_reach
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.kept_hashes import hash_fields
@@ -234,14 +235,7 @@ class InputPickler(Pickler):
             if id(cache) not in self._caches_begun:  # Its keys are whole by the time that these load.
                 self.reach.pending += [(None, "", each) for each in self._shipment.calls_that_fill(cache)]
             self._caches_begun.add(id(cache))
-            return (
-                cache_entries.fillable,
-                (recipe[0], *recipe[1]),
-                cache_entries.attributes_of(cache) or None,
-                None,
-                None,
-                set_attributes,
-            )
+            return *recipe, cache_entries.attributes_of(cache) or None, None, None, set_attributes
         if why := why_stale(cache):
             return receive, ("unavailable", why)
         stamp, reach = self._shipment.stamp(cache)
@@ -418,16 +412,21 @@ class Shipment:
         return self._stamps[id(cache)]
 
     def calls_that_fill(self, cache: Any) -> list[Call]:
-        """A worker computes again the entries that these lack."""
+        """Entries that are data go into a worker's cache. It computes the others again, and compares them."""
         entries = self.reach.read(cache, None)
         if not (entries := cache_entries.entries_of(cache) if entries is None else entries) or type(entries) is Call:
-            return [Call(cache_entries.fill, cache, entries)] if entries else []
-        reach = self.stamp(cache)[1]
-        sent = cache_entries.worth_sending(entries, cache.__wrapped__, reach.names | reach.modules)
-        sent = [each for each in sent if not self.failure(each)] if self.failure(sent) else sent
-        calls = [Call(cache_entries.fill, cache, sent)] if sent else []
-        made_up = cache_entries.made_up_in(entries, sent, reach.names)
-        return [*calls, Call(receive, "add_made_up", cache, *made_up)] if made_up else calls
+            return [Call(receive, "add_entries", cache, entries, [])] if entries else []
+        if self.failure(entries):
+            entries = [self._able_to_travel(each) for each in entries if not self.failure(each[:2])]
+        data, others = list[Any](), list[Any]()
+        for each in entries:
+            (data if cache_entries.is_data(each.value) else others).append(each)
+        return [Call(receive, "add_entries", cache, data, others)]
+
+    def _able_to_travel(self, entry: cache_entries.Entry) -> cache_entries.Entry:
+        if not self.failure(entry.value):
+            return entry
+        return entry._replace(value=cache_entries.Unpickled(Fingerprinter().take(entry.value)))
 
     def failure(self, value: Any, *, as_item: bool = False) -> str:
         """Why `value` cannot be pickled, or "" if it can."""

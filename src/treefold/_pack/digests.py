@@ -30,12 +30,12 @@ from treefold._pack import hints
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.cache_entries import attributes_of, entries_of
 from treefold._pack.caches import CACHE, recipe_of
-from treefold._pack.code import Shipment
 from treefold._pack.identity import globals_of, module_space
-from treefold._pack.left_behind import reopener_for
+from treefold._pack.left_behind import Culprit, reopener_for
 from treefold._pack.mapped_files import place_in_its_file
 from treefold._pack.packages import is_importable, is_library_module
 from treefold._pack.pickling import Pickler, is_library_function
+from treefold._pack.reach import Reach
 from treefold._pack.variables import is_plain_user_class
 from treefold._python.mentions import mentions, parts_of_code
 from treefold._python.objects import HEAP_TYPE, shows_all_its_state, walk
@@ -59,8 +59,15 @@ _Labels = dict[int, tuple[object, Any]]
 """By an object's id, what stands for it once it has been met. They keep the object, and so its id."""
 
 
+class _Shipment(typing.Protocol):
+    reach: Reach
+    left_behind: dict[int, Culprit]
+
+    def failure(self, value: Any) -> str: ...
+
+
 class Digester:
-    def __init__(self, shipment: Shipment) -> None:
+    def __init__(self, shipment: _Shipment) -> None:
         self._shipment, self._pickler = shipment, Pickler()
         self._known: _Labels = {}
         self._class_names: dict[type, str] = {}

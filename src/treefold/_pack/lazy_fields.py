@@ -78,7 +78,7 @@ def is_a_librarys_decorator(value: Any) -> bool:
     return bool(is_a_closure) and is_library_module(value.__globals__.get("__name__"))
 
 
-def _memoizes_for_the_user(value: Any) -> bool:
+def memoizes_for_the_user(value: Any) -> bool:
     kind: Any = type(value)
     if not (callable(value) and kind.__dictoffset__ and _is_a_librarys(kind)) or issubclass(kind, type):
         return False
@@ -153,7 +153,7 @@ class LazyFields:
         return [name for name in cached_properties(kind) if name not in self._had[id(obj)][1]]
 
     def meet(self, obj: Any) -> None:
-        if self._is_learning and (type(obj) is CACHE or _memoizes_for_the_user(obj)):
+        if self._is_learning and (type(obj) is CACHE or memoizes_for_the_user(obj)):
             self.caches[id(obj)] = obj
 
     def what_counts(self, obj: Any) -> WhatCounts | None:

@@ -27,6 +27,8 @@ class Manifest(NamedTuple):
     check_op: bool
     check_fn: bool
     separates_views: bool
+    most_fills_told: int
+    """How many of a cached function's entries a worker has compared with the others'."""
     verified: list[int]
     patches: list[Patch]
     ignored_files: IgnoredFiles

@@ -9,7 +9,7 @@ import math
 import re
 import types
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 _OVERWRITE_THE_FIRST = ("copyto", "putmask", "fill_diagonal", "readinto")
 
@@ -109,16 +109,6 @@ def overwritten_in(code: types.CodeType) -> frozenset[str]:
 
 def _line_of(step: dis.Instruction) -> int:
     return (step.positions and step.positions.lineno) or 0
-
-
-def effects_of(function: Any) -> tuple[bool, list[Any]]:
-    """Whether it makes a call whose result it drops, and if so the constants that it returns, such as True."""
-    pairs = [*itertools.pairwise(dis.get_instructions(function))] if type(function) is types.FunctionType else []
-    if not any(first.opname.startswith("CALL") and second.opname == "POP_TOP" for first, second in pairs):
-        return False, []
-    returned = [first for first, second in pairs if second.opname == "RETURN_VALUE"]
-    returned += (second for _, second in pairs if second.opname == "RETURN_CONST")
-    return True, [each.argval for each in returned if "CONST" in each.opname or each.opname == "LOAD_SMALL_INT"]
 
 
 @functools.lru_cache(maxsize=1024)

@@ -127,6 +127,8 @@ class Computed(Message):
     stand_ins: StandIns | None = None
     has_open_files: bool = False
     """Whether the job's tasks have left any, which unloading it will close."""
+    fills: tuple[bytes, ...] = ()
+    """For the driver: what it has cached since it last said so."""
 
 
 class Raised(Message):

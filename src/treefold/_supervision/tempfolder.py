@@ -13,7 +13,7 @@ import stat
 import tempfile
 from collections.abc import Callable, Iterator
 
-_RECORD = ".made"
+RECORD = ".made"
 _EVERYTHING = "*"
 _REMOVED_AT_EXIT = "pymp-"  # multiprocessing removes these at exit, but a worker runs no exit handlers.
 _SOCKET_PATH_BYTES = 107
@@ -56,9 +56,9 @@ class TempFolder:
     def keep(self) -> None:
         """The task has finished."""
         self._is_in_a_task, self._is_known = False, True
-        if os.path.lexists(self._path + _RECORD):  # On a disk that takes no writes, even a needless one would hang.
+        if os.path.lexists(self._path + RECORD):  # On a disk that takes no writes, even a needless one would hang.
             with contextlib.suppress(OSError):
-                os.unlink(self._path + _RECORD)
+                os.unlink(self._path + RECORD)
 
     def _use(self, path: str) -> None:
         os.environ["TMPDIR"] = tempfile.tempdir = self._path = path
@@ -86,7 +86,7 @@ class TempFolder:
         if self._is_in_a_task:
             with contextlib.suppress(OSError), _opened_parent(os.path.dirname(self._path)) as parent:
                 flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
-                with open(os.open(os.path.basename(self._path) + _RECORD, flags, 0o600, dir_fd=parent), "w") as record:
+                with open(os.open(os.path.basename(self._path) + RECORD, flags, 0o600, dir_fd=parent), "w") as record:
                     record.write(f"{name}\n")
 
 
@@ -118,7 +118,7 @@ def sweep(path: str) -> None:
 def sweep_all(path: str) -> None:
     """After all its workers have ended."""
     with contextlib.suppress(OSError), _opened_parent(path) as parent:
-        for name in {name.removesuffix(_RECORD) for name in os.listdir(parent)}:
+        for name in {name.removesuffix(RECORD) for name in os.listdir(parent)}:
             if name.isdigit():
                 _sweep(name, parent)
         os.rmdir(path)
@@ -134,7 +134,7 @@ def _sweep(name: str, parent: int) -> None:
             except OSError:
                 shutil.rmtree(each, ignore_errors=True, dir_fd=folder)
     with contextlib.suppress(OSError):
-        os.unlink(name + _RECORD, dir_fd=parent)
+        os.unlink(name + RECORD, dir_fd=parent)
     with contextlib.suppress(OSError):
         os.rmdir(name, dir_fd=parent)
 
@@ -142,7 +142,7 @@ def _sweep(name: str, parent: int) -> None:
 def _abandoned(entries: list[str], name: str, parent: int) -> list[str]:
     """Those of a worker's entries that its unfinished task made."""
     try:
-        with open(os.open(name + _RECORD, os.O_RDONLY, dir_fd=parent)) as record:
+        with open(os.open(name + RECORD, os.O_RDONLY, dir_fd=parent)) as record:
             drawn = {line[:-1] for line in record if line.endswith("\n")}
     except FileNotFoundError:
         return []

@@ -15,6 +15,7 @@ from treefold._platform import IS_SUPPORTED, NO_GUARD
 from treefold._python.contexts import around_users_code
 
 if IS_SUPPORTED:
+    from treefold._supervision.tempfolder import RECORD
     from treefold._tracing import tracing
     from treefold._tracing.any_write import AnyWrite
 
@@ -77,6 +78,7 @@ def _flush() -> None:
 def _logs() -> set[str]:
     handlers: list[Any] = [each() for each in vars(logging)["_handlerList"].copy()]
     paths = {each.baseFilename for each in handlers if isinstance(each, logging.FileHandler)}
+    paths.add(f"{tempfile.tempdir}{RECORD}")  # A worker notes there each name that `tempfile` draws.
     for stream in (sys.stdout, sys.stderr, *(each.stream for each in handlers if type(each) is logging.StreamHandler)):
         with contextlib.suppress(AttributeError, OSError, ValueError):
             paths.update([f"/proc/{os.getpid()}/fd/{fd}"] if (fd := stream.fileno()) > 2 else [])

@@ -158,6 +158,13 @@ class OpenFiles(Message):
     """And some that has been."""
 
 
+class Filled(Message):
+    """Digests of what workers have cached. They come before any status that shows a piece which was made with that."""
+
+    job: JobId
+    fills: list[bytes]
+
+
 class Stopping(Message):
     """A node's last word. A caller behind a forwarder would never be refused, and take it for silent."""
 
@@ -172,7 +179,7 @@ class Undeliverable(Message):
 
 DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | Drain | Cancel | Received
 _Answer = Members | Overview | Stamp | States | Versions
-NodeSays = Status | _Answer | Dial | Busy | Output | Logged | Warned | OpenFiles | Stopping | Undeliverable
+NodeSays = Status | _Answer | Dial | Busy | Output | Logged | Warned | OpenFiles | Filled | Stopping | Undeliverable
 
 
 # Bulk connections

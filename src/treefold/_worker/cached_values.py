@@ -1,28 +1,32 @@
-"""Notices changes to what cached functions and cached properties hold. Each value is marked as it is made."""
+"""Watches what cached functions and cached properties hold. Each value is marked and logged as it is made."""
 
 import functools
 import operator
 import sys
 import types
 import weakref
+from collections import Counter
 from collections.abc import Callable
-from inspect import getgeneratorstate
 from types import GeneratorType
 from typing import Any, ClassVar, NamedTuple
 
 from treefold._libraries import lazy as lazy_objects
 from treefold._libraries.cachetools import is_a_cached_function
 from treefold._pack import caches
+from treefold._pack.cache_entries import Entry, all_parts, entries_of, key_of
+from treefold._pack.cache_refusals import Cached
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit, callers_globals
-from treefold._python.objects import ATOMS
+from treefold._python.objects import ATOMS, needs_a_token
 from treefold._worker import generators, import_guard, leftovers
+from treefold._worker.fills import FillLog
 from treefold._worker.namespaces import Namespaces
+from treefold._worker.repeated_calls import RepeatedCalls
 
-_FRAMES_OF_A_FILL = 1 if sys.version_info >= (3, 12) else 2
+_FRAMES_OF_A_FILL = 2 if sys.version_info >= (3, 12) else 3
 """Python 3.11 also counts the call of an object."""
 
 
@@ -36,9 +40,18 @@ class CachedValues:
     current: ClassVar["CachedValues | None"] = None
     """That of the running task."""
 
-    def __init__(self, lazy: LazyFields, mark: Callable[[Any, bool], object]) -> None:
-        """`mark` is also told whether it sees the value for the first time."""
-        self._lazy, self._mark_of_state = lazy, mark
+    def __init__(
+        self, lazy: LazyFields, mark: Callable[[Any, bool], object], name_of: Callable[[Any], object], most_told: int
+    ) -> None:
+        """`mark` is also told whether it sees the value for the first time. `name_of` names what all workers have."""
+        self._lazy, self._mark, self._name_of = lazy, mark, name_of
+        self.fills = FillLog(name_of, most_told)
+        self._names: dict[int, object] = {}
+        """What all workers call each cache, by its id."""
+        self._namesakes = Counter[str]()
+        self._listed: dict[int, set[Any]] = {}
+        """The keys that a cache had at the last look, if it tells nobody of a fill."""
+        self._refusal: Exception | None = None
         self._of_functions: dict[int, dict[int, _Entry]] = {}
         """By the ids of the cache and the value."""
         self._of_properties: dict[tuple[int, str], _Entry] = {}
@@ -48,10 +61,24 @@ class CachedValues:
         """With the values that they have already."""
         while new := [cache for key, cache in list(self._lazy.caches.items()) if key not in self._of_functions]:
             for cache in new:
-                self._of_functions[id(cache)] = {}
+                self._names[id(cache)] = self._name_of(cache) or self._new_name(cache)
+                self._of_functions[id(cache)], self._listed[id(cache)] = {}, _callers_keys(cache)
                 self._add_all(cache)
                 if is_a_cached_function(cache):  # Its own mark does not look at its fields.
                     _listen_to_a_librarys(cache)
+
+    def _new_name(self, cache: Any) -> object:
+        """For one that a worker's import or `setup` has made."""
+        self._namesakes[name := f"{cache.__module__}.{getattr(cache, '__qualname__', '')}"] += 1
+        return name, self._namesakes[name]
+
+    def computed(self, cache: Any, entry: Entry) -> None:
+        if name := self._names.get(id(cache)):
+            arguments, keywords, value = entry
+            key = key_of(cache, arguments, keywords)
+            own = self.fills.add(name, key, value, lambda: Cached.of(cache, arguments, keywords))
+            if own and needs_a_token(value) and not _is_plain(value):
+                self.fills.names[id(value)] = own
 
     def function_filled(self, cache: Any, value: Any) -> None:
         if id(cache) in self._of_functions:
@@ -74,8 +101,13 @@ class CachedValues:
                 self._lazy.filled[key] = value
                 entry = _Entry(f"what `{type(owner).__name__}.{name}` has cached", value, self._mark(value, True))
                 self._of_properties[key] = entry
+                self._property_filled(owner, Cached(f"{type(owner).__name__}.{name}", ""), value)
                 self.add_new_caches()
         return result
+
+    def _property_filled(self, owner: Any, cached: Cached, value: Any) -> None:
+        self._look_for_generators(cached, value)
+        self.fills.add(cached.name, owner, value, lambda: cached)
 
     def changes(self) -> set[str]:
         for entries in [self._of_properties.values(), *map(dict.values, list(self._of_functions.values()))]:
@@ -85,6 +117,8 @@ class CachedValues:
             if id(cache) in self._of_functions and not caches.is_listened_to(cache):
                 self._forget_dropped(cache)
                 self._add_all(cache)
+        if self._refusal:
+            raise self._refusal
         return self._changed
 
     def _forget_dropped(self, cache: Any) -> None:
@@ -92,9 +126,16 @@ class CachedValues:
         size = cache.cache_info().currsize if type(cache) is caches.CACHE else len(caches.store_of(cache))
         if 4 * len(entries := self._of_functions[id(cache)]) > 5 * size:
             for key in entries.keys() - map(id, caches.results_in(cache)):
+                self.fills.names.pop(key, None)
                 self._check(entries.pop(key, None))
 
     def _add_all(self, cache: Any) -> None:
+        if not is_a_cached_function(cache):  # That tells of its fills.
+            entries = _entries_by_key(cache)
+            for key, entry in entries.items():
+                if key not in self._listed[id(cache)]:
+                    self.computed(cache, entry)
+            self._listed[id(cache)] = set() if caches.is_listened_to(cache) else {*entries}
         for value in caches.results_in(cache):
             self._add(cache, value)
 
@@ -102,14 +143,46 @@ class CachedValues:
         if not (_is_plain(value) or id(value) in self._of_functions[id(cache)]):
             name = f"what `{getattr(cache, '__name__', 'a function')}` has cached"
             self._of_functions[id(cache)][id(value)] = _Entry(name, value, self._mark(value, True))
+            self._look_for_generators(Cached.of(cache, (), {}), value)
 
-    def _mark(self, value: Any, is_new: bool) -> object:
-        """A generator has no pickle, but it shows whether it has been started or drained."""
-        return self._mark_of_state(value, is_new), type(value) is GeneratorType and getgeneratorstate(value)
+    def _look_for_generators(self, cached: Cached, value: Any) -> None:
+        """One has no pickle, so no mark would show that an item has advanced it."""
+        for each in all_parts(value, but=self._name_of):
+            if type(each) is GeneratorType:
+                self._refusal = self._refusal or cached.holds_a_generator(each)
 
     def _check(self, entry: _Entry | None) -> None:
         if entry and entry.name not in self._changed and self._mark(entry.value, False) != entry.mark:
             self._changed.add(entry.name)
+
+
+def _entries_by_key(cache: Any) -> dict[Any, Entry]:
+    if type(cache) is caches.CACHE:
+        return {key_of(cache, each.arguments, each.keywords): each for each in entries_of(cache)}
+    return {key: Entry((key,), {}, value) for key, value in list(caches.store_of(cache).items())}
+
+
+def _callers_keys(cache: Any) -> set[Any]:
+    """A library's cache has come with its entries."""
+    if type(cache) is not caches.CACHE:
+        return {*caches.store_of(cache)}
+    return RepeatedCalls.current.callers_keys.get(cache, set()) if RepeatedCalls.current else set()
+
+
+def _compute(cache: Any, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    compute, calls = functools.partial(function, *arguments, **keywords), RepeatedCalls.current
+    if calls and cache in calls.callers_keys and calls.awaits(cache, key := key_of(cache, arguments, keywords)):
+        add_to_recursion_limit(_FRAMES_OF_A_FILL)
+        try:
+            return calls.repeat(cache, key, Cached.of(cache, arguments, keywords), compute)
+        finally:
+            add_to_recursion_limit(-_FRAMES_OF_A_FILL)
+    with generators.filling(getattr(cache, "__name__", ""), (*arguments, *keywords.values())) as examine:
+        value = function(*arguments, **keywords)
+        examine(value, compute)
+    if CachedValues.current:
+        CachedValues.current.computed(cache, Entry(arguments, keywords, value))
+    return value
 
 
 def _computed_again(owner: Any, before: dict[str, Any], get: Callable[[], Any]) -> Any:
@@ -134,7 +207,7 @@ class _Filling:
     def __call__(self, /, *arguments: Any, **keywords: Any) -> Any:
         add_to_recursion_limit(_FRAMES_OF_A_FILL)
         try:
-            value = self._function(*arguments, **keywords)
+            value = _compute(self._cache(), self._function, arguments, keywords)
         finally:
             add_to_recursion_limit(-_FRAMES_OF_A_FILL)
         if CachedValues.current:
@@ -190,5 +263,5 @@ def install() -> None:
 
     functools.lru_cache = lru_cache
     caches.fill_listeners.append(_function_filled)
-    caches.filling = generators.filling
+    caches.compute = _compute
     lazy_objects.callers_globals = callers_globals

@@ -164,6 +164,26 @@ def not_counted() -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def as_if_unused() -> Iterator[None]:
+    """For code that the loop would not run here. What it draws or seeds reaches no item."""
+    with contextlib.ExitStack() as stack:
+        for own in compiled.values():
+            stack.enter_context(own.kept())
+        if is_counting():
+            stack.enter_context(not_counted())
+        else:  # To put a state back could undo what the task's own thread has drawn meanwhile.
+            stack.callback(_end_seeds_that_moved, {each: each.read() for each in _seeded})
+        yield
+
+
+def _end_seeds_that_moved(before: dict[_Generator, object]) -> None:
+    for each in _seeded.copy():
+        if each.read() != before.get(each):
+            _seeded.discard(each)
+            each.begin_item()
+
+
+@contextlib.contextmanager
 def filling(cache: str, arguments: Sequence[Any]) -> Iterator[Callable[[Any, Callable[[], Any]], None]]:
     """The schedule decides which item fills a cache. So no seed serves across a fill that draws, in either direction.
 

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 
 from treefold._machine import THREAD_VARIABLES
 from treefold._pack.settings import Settings, apply_settings, capture_settings, swap_variables
+from treefold._python.contexts import around_users_code
 from treefold._report.output import all_handlers, leave_files_to_the_caller
 from treefold._worker import import_guard
 from treefold._worker.descriptors import Handle, descriptors, new_handles
@@ -82,6 +83,16 @@ class _ProcessState:
 def _differ(one: bytes, other: bytes) -> bool:
     """Equal values may have different pickles."""
     return one != other and repr(pickle.loads(one)) != repr(pickle.loads(other))
+
+
+@around_users_code
+def keeping_settings(jobs: Settings) -> Iterator[None]:
+    """For a cached call that the caller has made."""
+    before = _ProcessState(jobs)
+    try:
+        yield
+    finally:
+        before.restore()
 
 
 @contextlib.contextmanager

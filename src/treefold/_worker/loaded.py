@@ -49,15 +49,16 @@ from treefold._worker import devices
 from treefold._worker.builds import BuildCheck
 from treefold._worker.caches import KeptCaches, State
 from treefold._worker.environ import reads
+from treefold._worker.fills import InputNames
 from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
 from treefold._worker.looks import Looks
-from treefold._worker.made_up import MadeUpNames
 from treefold._worker.namespaces import Namespaces, is_in_an_import
 from treefold._worker.page_overlaps import shared_among
 from treefold._worker.page_writes import PageWrites
 from treefold._worker.reducers import Reducers
+from treefold._worker.repeated_calls import RepeatedCalls
 from treefold._worker.shared_parts import SharedParts, own_to_watch
 
 Ask = Callable[..., tuple[Any, list[memoryview]]]
@@ -92,8 +93,8 @@ class LoadedJob(Originals):
         self.page_files: list[Array] = []
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
-        self._made_up = MadeUpNames(self.refusals)
-        self.add_made_up = self._made_up.add
+        self.repeated = RepeatedCalls(manifest.settings, lambda: [each for _, each in self.variables()])
+        self.add_entries = self.repeated.add
         self.context_tokens: list[contextvars.Token[Any]] = []
         self.tables: list[tuple[bytes, Contents]] = []
         environment, secret_settings = pickle.loads(variables) if variables else ({}, {})
@@ -103,6 +104,7 @@ class LoadedJob(Originals):
         self._builds = builds
         self._handles = Handles(EnvironmentMismatch if manifest.verified else NotSerializable)
         self._regions: list[memoryview] = []
+        self.input_names = InputNames(self._regions)
         self._state = State()
         self._parts, self.roots = 0, dict[str, Any]()
         self._own_ids = 0, set[int]()
@@ -141,6 +143,7 @@ class LoadedJob(Originals):
         self.folder = Folder(
             fn, op, initial, check_op, self.bad_items, position, separates_views=manifest.separates_views
         )
+        self.repeated.has_stand_ins = bool(self.bad_items)
         self.ownership = self.folder.ownership
         self.ownership.check_keys, self.ownership.object_of = KeyCheck(self.token_of, self.send), self.object_of
         self.keys_may_differ = lambda: not manifest.check_fn
@@ -173,7 +176,7 @@ class LoadedJob(Originals):
     def enter(self, *, with_warnings: bool = True) -> None:
         self.namespaces.enter()
         self._reducers.enter()
-        MadeUpNames.current = self._made_up
+        RepeatedCalls.current = self.repeated
         finder.settings, finder.variables, finder.fetch = self.manifest.settings, self.environment, self._fetch_file
         finder.before_fork = self._before_fork
         reads.fetch, reads.settled, reads.callers = self._fetch_variable, self._settled, self.environment
@@ -201,8 +204,7 @@ class LoadedJob(Originals):
         kept_caches.give_back(self._state, self.leaves() if self.roots else ())
         self.namespaces.leave()
         self._reducers.leave()
-        if MadeUpNames.current is self._made_up:
-            MadeUpNames.current = None
+        self.repeated.close()
         self._handles.close()
         for token in self.context_tokens:
             with contextlib.suppress(ValueError):  # It was set in another thread's context.
@@ -230,7 +232,6 @@ class LoadedJob(Originals):
         try:
             self._handles.check(has_setup=bool(self.roots["setup"]))
             value = fold(items)
-            self._made_up.check()
             self._handles.check(has_setup=bool(self.roots["setup"]))
             if changed := contents.changes() + shared.changes():
                 self._ask("changed", span, changed)
@@ -240,6 +241,7 @@ class LoadedJob(Originals):
         finally:
             if self.refusals and not isinstance(sys.exception(), NotSerializable):
                 raise NotSerializable(self.refusals[0])
+            self.repeated.check()
 
     def variables(self) -> Variables:
         yield from ((name, self.roots[name]) for name in ("fn", "op", "on_error") if name in self.roots)
@@ -306,6 +308,7 @@ class LoadedJob(Originals):
                 settings += entry
             self.objects |= entry
             self._regions += regions
+            self.input_names.add(loader.memo.copy().values())
             self._parts += 1
             self.assign(settings)
         self.files += _arrays_at(packet.files, regions)
@@ -426,6 +429,7 @@ class LoadedJob(Originals):
 
     def table(self, name: bytes, data: memoryview) -> list[Any]:
         self.tables.append((name, table := _kept_tables.take(len(self.tables), name, data)))
+        self.input_names.give(table.containers[0], name)
         return table.containers
 
     def reopened(self, kind: Any, *fields: Any) -> Any:

@@ -26,6 +26,7 @@ from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
 from treefold._worker.namespaces import note_unchecked_task
 from treefold._worker.patches import refusing_patches
 from treefold._worker.precision import check_precision
+from treefold._worker.repeated_calls import RepeatedCalls
 from treefold._worker.watch import Watch, Write
 
 _Observers = dict[int, Callable[[Any], object]]
@@ -121,6 +122,7 @@ class Guard:
         try:
             with refusing_patches(self.job), self._variables.in_force():
                 value = merge(self.job)
+            self.job.repeated.check()
             is_plain_sum = self.job.folder.plan.listed and PlainData(value).is_plain
             if not is_plain_sum and (writes := self._look([])):
                 raise _refusal(writes, offers_scratch=False)
@@ -130,6 +132,9 @@ class Guard:
             raise
         finally:
             CachedValues.current = None
+
+    def take_fills(self, job: str) -> tuple[bytes, ...]:
+        return self._watch.cached.fills.take_news(job)
 
     def take_times(self) -> Checking:
         """Gives the times that have been spent since the last call."""
@@ -179,8 +184,13 @@ def _refusal(writes: list[tuple[str, Write]], offers_scratch: bool) -> ImpureFun
     if generators.moving_fills and any(name.startswith(generators.GLOBAL) for name in drawn):
         sentences.append(
             f"Filling the cache of {quoted(sorted(generators.moving_fills))} draws or seeds too, and an item that "
-            "finds the entry made does not. Fill it before the job. Or give it a generator of its own, as "
-            "`np.random.default_rng(seed)`."
+            "finds the entry made does not. Call it before the job and let fn use that value. Or give it a generator "
+            "of its own, as `np.random.default_rng(seed)`."
+        )
+    if changed and RepeatedCalls.current and (repeated := RepeatedCalls.current.made):
+        sentences.append(
+            f"The worker also ran the cached {quoted(repeated)} again. If that made the change, call it before the job "
+            "and let fn use that value."
         )
     if offers_scratch:
         sentences.append(

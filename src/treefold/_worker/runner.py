@@ -36,7 +36,6 @@ from treefold._worker.leaves import HeldLeaves
 from treefold._worker.left_open import OpenFiles
 from treefold._worker.loaded import Ask, LoadedJob, kept_caches
 from treefold._worker.looks import Looks
-from treefold._worker.made_up import MadeUpNames
 from treefold._worker.purity import Guard
 
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
@@ -138,8 +137,6 @@ class Runner:
         values = guard.fold(span, page, observers, leaves.hold)
         for path in _appending.newly_written():
             self._ask("appended", path)
-        if MadeUpNames.current:
-            MadeUpNames.current.check_labels(span, self._ask)
         return _ending_task(leaves.encode(values, span[1]), guard.job)
 
     def merge(self, operands: Operands, span: Span) -> Encoded:

@@ -59,7 +59,12 @@ class Watch:
                 self._plain.append(Contents(containers, self._digests))
         self._lazy, self._marks = LazyFields(tell_of_fills, self._is_scratch), dict[str, Mark]()
         own = weakref.proxy(self)  # A cycle would keep a cache's files open after the job.
-        self.cached = CachedValues(self._lazy, lambda value, is_first: own._mark_of(value, is_first))
+        self.cached = CachedValues(
+            self._lazy,
+            lambda value, is_first: own._mark_of(value, is_first),
+            lambda obj: own._name_of(obj),
+            job.manifest.most_fills_told,
+        )
         self._bindings: dict[str, int] = {}
         self._mark([*job.variables()])
         self._files = self._digests(job.files)
@@ -135,6 +140,9 @@ class Watch:
             self._marks |= new
             self._bindings |= self._bindings_of(variables)
             self.cached.add_new_caches()
+
+    def _name_of(self, obj: Any) -> object:
+        return self._job.token_of(obj) or self._job.input_names.of(obj)
 
     def _mark_of(self, value: Any, is_first: bool) -> object:
         is_a_class = issubclass(type(value), type) and not is_library_module(value.__module__)

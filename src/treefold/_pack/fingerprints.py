@@ -1,0 +1,94 @@
+"""Digests of cached values and their arguments, which are equal in any two processes that have made them alike."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from treefold._libraries.cupy import is_cupy_array
+from treefold._libraries.table import gpu_mark
+from treefold._libraries.torch import is_tensor
+from treefold._pack.cache_entries import is_a_librarys_object
+from treefold._pack.digests import Digester
+from treefold._pack.left_behind import reopener_for
+from treefold._pack.packages import is_importable
+from treefold._pack.reach import Reach, class_variables
+from treefold._python.objects import CONSTANTS, HEAP_TYPE, needs_a_token
+from treefold._values.arrays import bases_of
+
+_UNSEEN = "unseen", ()
+
+
+class _NothingSent:
+    def __init__(self) -> None:
+        self.reach, self.left_behind = Reach(), dict[int, Any]()
+
+    def failure(self, value: Any) -> str:
+        return "it has no pickle"
+
+
+class Fingerprinter(Digester):
+    """It passes over what has no pickle, and over the whole of a library's object that holds such a thing."""
+
+    def __init__(self, token_of: Callable[[Any], object] | None = None) -> None:
+        """`token_of` names the objects that all the processes have, and those are not read."""
+        super().__init__(_NothingSent())
+        self._token_of, self._is_in_a_library = token_of, False
+        self._parts: dict[int, tuple[bytes, Any]] = {}
+        self.saw_all, self.met_a_stranger = True, False
+        """These are of the last value. A stranger equals only itself, and no other process has it."""
+
+    def take(self, value: Any) -> bytes:
+        self.saw_all, self.met_a_stranger = True, False
+        try:
+            return self._walk(value, {}, {})
+        except RecursionError:
+            self.saw_all = False
+            return b""
+        finally:
+            self._is_in_a_library = False
+            self._parts.clear()
+
+    def _open(self, obj: Any, seen: Any, outer: Any) -> tuple[str, Any]:
+        kind: Any = type(obj)
+        if self._token_of and (token := self._token_of(obj)):
+            return "token", (token,)
+        if issubclass(kind, type):
+            is_new = self._token_of and obj.__flags__ & HEAP_TYPE and not is_importable(obj)
+            return "class", (obj.__qualname__, *(class_variables([obj]) if is_new else ()))
+        is_itself = needs_a_token(obj)
+        self.met_a_stranger |= is_itself and not (issubclass(kind, CONSTANTS) or self._is_in_a_library)
+        if kind.__hash__ and not is_itself:  # Which equal values are one object follows what a process has cached.
+            del seen[id(obj)]
+            if id(obj) not in self._parts:
+                self._parts[id(obj)] = b"", obj
+                self._parts[id(obj)] = self._by_itself(obj, seen), obj
+            return "value", (self._parts[id(obj)][0],)
+        if is_a_librarys_object(obj) and not self._is_in_a_library:
+            return "library's", (self._by_itself(obj, seen),)
+        return self._take_apart(obj, seen, outer)
+
+    def _by_itself(self, obj: Any, seen: Any) -> bytes:
+        was_inside, saw_all = self._is_in_a_library, self.saw_all
+        self._is_in_a_library, self.saw_all = was_inside or is_a_librarys_object(obj), True
+        digest = self._walk(self._take_apart(obj, {}, seen), {}, seen)
+        is_hidden = self._is_in_a_library and not self.saw_all
+        self._is_in_a_library, self.saw_all = was_inside, saw_all and self.saw_all
+        return b"" if is_hidden else digest
+
+    def _take_apart(self, obj: Any, seen: Any, outer: Any) -> tuple[str, Any]:
+        if issubclass(type(obj), np.ndarray):
+            for each in bases_of(obj):
+                if type(each) is np.memmap and each.filename:  # The file may be far larger than memory.
+                    start = obj.ctypes.data - bases_of(obj)[-2].ctypes.data + each.offset
+                    return "map", (str(each.filename), start, obj.shape, obj.strides, obj.dtype.str)
+        if (is_tensor(obj) or is_cupy_array(obj)) and (mark := gpu_mark(obj)):
+            return "on a GPU", mark
+        try:
+            head, parts = _UNSEEN if reopener_for(type(obj)) else super()._open(obj, seen, outer)
+        except (MemoryError, RecursionError):
+            raise
+        except Exception:
+            head, parts = _UNSEEN
+        self.saw_all &= head not in ("unseen", "left behind")
+        return head, parts
