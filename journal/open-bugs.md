@@ -9,30 +9,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `output_that_is_read_back_goes_astray` | Writing a file and reading it back is just what work space is for. | None. See [the attempts](bugs/cached-unique-name-meant-otherwise.md). |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
-| `unwatched_facts_resume_stale` | `.dist-info` is covered by versions. A library's use of [three other facts](bugs/folders-time-or-scripts-text-resumed-stale.md) cannot be told from `shutil`'s or a traceback's. | None. [Groups of plug-ins that are asked for](bugs/new-plug-in-resumed-stale.md) now count. A walk over all entry points does not, since any new package adds some. |
-| `caller_reads_a_later_rounds_files` | Only Python's own opens are seen in the caller, and a call without a checkpoint is not watched. | To map every item again whose outputs have changed would keep a requeued inversion from finishing. |
-| `script_lists_too_few_outputs` | Only the script's Python code is watched, and only [its listings of an output's own folder](bugs/script-listed-too-few-outputs.md). | None for programs. To redo every call whose outputs are gone would drop the saves of jobs that move them away, or write to a node's disk. [A folder's ctime](bugs/ctimes-dropped-saved-work.md) dropped saved work. |
-| `removal_near_a_listing_gives_a_short_answer` | `_names_a_removal` goes by the words near a listing, so an unrelated `unlink` passes it for clearing up. The refusal then waits for a read, and h5py's is not seen. | No cure was tried. To refuse every such listing would fail scripts that only clear up. |
-| `clearing_up_by_a_helper_fails_the_restart` | The same rule, the other way: a helper's name has none of those words, so the listing counts as a use of the lost files. | No cure was tried. What a listing is for shows only afterwards. |
-| `cleared_logs_in_workers_folders_give_a_short_answer` | The call resumes without its logs, and `_note_a_listing` looks only at outputs directly in the listed folder. The old workers' folders are gone, so nothing lists them. | No cure was tried. Count a listing of any folder above a lost log. |
-| `rounds_that_the_script_reads_are_redone` | A round's files have to be written again for the script, and that overwrites the next round's. | Keep a copy of what the script has read. Not tried. |
-| `redone_rounds_spill_into_a_later_folder` | A renamed folder's outputs are written again, and the script then leaves its rename out, as it would in a serial rerun. | [The usual guard is recognised](bugs/redone-rounds-spilled-into-a-later-folder.md). To resume after every rename [lost a round's outputs](bugs/renamed-folder-lacked-a-rounds-outputs.md). Which kind of script it is shows only after the call. |
-| `guarded_rename_after_a_listing_spills` | The listing marks the files as listed, so `first_needed` takes the moved ones for lost and redoes the round. The guard then skips the rename. A serial rerun spills too, but the last release gave the right files. | No cure was tried. To resume would give the listing too few files. |
-| `guarded_rename_then_tar_spills` | `Fates.will_be_moved_again` assumes that the guard tests the rename's target. That is gone, so the round is redone, and the guard skips the rename. A serial rerun spills too, but the last release gave the right files. Files that are moved one by one under the guard spill as well. | No cure was tried. Note which path the guard tests. |
-| `cleared_log_for_each_item_never_resumes` | `first_needed` spares a log only if several tasks have written it. The last release resumed. | To spare every log was tried. A script that summed `runs/*/misfit.log` then had 24 of 32, with no error. |
-| `finished_calls_purged_outputs_are_listed_short` | `adopt` marks outputs as lost only for an unfinished call, since a program of the script's may have removed a finished one's. | To mark a finished call's too was tried. It failed the restart of rounds that clear up with `rm`. Record which outputs are gone as each later call begins. Not tried. |
-| `volume_from_a_template_is_read_half_empty` | A killed run's items write on after the last save, so the volume has always changed, and nothing records which bytes the saved items wrote. | [A volume of zeros is now seen](bugs/other-items-writes-hid-a-loss.md). To count any change would redo every such job, as the last release did. |
-| `table_cut_between_rounds_is_read_short` | A program of the script's may have thinned out or moved a finished call's table, and then a later round's rows rightly stand alone. | [Mended where a later call's save shows the cut](bugs/other-items-writes-hid-a-loss.md). For the rest, record the table's size as each call begins. Not tried. |
-| `renamed_logs_fail_the_restart` | Nothing shows whether the script will read the logs under their new name. | [Allowing the rename](bugs/script-read-too-few-workers-logs.md) gave a short answer. |
-| `requeued_job_with_renamed_logs_never_ends` | The same refusal ends each resumed run, and each fresh one meets its time limit. | [To allow the rename and refuse reads under the new name](bugs/renamed-logs-kept-a-job-from-ending.md) was tried and undone. Scripts then read 32 lines of 48 with no error, or failed at every later run. |
-| `table_put_together_again_is_read_short` | [A table that a later round makes anew](bugs/fresh-table-was-refused-as-short.md) loses its mark, and a move by a program looks like a removal. The last release is wrong too. | To keep the mark refused right tables, and kept requeued jobs from ending. |
-| `rerun_with_fresh_tables_is_refused` | Only a table that this run has written [loses its mark](bugs/fresh-table-was-refused-as-short.md), and a finished round writes nothing. | Record the file's state as each call begins. Not tried. |
-| `volume_of_true_zeros_is_refused` | `_note_losses` takes a changed volume that holds only zeros for one that was made anew. Nothing records which bytes the saved items wrote. The last release started afresh. | None. Without that check, [a volume was read half empty](bugs/other-items-writes-hid-a-loss.md). |
-| `last_rounds_whole_volume_is_refused` | An interrupted round's volume is marked as short, and nothing shows that a program has since made it anew. A table is refused too if a second kill comes after the short round and before the last one's first save. The last release gave the right answer. | [Mended for a table that the same run writes and then removes](bugs/fresh-table-was-refused-as-short.md). For the rest, record the file's state as each call begins. Not tried. |
-| `wide_guard_fails_the_restart` | Any `if not ...exists(...):` around a rename passes for its guard. | To read only the line above [gave wrong files](bugs/redone-rounds-spilled-into-a-later-folder.md). Checking that the test names the rename's target was not tried. |
 | `handler_in_memory_gets_no_records` | A module's own handler stays in the worker, since it may need the record as it was made. | Running it in the caller was tried, and lost the rows of handlers that read `args` or use SQLite. |
-| `listing_for_removal_redoes_rounds` | A listing that no removal by name follows cannot be told from one whose names or count the script uses. | None. To pass over such listings [gave short answers](bugs/script-listed-too-few-outputs.md). |
-| `tried_item_drops_the_saves` | The script's write cannot be told from a placeholder, and a save does not say which item left a file. | Map only that item again. Not tried. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
@@ -87,7 +64,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `second_restart_leaves_a_sick_nodes_error` | A node that kept restarting is set aside for a minute, and is [recalled only before a stand-in](bugs/second-restart-let-a-sick-node-replace-good-items.md). | Recall it in `_recall_the_unasked`, with a bound for an item that kills its nodes. Not tried. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
 | `guarded_default_on_one_worker` | Only running the block again shows what another item would set, and [that was tried and lost data](bugs/guarded-block-ran-twice.md). | None. [`setdefault` is mended](bugs/default-followed-one-workers-first-item.md), and two other cures were weighed there. Tried: read the local variable that the block stores. That mended the script, but [kept all locals alive](bugs/guarded-store-froze-the-locals.md), and was taken out. |
-| `rows_in_a_log_are_lost` | A [log is spared](bugs/table-lost-the-saved-items-rows.md), or a requeued job that empties it would never finish. | Keep a copy of it in the checkpoint. Weighed, not built: logs can be large or on the nodes, and the script may hold the file open. |
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |

@@ -3,7 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from . import _environment, _own_writes, _platform  # noqa: F401  # they must come before what the program changes
+from . import _environment, _platform  # noqa: F401  # they must come before what the program changes
 from ._errors import (
     AuthenticationFailed,
     ClusterUnreachable,

@@ -14,11 +14,11 @@ import stat
 import sys
 from collections.abc import Iterable
 from concurrent.futures import Future
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from treefold._environment import VARIABLES_AT_START
-from treefold._file_stamps import digest_at, times_of, with_any_ctime
-from treefold._machine import installed_versions
+from treefold._file_stamps import digest_at, digest_of_part, opened, times_of, with_any_ctime
+from treefold._machine import installed_versions, installs
 from treefold._threads import Threads
 
 MISSING, OUT_OF_REACH, FOLDER, SPECIAL = "", "out of reach", "a folder", "no file"
@@ -31,10 +31,16 @@ MADE = "made"
 REWRITTEN = "rewritten"
 """The real path of a file that a task found and changed. It is an output, whichever task made it or looked at it."""
 LEFT = "left"
-"""The real path of an output, with its state as the task ended. That is `SPECIAL` if it may yet change."""
-APPENDED, UPDATED = "appended", "updated"
-"""A further state of such a file, if the task has kept what was there. Other items may well do the same."""
-OF_SHARED_FILES = (APPENDED, UPDATED, SPECIAL)
+"""The real path of an output, with its state as the task ended."""
+UPDATED, APPENDED = "updated", "appended"
+"""A further state of one that was open for reading too. Older saves have the second in place of `ADDED`."""
+ADDED = "added"
+"""The real path of an output that a task has only made longer. The state is an `Addition`."""
+REMOVED = "removed"
+"""The real path of a file that a task has removed, with the times of its folder, which say when."""
+OUTPUTS = (LEFT, ADDED, REMOVED, MADE)
+REMOTE = "remote"
+"""An internet socket was used, so the values may depend on anything. The name has the first peer's port."""
 OUTPUTS_LINK = "output's link"
 """The name by which a task has reached an output or its folder, if that has a link. The state is where it leads."""
 DENIED = "denied"
@@ -48,8 +54,9 @@ IN_MEMORY = "in memory"
 PACKAGE = "package"
 """An installed one, of which some process has used a file. Only the worker can tell its version."""
 PLUG_INS = "plug-ins"
-"""A group of entry points that some code has asked for. Any new package may add to the others."""
-BYTES, DATE = "bytes", "date"
+"""A group of entry points that some code has asked for, or `ALL_PACKAGES` if it has gone through the distributions."""
+ALL_PACKAGES = "of all installed packages"
+BYTES, DATE, PARTS = "bytes", "date", "parts"
 CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE, MADE: BYTES}
 """What a way of using a file shows of it. If that is the same, its other times do not matter."""
 CONTENT, PENDING = "content ", "pending"
@@ -58,9 +65,9 @@ _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
 
 class Use(NamedTuple):
     how: str
-    """One of `LISTINGS`, `BLANK`, `MADE`, `REWRITTEN`, `LEFT`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
+    """One of `LISTINGS`, `OUTPUTS`, `BLANK`, `REWRITTEN`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
     "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", `OUTPUTS_LINK`, "variable", "library",
-    `PLUG_INS`, and "unwatched", whose name says why.
+    `PLUG_INS`, `REMOTE`, and "unwatched", whose name says why.
 
     With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
@@ -70,6 +77,39 @@ class Use(NamedTuple):
         """A driver unpickles every note, and a node may not import `pickle`. This is protocol 0."""
         texts = (each.replace("\\", "\\u005c").replace("\n", "\\u000a").encode("raw_unicode_escape") for each in self)
         return b"c%s\nUse\n(V%s\nV%s\nV%s\ntR." % (__name__.encode(), *texts)
+
+
+class Addition(NamedTuple):
+    """A file's bytes from `start` to its end, as a task has left them."""
+
+    times: str
+    inode: int
+    start: int
+    digest: str
+
+    @property
+    def stop(self) -> int:
+        return size_in(self.times)
+
+    @classmethod
+    def parse(cls, state: str) -> Self:
+        times, inode, start, digest = state.rsplit(" ", 3)
+        return cls(times, int(inode), int(start), digest)
+
+    def state(self) -> str:
+        return " ".join(map(str, self))
+
+
+def claim_of(parts: list[Addition]) -> str:
+    """That a file holds them: their size, their digest and their bounds. Its content of kind `PARTS` is "" if not."""
+    size, digest = sum(each.stop - each.start for each in parts), _digest("".join(it.digest for it in parts).encode())
+    return " ".join([str(size), digest, *(f"{each.start}-{each.stop}" for each in parts)])
+
+
+def _holds(name: str, claim: str) -> bool:
+    _, digest, *bounds = claim.split()
+    with opened(os.fsencode(name)) as file:
+        return digest == _digest("".join(digest_of_part(file, *map(int, each.split("-"))) for each in bounds).encode())
 
 
 class Event(NamedTuple):
@@ -169,6 +209,8 @@ def content_of(kind: str, name: str, times: str) -> str:
         return times in (times_of(status), with_any_ctime(times_of(status)))
 
     with contextlib.suppress(OSError, ValueError):
+        if kind == PARTS:
+            return PARTS * _holds(name, times)
         rights = _rights_to(name)
         if kind == BYTES:
             return (digest := digest_at(name, is_same)) and f"{size_in(times)} {digest} {rights}"
@@ -264,7 +306,10 @@ def _state_of_plug_ins(group: str) -> str:
     sites, found = [each for each in sys.path if each.endswith(("site-packages", "dist-packages"))], set[str]()
     for distribution in importlib.metadata.distributions(path=sites):
         with contextlib.suppress(OSError, ValueError, TypeError):  # Its file may be malformed.
-            found.update(f"{each.name} = {each.value}" for each in distribution.entry_points if each.group == group)
+            points = (each for each in distribution.entry_points if group in (each.group, ALL_PACKAGES))
+            found.update(f"{each.name} = {each.value}" for each in points)
+    if group == ALL_PACKAGES:
+        found.update(name for _, in_it in installs(sites) for name, _ in in_it)
     return _digest(repr(sorted(found)).encode()) if found else MISSING
 
 

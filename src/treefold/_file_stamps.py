@@ -14,6 +14,9 @@ LATER_BYTES_PER_S = 50e6
 """How fast a long job has its large files digested, in case their times should change."""
 _PIECE_BYTES = 4 << 20
 _NETWORKED = ("nfs", "nfs4", "lustre", "gpfs", "ceph", "beegfs", "wekafs")
+_WITH_ONE_LOCK = ("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay", "ceph")
+_SHARING_LOCKS = {"lustre": {"flock"}} | {kind: {"local_lock=none", "local_lock=posix"} for kind in ("nfs", "nfs4")}
+"""The options of a mount, as the kernel shows them, with which its server keeps the locks."""
 _MOUNTS, _BOOT_ID = Path("/proc/self/mountinfo"), Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -44,6 +47,20 @@ def is_in_memory(status: os.stat_result) -> bool:
     return any(mount[2] == device and source[0] in ("tmpfs", "ramfs", "hugetlbfs") for mount, source in _mounts())
 
 
+def locks_reach_all_users(status: os.stat_result) -> bool:
+    """Whether `flock` on a file is known to hold on every machine that can reach it.
+
+    Under Lustre's `localflock` or NFS's `nolock`, and on many other file systems, it succeeds on each by itself.
+    """
+    device = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
+    kind, *_, options = next((source for mount, source in _mounts() if mount[2] == device), ["", ""])
+    return kind in _WITH_ONE_LOCK or not _SHARING_LOCKS.get(kind, set()).isdisjoint(options.split(","))
+
+
+def boot_id() -> str:
+    return _BOOT_ID.read_text().strip()
+
+
 def mounts_beneath(folder: str) -> list[str]:
     """What is mounted where. It touches none of them, since one may hang."""
     escaped = re.sub(r"[ \t\n\\]", lambda match: f"\\{ord(match[0]):03o}", folder.rstrip("/"))
@@ -61,7 +78,7 @@ def _mounts() -> Iterator[tuple[list[str], list[str]]]:
 
 
 def place_of(status: os.stat_result) -> str:
-    disk = server_of(status) or f"{_BOOT_ID.read_text().strip()} {status.st_dev}"
+    disk = server_of(status) or f"{boot_id()} {status.st_dev}"
     return f"{disk} {status.st_ino}"
 
 
@@ -100,6 +117,15 @@ def digest_at(
         with opened(os.fsencode(path)) as again:  # A network's client may have cached the times.
             return hasher.hexdigest(16) if is_same(os.fstat(again)) and read_bytes == status.st_size else ""
     return ""
+
+
+def digest_of_part(descriptor: int, start: int, stop: int) -> str:
+    """Of as much of it as the file has."""
+    hasher = blake3()
+    while start < stop and (piece := os.pread(descriptor, min(stop - start, _PIECE_BYTES), start)):
+        hasher.update(piece)
+        start += len(piece)
+    return hasher.hexdigest(16)
 
 
 def stamp_at(path: bytes) -> str:

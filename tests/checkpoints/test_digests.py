@@ -11,6 +11,7 @@ import pytest
 
 from treefold._checkpoint.data_files import DataFiles
 from treefold._evidence import Use, state_of
+from treefold._ignored_files import IgnoredFiles
 from treefold._pack.code import Shipment
 from treefold._pack.digests import Digester
 
@@ -122,7 +123,7 @@ def test_it_matters_which_objects_are_the_same(count):
 
 
 def test_a_long_list_of_files_is_written_once(tmp_path):
-    files = DataFiles(lambda uses, *_: [{state_of(*use)} for use in uses], "/", is_vouched_for=False)
+    files = DataFiles(lambda uses, *_: [{state_of(*use)} for use in uses], "/", IgnoredFiles(), is_vouched_for=False)
     files.news.put(([Use("read", f"{tmp_path}/{number}", "") for number in range(10_000)], None))
     sealed, _ = files.lists((), ())
     (shot := tmp_path / "shot.sgy").touch()
@@ -140,7 +141,7 @@ def test_a_long_list_of_files_is_written_once(tmp_path):
 )
 def test_a_file_that_only_the_nodes_have(now, is_changed):
     lists = [{"read": [["/local/model", times] for times in ("9 1 1", "9 2 2")], "unwatched": []}]
-    files = DataFiles(lambda uses: [now for _ in uses], "/", is_vouched_for=False)
+    files = DataFiles(lambda uses: [now for _ in uses], "/", IgnoredFiles(), is_vouched_for=False)
     assert files.first_changed(lists) == "the file /local/model" * is_changed
 
 
@@ -153,15 +154,17 @@ def test_nodes_own_copies_of_a_file_count_by_their_bytes(now, is_changed):
         return [now if how == "read" else {held.get(how[-5:], "")} for how, _ in uses]
 
     held = {"9 1 1": "old", "9 2 2": "old", "9 3 3": "old", "9 4 4": "new"}
-    first = DataFiles(states_on_nodes, "/", is_vouched_for=False)
+    first = DataFiles(states_on_nodes, "/", IgnoredFiles(), is_vouched_for=False)
     first.news.put(([Use("read", "/local/model", times) for times in ("9 1 1", "9 2 2")], None))
-    again = DataFiles(states_on_nodes, "/", is_vouched_for=False)
+    again = DataFiles(states_on_nodes, "/", IgnoredFiles(), is_vouched_for=False)
     assert again.first_changed(first.lists((), ())) == "the file /local/model" * is_changed
 
 
 def test_a_save_has_no_node_read_a_terabyte():
     asked = []
-    files = DataFiles(lambda uses, _: asked.extend(uses) or [{"digest"} for _ in uses], "/", is_vouched_for=False)
+    files = DataFiles(
+        lambda uses, _: asked.extend(uses) or [{"digest"} for _ in uses], "/", IgnoredFiles(), is_vouched_for=False
+    )
     files.news.put(([Use("read", "/survey", f"{10**12} 1 1"), Use("read", "/model", f"{10**9} 1 1")], None))
     files.lists((), ())
     assert [name for _, name in asked] == ["/model"]

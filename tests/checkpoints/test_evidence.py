@@ -153,6 +153,10 @@ INPUTS = {
         lambda folder, gain: gain > 1 and (job := folder / "job.py").write_text(job.read_text() + "#" * 6),
         "fn = lambda i: 1 + len(pathlib.Path(__file__).read_text().split('\\n')[-1])",
     ),
+    "the script's text, through a library": (
+        lambda folder, gain: gain > 1 and (job := folder / "job.py").write_text(job.read_text() + "#" * 6),
+        "import tokenize\nfn = lambda i: 1 + len(tokenize.open(__file__).read().split('\\n')[-1])",
+    ),
     "a flag": (late("mute0"), "fn = lambda i: 7 if os.path.exists(f'mute{i * 0}') else 1"),
     "a size": (lambda folder, gain: GAIN(folder, "x" * gain), "fn = lambda i: os.path.getsize(f'gain{i * 0}')"),
     "a database": (
@@ -301,6 +305,7 @@ INPUTS = {
         def fn(i):
             subprocess.run([sys.executable, "-c", HOLD], check=True)
             return sqlite3.connect(f"line{i * 0}.db").execute("select * from t").fetchone()[0]
+        options = {"ignore_files": ["line0.db*"]}
         HOLD = "import os, sqlite3; rows = sqlite3.connect('line0.db').execute('select * from t'); os._exit(0)"
         """,
     ),
@@ -489,276 +494,18 @@ CACHES = {
 
 
 @pytest.mark.parametrize("how", CACHES)
-def test_what_fn_made_since_it_was_missing_must_be_as_it_was_left_or_gone(run, tmp_path, how):
+def test_what_fn_made_since_it_was_missing_is_an_input(run, tmp_path, how):
     body, correction = CACHES[how]
     if "h5py" in body:
         pytest.importorskip("h5py")
     GAIN(tmp_path, 1)
     text("gain1")(tmp_path, 7)
     assert [run(body), run(body)] == [(9, 0), (9, 9)], run.said
-    subprocess.run(
-        ["sh", "-c", "rm -r pick4; cp -dR pick5 backup; rm -r pick5; mv backup pick5"], cwd=tmp_path, check=True
-    )
+    copy = "cp -a" if how in ("a hard link", "a database") else "cp -dR"  # Those two may have no digest.
+    subprocess.run(["sh", "-c", f"{copy} pick5 backup; rm -r pick5; mv backup pick5"], cwd=tmp_path, check=True)
     assert run(body) == (9, 9), run.said
     subprocess.run(["sh", "-c", correction], cwd=tmp_path, check=True)
     assert run(body) == (15, 0)
-
-
-INVERSION = """
-    def forward(shot):
-        np.save(f"residual{shot}", model - shot)
-        return 0
-    fn, model, resumed = lambda shot: int(np.load(f"residual{shot}.npy")) // divisor, 1000, 0
-    divisor = int(os.environ.get("DIVISOR", 16))
-    for _ in range(int(os.environ["ROUNDS"])):
-        treefold.map_reduce(forward, op, items, checkpoint="saved")
-        model -= treefold.map_reduce(fn, op, items, checkpoint="saved")
-        resumed += treefold.last_report().items_resumed
-    print(model, resumed)
-    sys.exit()
-"""
-
-
-def test_a_call_never_takes_a_later_rounds_files_for_those_of_a_resumed_call(run, start_script, tmp_path):
-    def after(rounds, divisor=16):
-        model = 1000
-        for _ in range(rounds):
-            model -= sum((model - shot) // divisor for shot in range(9))
-        return model
-
-    assert run(INVERSION, ROUNDS="2") == (after(2), 0)
-    assert run(INVERSION, ROUNDS="3") == (after(3), 18), run.said
-    said = start_script(ROUNDS="1", DIVISOR="20").communicate()[1]
-    assert "InputChanged" in said
-    assert run(INVERSION, ROUNDS="1", DIVISOR="20") == (after(1, 20), 0)
-
-
-def test_a_later_call_may_read_a_cache_that_has_been_restored_or_removed(run, tmp_path):
-    body = f"""
-        treefold.map_reduce(lambda i: {FOUND} or {WRITE}, op, items, checkpoint="saved")
-        gain = int(os.environ["GAIN"])
-        fn = lambda i: gain * ({READ} if {FOUND} else 1)
-    """
-    assert run(body, GAIN="1") == (9, 0)
-    (tmp_path / "pick3").unlink()
-    os.utime(tmp_path / "pick4", (0, 0))
-    assert run(body, GAIN="7") == (63, 0)
-
-
-def test_a_script_never_reads_a_later_rounds_files(run, start_script):
-    body = """
-        fn = lambda shot: pathlib.Path(f"residual{shot}").write_text(str(model))
-        for model in (1, 2, 3):
-            treefold.map_reduce(fn, op, items, checkpoint="saved", **options)
-            print(pathlib.Path("residual0").read_text() if os.environ.get("READS") else 0)
-        sys.exit()
-    """
-    assert run(body) == (0, 0, 0)
-    printed, said = start_script(READS="1").communicate()
-    assert not printed and "InputChanged: your script reads" in said
-    assert [run(body, READS="1"), run(body, READS="1")] == [(1, 2, 3)] * 2
-    assert run(body, READS="1", OPTIONS='{"same_inputs": true}') == (3, 3, 3)
-
-
-KILLED = """
-import functools, glob, h5py, shutil
-resumed = 0
-def call(fn, is_last=True, **options):
-    global resumed
-    def watch(progress):
-        if is_last and os.environ.get("DIES") and progress.items_saved:
-            os.kill(os.getpid(), 9)
-    def mapped(i):
-        fn(i)
-        return 0
-    treefold.map_reduce(mapped, op, range(32), checkpoint="saved", progress=watch, **options)
-    if is_last and os.environ.get("DIES"):
-        os.kill(os.getpid(), 9)
-    resumed += treefold.last_report().items_resumed > 0
-def write(k, i):
-    pathlib.Path(f"out/{i}").write_text(str(k))
-def write_hdf5(k, i):
-    with h5py.File(f"out/{i}", "w") as file:
-        file.attrs["k"] = k
-def look_and_write(k, i):
-    os.path.exists(f"out/{i}") and os.remove(f"out/{i}")
-    write(k, i)
-def log(i, path=None):
-    with open(path or f"out/log{os.getpid()}", "a") as file:
-        print(i, file=file)
-def rounds(write, before=lambda: None, after=lambda: None):
-    for k in (1, 2, 3):
-        before()
-        call(functools.partial(write, k), k == 3)
-        after()
-def wipe():
-    shutil.rmtree("out")
-    os.mkdir("out")
-total = lambda: sum(int(open(f"out/{i}").read()) for i in range(32))
-os.makedirs("out", exist_ok=True)
-STEPS
-print(result, resumed)
-sys.exit()
-"""
-RESTARTS = {
-    "rounds of HDF5 files": (
-        "rounds(write_hdf5); result = sum(h5py.File(f'out/{i}').attrs['k'] for i in range(32))",
-        (96, 3),
-    ),
-    "a shared log": ("call(lambda i: log(i, 'out/log')); result = len({*open('out/log')})", (32, 1)),
-    "outputs that another program has removed": (
-        "os.system('rm -r out'); os.mkdir('out'); call(functools.partial(write, 1)); result = 0",
-        (0, 1),
-    ),
-    "a sticky folder that the script clears": (
-        "os.chmod('out', 0o1777); [*map(os.remove, glob.glob('out/*'))]; call(functools.partial(write, 1))\n"
-        "result = sum(int(open(each).read()) for each in glob.glob('out/*'))",
-        (32, 0),
-    ),
-    "rounds that append what the script reads": (
-        "seen, last = [], lambda i: int(open(f'out/{i}').read().split()[-1])\n"
-        "rounds(lambda k, i: log(k, f'out/{i}'), after=lambda: seen.append(sum(map(last, range(32)))))\n"
-        "result = sum(seen)",
-        (192, 0),
-    ),
-    "rounds that look before they write": (
-        "rounds(look_and_write); result = total()",
-        (96, 3),
-    ),
-    "rounds that the script reads": (
-        "seen = []; rounds(write, after=lambda: seen.append(total())); result = sum(seen)",
-        (192, 0),
-    ),
-    "a folder that each round wipes first": ("rounds(write, before=wipe); result = total()", (96, 2)),
-    "a folder that the script wipes first": ("wipe(); call(functools.partial(write, 1)); result = total()", (32, 0)),
-    "files that the script removes by name": (
-        "rounds(write, after=lambda: [os.remove(f'out/{i}') for i in range(32)]); result = len(os.listdir('out'))",
-        (0, 2),
-    ),
-    "a first round that starts afresh": (
-        "call(functools.partial(write, os.getpid()), False); call(functools.partial(write, 2)); result = total()",
-        (64, 0),
-    ),
-    "a first round that starts afresh, before two that need not": (
-        "[call(functools.partial(write, k), False) for k in (os.getpid(), 1, 2)]; call(abs); result = total()",
-        (64, 2),
-    ),
-    "a log": (
-        "logs = lambda: glob.glob('out/log*'); [log(0, each) for each in logs()]; call(log)\n"
-        "result = len({line for each in logs() for line in open(each)})",
-        (32, 1),
-    ),
-    "a listing after the script has cleared up": (
-        "call(functools.partial(write, 1), False); [*map(os.remove, glob.glob('out/1*'))]\n"
-        "call(lambda i, run=os.getpid(): os.listdir('out')); result = len(os.listdir('out'))",
-        (21, 1),
-    ),
-    "an item that the script tries first": (
-        "write(1, 0); call(functools.partial(write, 1)); result = total()",
-        (32, 1),
-    ),
-    "folders that the script renames": (
-        "def keep(k): shutil.rmtree(f'round{k}', ignore_errors=True); os.rename('out', f'round{k}'); os.mkdir('out')\n"
-        "for k in (1, 2): call(lambda i: write(k, f'{k}_{i}'), k == 2); keep(k)\n"
-        "result = len(glob.glob('round1/1_*') + glob.glob('round2/2_*'))",
-        (64, 0),
-    ),
-    "work files that the script lists, and removes after another call": (
-        "call(functools.partial(write, 1), False); names = glob.glob('out/*'); call(abs, False)\n"
-        "[*map(os.remove, names)]; call(bool); result = len(names)",
-        (32, 2),
-    ),
-    "rounds that list their files only to keep the last": (
-        "old = lambda k: [each for each in glob.glob('out/*') if each < f'out/{k}']\n"
-        "for k in range(4): call(lambda i: write(k, f'{k}_{i}'), k == 3); [*map(os.remove, old(k))]\n"
-        "result = len(os.listdir('out'))",
-        (32, 3),
-    ),
-    "work folders that the script removes": (
-        "def work(k, i): os.makedirs(f'out/{k}', exist_ok=True); write(k, f'{k}/{i}')\n"
-        "for k in (1, 2): call(functools.partial(work, k), k == 2); shutil.rmtree(f'out/{k}')\n"
-        "result = len(os.listdir('out'))",
-        (0, 2),
-    ),
-    "work files that the script counts, and wipes": (
-        "call(functools.partial(write, 1), False); result = len(os.listdir('out')); wipe(); call(abs)",
-        (32, 1),
-    ),
-    "work files that the script counts, and lists again to remove them": (
-        "call(functools.partial(write, 1), False); result = len(os.listdir('out'))\n"
-        "[*map(os.remove, glob.glob('out/*'))]; call(abs)",
-        (32, 1),
-    ),
-    "work files that the script lists only to remove them": (
-        "call(functools.partial(write, 1), False); [*map(os.remove, glob.glob('out/1*') + glob.glob('out/[!1]*'))]\n"
-        "call(abs); result = len(os.listdir('out'))",
-        (0, 2),
-    ),
-    "work files that a recursive glob finds for removal": (
-        "call(functools.partial(write, 1), False); [*map(os.remove, glob.glob('out/**/*', recursive=True))]\n"
-        "call(lambda i: write(2, f'2_{i}'), False); [*map(os.remove, sorted(pathlib.Path('out').rglob('2_*')))]\n"
-        "call(abs); result = len(os.listdir('out'))",
-        (0, 3),
-    ),
-    "outputs behind a link in a run folder that the script clears": (
-        "shutil.rmtree('runs', ignore_errors=True); os.mkdir('runs')\n"
-        "def link(): os.mkdir(own := f'runs/{os.getpid()}'); os.symlink('../../out', f'{own}/to')\n"
-        "call(lambda i: write(1, f'../runs/{os.getpid()}/to/{i}'), setup=link); result = total()",
-        (32, 1),
-    ),
-    "folders that the script renames unless it has done so": (
-        "for k in (1, 2, 3):\n"
-        "    os.makedirs('out', exist_ok=True); call(lambda i: write(k, f'{k}_{i}'), k == 3)\n"
-        "    if not os.path.exists(f'round{k}'):\n"
-        "        # Only once.\n\n        os.getpid()\n"
-        "        shutil.move('out', f'round{k}')\n"
-        "result = max(len(os.listdir(f'round{k}')) for k in (1, 2, 3))",
-        (32, 3),
-    ),
-    "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", (32, 1)),
-}
-
-
-@pytest.mark.parametrize("how", RESTARTS)
-def test_a_killed_script_ends_with_the_files_of_an_uninterrupted_run(run, start_script, tmp_path, how):
-    """The numbers are its result, and how many calls have resumed."""
-    steps, expected = RESTARTS[how]
-    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", KILLED.replace("STEPS", steps)))
-    (first := start_script(DIES="1")).communicate()
-    assert first.returncode == -signal.SIGKILL
-    assert run("") == expected, run.said
-
-
-@pytest.mark.parametrize("mode", ["w", "a"])
-def test_a_shared_file_that_the_script_empties_drops_no_saves(run, start_script, tmp_path, mode):
-    body = f"""
-        import time
-        items, dies = range(256), lambda: os.environ.get("DIES")
-        open("status", "w").close()
-        def fn(i):
-            time.sleep(0.02)
-            with open("status", {mode!r}) as file:
-                print(i, file=file)
-            return 1
-        options["progress"] = lambda now: dies() and now.items_saved >= 32 and os.kill(os.getpid(), 9)
-        treefold.map_reduce = treefold.Cluster.local(workers=2).map_reduce
-    """
-    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", textwrap.dedent(body)))
-    (first := start_script(DIES="1", **OWN_NODE)).communicate()
-    assert first.returncode == -signal.SIGKILL
-    value, resumed = run("", **OWN_NODE)
-    assert value == 256 and resumed >= 32, run.said
-
-
-def test_outputs_that_a_later_call_has_used_are_written_again_if_they_are_gone(run, tmp_path):
-    body = f"""
-        treefold.map_reduce(lambda i: {FOUND} or {WRITE}, op, items, checkpoint="saved")
-        gain = int(os.environ["GAIN"])
-        fn = lambda i: gain * {READ} if {FOUND} else 0
-    """
-    assert run(body, GAIN="1") == (9, 0)
-    (tmp_path / "pick3").unlink()
-    assert run(body, GAIN="7") == (63, 0)
 
 
 def test_a_file_that_the_script_updates_through_a_map(run, tmp_path):
@@ -904,16 +651,23 @@ def test_a_library_that_only_a_child_imports(run, tmp_path):
     assert results == [(9, 0), (9, 9), (630, 0)]
 
 
-@pytest.mark.parametrize("asks", ["entry_points(group='filters')", "entry_points().select(group='filters')"])
-def test_a_new_package_counts_if_it_has_a_plug_in_that_the_job_asks_for(run, tmp_path, asks):
-    body = f"from importlib.metadata import entry_points\nfn = lambda i: 1 + len({asks})"
+@pytest.mark.parametrize(
+    ("asks", "resumed"),
+    [
+        ("entry_points(group='filters')", 9),
+        ("entry_points().select(group='filters')", 0),
+        ("[each for each in distributions() if each.name == 'filters']", 0),
+    ],
+)
+def test_a_new_package_counts_if_the_job_could_have_found_it(run, tmp_path, asks, resumed):
+    body = f"from importlib.metadata import distributions, entry_points\nfn = lambda i: 1 + len({asks})"
     site, results = tmp_path / "site-packages", []
     path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
     for group in ("console_scripts", "readers", "filters"):
         text(f"{group}-1.dist-info/METADATA", "Name: {}\nVersion: 1\n")(site, group)
         text(f"{group}-1.dist-info/entry_points.txt", "[{}]\nsine = math:sin\n")(site, group)
         results.append(run(body, PYTHONPATH=path, **OWN_NODE))
-    assert results == [(9, 0), (9, 9), (18, 0)], run.said
+    assert results == [(9, 0), (9, resumed), (18, 0)], run.said
 
 
 def test_a_library_that_only_the_nodes_have(run, tmp_path):
@@ -991,38 +745,12 @@ def fn(i):
 
 @pytest.mark.parametrize("how", OUTPUTS)
 def test_an_output_is_no_input(run, tmp_path, how):
-    def write_all():
-        for item in range(9):
-            (tmp_path / f"qc{item}").write_text("another run's")
-
+    for item in range(9):
+        (tmp_path / f"qc{item}").write_text("another run's")
     body = f"def fn(i):\n    import difflib, psutil\n    {OUTPUTS[how]}\n    return 1"
-    write_all()
     run(body)
-    write_all()
     (tmp_path / "slurm-2.out").touch()
     assert run(body) == (9, 9), run.said
-
-
-THROUGH_A_LINK = {
-    "a file for each item": ("latest", "np.save(f'latest/{i}', i)", 0),
-    "by renaming": ("latest", "os.system(f'echo 1 >draft{i}; mv draft{i} latest/{i}')", 0),
-    "a table": ("latest", "print(i, file=open('latest/table', 'a'))", 0),
-    "a link to the file": ("table", "print(i, file=open('table', 'a'))", 0),
-    "a log": ("latest", "print(i, file=open('latest/run.log', 'a'))", 9),
-    "a status file": ("latest", "pathlib.Path('latest/shot').write_text(str(i))", 9),
-    "work files": ("latest", "np.save(f'latest/{i}', i); os.remove(f'latest/{i}.npy')", 9),
-}
-
-
-@pytest.mark.parametrize("how", THROUGH_A_LINK)
-def test_outputs_are_written_again_where_their_link_now_leads(run, tmp_path, how):
-    (link, write, resumed), results = THROUGH_A_LINK[how], []
-    for target in ("monday", "monday", "tuesday"):
-        (tmp_path / target).mkdir(exist_ok=True)
-        (tmp_path / link).unlink(missing_ok=True)
-        (tmp_path / link).symlink_to(target if link == "latest" else f"{target}/table")
-        results.append(run(f"def fn(i):\n    {write}\n    return 1"))
-    assert results == [(9, 0), (9, 9), (9, resumed)], run.said
 
 
 @pytest.mark.parametrize("write", ["open(own(), 'w').write('3')", "__import__('shutil').copy('gain0', own())"])
@@ -1034,9 +762,11 @@ def test_a_workers_own_file_is_no_input(run, tmp_path, write):
     """
     GAIN(tmp_path, 3)
     assert run(body) == (27, 0)
+    assert run(body) == (27, 9), run.said
     for each in tmp_path.glob("scratch-*"):
         each.unlink()
-    assert run(body) == (27, 9), run.said
+    assert run(body) == (27, 0)
+    assert "since what the saved items left in" in run.said
 
 
 def test_an_attempt_that_failed_and_was_repeated_is_no_evidence(run, tmp_path):

@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold import _file_stamps
 from treefold._checkpoint import work as work_module
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.files import Content
@@ -52,7 +53,10 @@ class Call:
     def files(self, done):
         return [{"read": [], "named": []}]
 
-    def first_changed(self, facts, files, entry, is_finished):
+    def obstacle(self, files):
+        return None
+
+    def first_changed(self, facts, files):
         return ""
 
     def digest_of_items(self, span, like=""):
@@ -61,7 +65,7 @@ class Call:
     def bad_items(self):
         return self.bad
 
-    def adopt(self, facts, files, bad_items, entry, is_finished):
+    def adopt(self, facts, files, bad_items, entry):
         self.bad |= bad_items
 
     def forget_values(self):
@@ -287,6 +291,32 @@ def test_a_file_system_without_locks(tmp_path, monkeypatch):
     assert len(Folder(tmp_path).entries()) < MOST_UNFINISHED
 
 
+@pytest.mark.parametrize(
+    ("mount", "is_local"),
+    [
+        ("lustre mgs:/fs rw,localflock", True),
+        ("nfs home:/ rw,nolock,local_lock=all", True),
+        ("fuse.sshfs home:/ rw", True),
+        ("lustre mgs:/fs rw,flock", False),
+        ("nfs4 home:/ rw,local_lock=none", False),
+    ],
+)
+def test_a_lock_that_other_machines_do_not_see_proves_nothing_there(tmp_path, monkeypatch, mount, is_local):
+    def on(machine):
+        monkeypatch.setattr("treefold._checkpoint.folder.boot_id", lambda: machine * 36)
+        return Driver(tmp_path)
+
+    device = f"{os.major(tmp_path.stat().st_dev)}:{os.minor(tmp_path.stat().st_dev)}"
+    monkeypatch.setattr(_file_stamps, "_mounts", lambda: [(["1", "0", device], mount.split())])
+    monkeypatch.setattr(fcntl, "flock", lambda *_: None)  # Where it is not local, that means that its holder has died.
+    first = on("a").finish((0, 32))
+    second = on("b").finish((32, 64))
+    assert second.resumed == [(0, 32)]
+    assert (second.work.path != first.work.path) == is_local
+    second.die()
+    assert on("c").work.path == second.work.path
+
+
 def test_saving_goes_on_after_the_folder_is_removed(tmp_path):
     driver = Driver(tmp_path / "saved").finish((0, 32))
     shutil.rmtree(tmp_path / "saved")
@@ -392,7 +422,7 @@ def test_an_outage_of_the_folder_costs_only_its_saves(tmp_path, monkeypatch):
 def test_saves_that_are_made_while_the_next_run_compares_are_used(tmp_path, monkeypatch, first_ends):
     first, spans = Driver(tmp_path).finish((0, 8)), [(8, 16), (16, 32), (32, 64)]
 
-    def slow_comparison(call, facts, files, entry, is_finished):
+    def slow_comparison(call, facts, files):
         if spans:
             first.finish(*spans)
             spans.clear()

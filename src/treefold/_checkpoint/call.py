@@ -8,7 +8,6 @@ import os
 import pickle
 import secrets
 import sys
-import time
 from collections import ChainMap
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -21,12 +20,12 @@ from treefold._call.copies import Copies
 from treefold._call.instructions import split_facts
 from treefold._call.packed_job import PackedJob
 from treefold._checkpoint.contents import StatesOnNodes
-from treefold._checkpoint.data_files import DataFiles, FileList
+from treefold._checkpoint.data_files import DataFiles, FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import TIMES, Identity, types_in
 from treefold._core.messages import Stage
 from treefold._core.tree import Span, floor_power_of_two, length
-from treefold._evidence import Use
+from treefold._evidence import REMOTE, Use
 from treefold._libraries.arithmetic import processor
 from treefold._ops import joins
 from treefold._ops.fold import Folder
@@ -43,7 +42,7 @@ from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
 from treefold._values.window import Window
 
-_RUNS, _TICK_S = 2048, 0.01
+_RUNS = 2048
 
 
 class CheckpointedJob(PackedJob):
@@ -59,8 +58,10 @@ class CheckpointedJob(PackedJob):
         super().__init__(fn, op, items, options, **given)
         self.environment += secrets.token_bytes(8)  # A worker that has served another call would not read again.
         self.is_watched = not options["same_inputs"]
-        self._data_files = DataFiles(states_on_nodes, os.fsdecode(self.folder), is_vouched_for=not self.is_watched)
-        self.on_unwatched: Callable[[str], None] = lambda why: None
+        self._data_files = DataFiles(
+            states_on_nodes, os.fsdecode(self.folder), self._manifest.ignored_files, is_vouched_for=not self.is_watched
+        )
+        self.on_unwatched: Callable[[Use], None] = lambda use: None
         self._read_notes: set[bytes] = set()
         self._roots = {
             "fn": fn,
@@ -88,8 +89,6 @@ class CheckpointedJob(PackedJob):
             if self._needs_copies and not isinstance(self.items, range):
                 for run in _runs((0, self.count), self._run_items, self.count):
                     self._digest_of_run(run)
-        if self.is_verified:
-            self._data_files.skipped_writes.verifies_since_ns = _next_file_time_ns()
         super().detach(copies)
 
     # Stages
@@ -130,8 +129,8 @@ class CheckpointedJob(PackedJob):
             case ("used", uses, modules, failed_item):
                 self._data_files.note(uses, self._stage.span, failed_item)
                 for use in uses:
-                    if use.how == "unwatched":
-                        self.on_unwatched(use.name)
+                    if use.how in ("unwatched", REMOTE):
+                        self.on_unwatched(use)
                 with self._answers.lock:
                     unknown = self.identity.note_imports(modules)
                 return to_message(lambda _: unknown)
@@ -234,26 +233,24 @@ class CheckpointedJob(PackedJob):
             sources = {*self.identity.sources}
         return self._data_files.lists(self.bad_items(), sources, done)
 
-    def first_changed(self, facts: dict[str, str], files: list[FileList], entry: Path, is_finished: bool) -> str:
-        return self._data_files.first_changed(files, entry, reads_times=TIMES in facts, is_finished=is_finished)
+    def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
+        return self._data_files.first_changed(files, reads_times=TIMES in facts)
 
-    def cut_logs(self) -> list[str]:
-        return self._data_files.skipped_writes.cut_logs
+    def obstacle(self, files: list[FileList]) -> Obstacle | None:
+        return self._data_files.obstacle(files)
 
-    def note_delivery(self, entry: Path) -> None:
-        self._data_files.skipped_writes.finish(entry)
+    def note_delivery(self) -> None:
+        self._data_files.skipped_writes.finish()
 
     def bad_items(self) -> dict[int, str]:
         return dict(sorted((self._earlier_bad_items | super().bad_items()).items()))
 
-    def adopt(
-        self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path, is_finished: bool
-    ) -> None:
+    def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path) -> None:
         self._earlier_bad_items |= bad_items
         instructions, facts = split_facts(facts)
         self.instructions.adopt(instructions)
         self.identity.adopt(facts)
-        self._data_files.adopt(files, entry, is_finished=is_finished)
+        self._data_files.adopt(files, entry)
         builds = {key.removeprefix("library "): facts[key] for key in facts if key.startswith("library ")}
         if self.is_watched:
             builds |= {name: build for each in files for name, build in each.get("library", ())}
@@ -280,13 +277,6 @@ class CheckpointedJob(PackedJob):
     def encode(self, value: Any) -> Encoded:
         originals = self._originals()
         return Encoded(value, functools.cache(self.find_class), cast(Any, ChainMap(originals.objects, originals.local)))
-
-
-def _next_file_time_ns() -> int:
-    """Files get their times from a clock that lags by up to a tick."""
-    now = time.time_ns()
-    time.sleep(_TICK_S)
-    return now
 
 
 def _has_a_nan(data: PlainData) -> bool:

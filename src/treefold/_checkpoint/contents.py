@@ -8,11 +8,12 @@ import heapq
 import secrets
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 from treefold._errors import NoNodesLeft
-from treefold._evidence import BYTES, CONTENT, PENDING, Use, size_in
+from treefold._evidence import BYTES, CONTENT, DATE, PENDING, Use, size_in
 from treefold._file_stamps import LATER_BYTES_PER_S
 from treefold._waiting import Latch
 
@@ -29,7 +30,7 @@ class StatesOnNodes(Protocol):
 
 
 class Contents:
-    """A *version* is a `Use` whose `how` is the kind of content, `BYTES` or `DATE`."""
+    """A *version* is a `Use` whose `how` is the kind of content, `BYTES`, `DATE` or `PARTS`."""
 
     def __init__(self, states_on_nodes: StatesOnNodes) -> None:
         self._states_on_nodes, self._token = states_on_nodes, secrets.token_hex(8)
@@ -98,9 +99,19 @@ class Contents:
                     pause_s = min(1.5 * pause_s, _LONGEST_PAUSE_S)
 
 
+def contents_among(uses: Iterable[Use]) -> dict[Use, set[str]]:
+    """Those of a save, by version."""
+    contents = defaultdict[Use, set[str]](set)
+    for use in uses:
+        if use.how in (BYTES, DATE):
+            state, _, content = use.state.partition("\0")
+            contents[use._replace(state=state)].add(content)
+    return contents
+
+
 def _size_and_times(state: str) -> str:
     return state.partition(" -> ")[0]
 
 
 def _cost_of(version: Use) -> int:
-    return max(size_in(version.state) * (version.how == BYTES), _LEAST_BYTES)
+    return max(size_in(version.state) * (version.how != DATE), _LEAST_BYTES)

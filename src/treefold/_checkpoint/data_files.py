@@ -1,15 +1,16 @@
 """What a job's workers have used outside the job, and whether it is all as it was. See `_evidence`."""
 
-import functools
 import os
 import queue
 import weakref
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Container, Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, flush_maps, has_the_same_content
-from treefold._checkpoint.contents import Contents, StatesOnNodes
+from treefold._checkpoint.contents import Contents, StatesOnNodes, contents_among
+from treefold._checkpoint.left_files import LeftFiles
 from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
@@ -27,13 +28,15 @@ from treefold._evidence import (
     LEFT,
     MADE,
     MISSING,
-    OF_SHARED_FILES,
     OUT_OF_REACH,
+    OUTPUTS,
     OUTPUTS_LINK,
     PLUG_INS,
+    REMOTE,
     REWRITTEN,
     SPECIAL,
     TIMED,
+    UPDATED,
     Use,
     is_of_a_file,
     real_path_of,
@@ -41,7 +44,8 @@ from treefold._evidence import (
     state_of,
 )
 from treefold._file_stamps import with_any_ctime
-from treefold._own_writes import is_a_log
+from treefold._ignored_files import IgnoredFiles
+from treefold._report.words import first_few
 
 FileList = dict[str, list[list[str]]]
 """Pairs of a name and its state, by how it was used."""
@@ -54,7 +58,7 @@ _WORDS = {
     DENIED: "the rights to {}",
     FOLDERS_TIME: "the mtime of {}",
     ATTRIBUTES: "the extended attributes of {}",
-    **dict.fromkeys(("link", OUTPUTS_LINK), "the link {}"),
+    "link": "the link {}",
     "listed": "the names in {}",
     "searched": "the modules in {}",
     PLUG_INS: "the plug-ins in the group {}",
@@ -62,10 +66,21 @@ _WORDS = {
     "library": "the version of {}",
 }
 _VOUCHED_FOR = Use("unwatched", "the run that saved had same_inputs=True", SPECIAL)
+_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, OUTPUTS_LINK, REMOTE, REWRITTEN, TIMED}
+_OF_A_FILE = ("read", "looked", "dated", IN_MEMORY)
+
+
+class Obstacle(NamedTuple):
+    """Why a save of this very job cannot be used unless the user says so."""
+
+    reason: str
+    remedy: str
 
 
 class DataFiles:
-    def __init__(self, states_on_nodes: StatesOnNodes, working_folder: str, *, is_vouched_for: bool) -> None:
+    def __init__(
+        self, states_on_nodes: StatesOnNodes, working_folder: str, ignored: IgnoredFiles, *, is_vouched_for: bool
+    ) -> None:
         self._states_on_nodes, self._is_vouched_for = states_on_nodes, is_vouched_for
         self.news: queue.SimpleQueue[tuple[list[Use], int | None]] = queue.SimpleQueue()
         """What workers have used, with the item if its attempt failed. Any thread may add to it."""
@@ -76,7 +91,8 @@ class DataFiles:
         self._open = _empty()
         self._contents = Contents(states_on_nodes)
         self._callers_copies = CallersCopies(working_folder)
-        self.skipped_writes = SkippedWrites(states_on_nodes, functools.partial(_with_other_bytes, self._contents))
+        self.skipped_writes = SkippedWrites(states_on_nodes, ignored)
+        self._ignored, self._left_files = ignored, LeftFiles(states_on_nodes, self._contents, ignored)
         weakref.finalize(self, setattr, self._contents, "is_stopped", True)
         self._add([_VOUCHED_FOR] * is_vouched_for)
         if not is_vouched_for:
@@ -84,13 +100,12 @@ class DataFiles:
 
     def note(self, uses: list[Use], stage: Span, failed_item: int | None) -> None:
         """From any thread. What a stage has made counts once that is saved, since a repeat may rewrite it."""
-        shared = [use for use in uses if use.how == LEFT and use.state in OF_SHARED_FILES]  # A worker says so once.
-        self.news.put(([*shared, *(use for use in uses if use.how == REWRITTEN)], None))
+        self.news.put(([use for use in uses if use.how == REWRITTEN or use.state == UPDATED], None))  # It is said once.
         self.skipped_writes.note(uses)
-        inputs = [use for use in uses if use.how not in (LEFT, MADE, REWRITTEN)]
+        inputs = [use for use in uses if use.how not in (*OUTPUTS, REWRITTEN)]
         beside = self._callers_copies.uses_beside(use for use in inputs if use not in self._known)
         self.news.put(([*inputs, *beside], failed_item))
-        if made := [use for use in uses if use.how in (LEFT, MADE)]:
+        if made := [use for use in uses if use.how in OUTPUTS]:
             self._of_stages.put((stage, made))
 
     def lists(self, bad_items: Container[int], sources: Container[str], done: Iterable[Span] = ()) -> list[FileList]:
@@ -114,25 +129,37 @@ class DataFiles:
             self._sealed, self._open = [*self._sealed, self._open], _empty()
         return [*self._sealed, {how: [*pairs] for how, pairs in self._open.items()}]
 
-    def adopt(self, lists: list[FileList], entry: Path, *, is_finished: bool) -> None:
+    def adopt(self, lists: list[FileList], entry: Path) -> None:
         self._want(self._add(_uses_in(lists)))
         if not self._is_vouched_for:
-            self._add(self.skipped_writes.adopt([*_uses_in(lists)], entry, is_finished=is_finished))
+            self.skipped_writes.adopt([*_uses_in(lists)], entry)
 
-    def first_changed(
-        self, lists: list[FileList], entry: Path | None = None, *, reads_times: bool = False, is_finished: bool = True
-    ) -> str:
-        """The words for it. Each node may have a copy of its own of a file, and this machine none."""
+    def obstacle(self, lists: list[FileList]) -> Obstacle | None:
+        """For a save whose inputs are the same, as far as anybody can tell."""
+        uses = [] if self._is_vouched_for else [*_uses_in(lists)]
+        if paths := self._left_files.some_changed(uses):
+            return Obstacle(
+                f"what the saved items left in {first_few(paths)} has changed or is gone",
+                "put that back, or list it in ignore_files=[...] if nothing needs it: it will not be written again",
+            )
+        if peer := next((use.name for use in uses if use.how == REMOTE), ""):
+            return Obstacle(
+                f"the saved items used the network ({peer}), and what they read there may have changed",
+                "pass same_inputs=True if it has not",
+            )
+        return None
+
+    def first_changed(self, lists: list[FileList], *, reads_times: bool = False) -> str:
+        """The words for an input. Each node may have a copy of its own of a file, and this machine none."""
         if self._is_vouched_for:
             return ""
         states, uses = defaultdict[tuple[str, str], set[str]](set), dict.fromkeys(_uses_in(lists))
         for how, name, _ in uses:
-            if how.removeprefix(CALLERS) not in (*_WORDS, BYTES, DATE, IN_MEMORY, LEFT, REWRITTEN, TIMED):
+            if how.removeprefix(CALLERS) not in _KNOWN_WAYS:
                 return f"inputs that nobody watched ({name}). If those are the same, pass same_inputs=True"
         reads_times |= any(use.how == TIMED for use in uses)
-        uses = dict.fromkeys(_without_links_to_logs([*_without_looks_at_outputs(uses)]))
-        uses = dict.fromkeys(self.skipped_writes.without_replaced(uses, entry)) if entry else uses
-        inputs = (use for use in uses if use.how in ("read", "looked", "dated", IN_MEMORY))
+        uses = dict.fromkeys(_without_looks_at_outputs(uses, self.skipped_writes.ignored_among(uses)))
+        inputs = (use for use in uses if use.how in _OF_A_FILE)
         for each, is_as_written in self.skipped_writes.verdicts(inputs).items():
             if not is_as_written:
                 return _WORDS["read"].format(each.name)
@@ -157,14 +184,11 @@ class DataFiles:
                 doubts += [own] * (own.state not in now)
             elif then <= now:  # A node that has another copy sits out.
                 differing.pop((how, name), None)
-        contents = _contents_among(uses)
+        contents = contents_among(uses)
         changed = self._first_with_other_content(states, differing, {} if reads_times else contents)
         changed = changed or self._first_changed_in_memory(uses, differing)
         changed = changed or self._first_changed_here(doubts, states, present, contents)
-        if changed:
-            return _WORDS[changed[0]].format(changed[1])
-        needed = self.skipped_writes.first_needed([*_uses_in(lists)], entry, is_finished=is_finished) if entry else ""
-        return needed and f"its output {needed}"
+        return _WORDS[changed[0]].format(changed[1]) if changed else ""
 
     def _first_changed_here(
         self, doubts: list[Use], saved: _States, present: _States, contents: dict[Use, set[str]]
@@ -185,7 +209,7 @@ class DataFiles:
         versions = [
             Use(BYTES, name, state) for _, name, state in marked if state in differing.get(("read", name), {state})
         ]
-        then, now = _contents_among(uses), self._contents.now(versions)
+        then, now = contents_among(uses), self._contents.now(versions)
         return next((("read", each.name) for each in versions if then.get(each) != {now.get(each)}), None)
 
     def _first_with_other_content(
@@ -221,20 +245,19 @@ class DataFiles:
         return new
 
     def _want(self, uses: list[Use]) -> None:
-        contents = _contents_among(uses)
+        contents = contents_among(uses)
         for how, name, state in uses:
-            if (is_an_output := how in (LEFT, MADE)) and self._may_be_updated(Use(how, name, state)):
+            if (is_an_output := how in (LEFT, MADE)) and self._needs_no_digest(Use(how, name, state)):
                 continue
             kind = BYTES if how == LEFT else CONTENT_OF.get(how)
             if kind and is_of_a_file(state) and (version := Use(kind, name, state)) not in contents:
                 self._contents.want(version, can_wait=is_an_output)
 
-    def _may_be_updated(self, output: Use) -> bool:
+    def _needs_no_digest(self, output: Use) -> bool:
         """A worker that is updating it would take our read for its own."""
         path = real_path_of(output)
-        if output.how == MADE:
-            return Use(REWRITTEN, path, SPECIAL) in self._known
-        return any(Use(LEFT, path, state) in self._known for state in OF_SHARED_FILES)
+        update = Use(REWRITTEN, path, SPECIAL) if output.how == MADE else Use(LEFT, path, UPDATED)
+        return update in self._known or self._ignored.matches(path)
 
 
 def _empty() -> FileList:
@@ -248,57 +271,21 @@ def _uses_in(lists: list[FileList]) -> Iterable[Use]:
         yield from (Use(how, name, state) for how, pairs in each.items() if how != "named" for name, state in pairs)
 
 
-def _contents_among(uses: Iterable[Use]) -> dict[Use, set[str]]:
-    """By version, as `Contents` has them."""
-    contents = defaultdict[Use, set[str]](set)
-    for use in uses:
-        if use.how in (BYTES, DATE):
-            state, _, content = use.state.partition("\0")
-            contents[use._replace(state=state)].add(content)
-    return contents
-
-
-def _with_other_bytes(contents: Contents, uses: Collection[Use], now: dict[str, set[str]]) -> dict[str, set[str]]:
-    """Of outputs that have other times than they were left with. One that items share may have had many contents."""
-    saved, left = _contents_among(uses), defaultdict[str, list[str]](list)
-    for use in uses:
-        if use.how == LEFT and use.name in now:
-            left[use.name].append(use.state)
-    wanted = {
-        Use(BYTES, path, state): then
-        for path, states in left.items()
-        if (then := saved.get(Use(BYTES, path, states[-1])))
-        for state in now[path]
-        if is_of_a_file(state) and size_in(state) == size_in(states[-1])
-    }
-    same = {version.name for version, content in contents.now(wanted).items() if content in wanted[version]}
-    return {path: states for path, states in now.items() if path not in same}
-
-
-def _without_looks_at_outputs(uses: Collection[Use]) -> Iterable[Use]:
+def _without_looks_at_outputs(uses: Collection[Use], ignored: set[str]) -> Iterable[Use]:
+    """Nor does it count that items have read the `ignored` ones, as they do to fill a volume through a map."""
     outputs = {use.name for use in uses if use.how == REWRITTEN}
     for use in uses:
+        if ignored and use.how in (*_OF_A_FILE, MADE, BLANK) and real_path_of(use) in ignored:
+            continue
         is_a_look = use.how in (MADE, "looked", "dated") or (use.how == "read" and not is_of_a_file(use.state))
         if not (is_a_look and outputs and (use.name in outputs or real_path_of(use) in outputs)):
             yield use
-
-
-def _without_links_to_logs(uses: Collection[Use]) -> Iterable[Use]:
-    """Or to files that items overwrite. A job that is requeued into a new folder each time would else never finish."""
-    times_left = Counter(use.name for use in uses if use.how == LEFT)
-    outputs = {path for path, times in times_left.items() if times == 1}
-    outputs |= {use.name for use in uses if use.how == LEFT and use.state in OF_SHARED_FILES}
-    outputs -= {*filter(is_a_log, outputs)}
-    targets = outputs | {*map(os.path.dirname, outputs)}
-    return (use for use in uses if use.how != OUTPUTS_LINK or use.state in targets)
 
 
 def _is_same(how: str, then: set[str], now: set[str]) -> bool:
     """Some nodes may lack what was there, as they may in any run."""
     if how == MADE:
         return now - {MISSING, OUT_OF_REACH} <= then
-    if how == OUTPUTS_LINK:  # It may lead to each node's own disk.
-        return not then.isdisjoint(now) or now == {MISSING}
     return then == now or (how != "variable" and then == now - {MISSING, OUT_OF_REACH})
 
 

@@ -17,6 +17,7 @@ from treefold._checkpoint import files
 from treefold._checkpoint.durable import FindClass, decode
 from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
 from treefold._core.tree import Span
+from treefold._file_stamps import boot_id, locks_reach_all_users
 from treefold._values.arrays import copying_arrays
 
 MOST_FINISHED, MOST_UNFINISHED = 4, 16
@@ -25,12 +26,13 @@ GIVEN_UP_S = 14 * 24 * 3600
 """However many there are, a younger unfinished one may be waiting in a queue."""
 _ENTRY, _INDEX = re.compile(r"job-[0-9a-f]{16}"), re.compile(r"(\d+)\.index")
 _NAMED = re.compile(r"([0-9a-f]{32})\.(value|files)")
-_FATE = re.compile(rb'\["[a-z ]+", ".*", -?\d+\]')
 ENDED, EXITED = "ended", "exited"
 """The script will not ask again, or has called `sys.exit`, and so may. That file has a digest of its command."""
-_FORMAT, _LOCK, _FATES, _MOST_TRIES = "format", "lock", "outputs", 100
+_FORMAT, _LOCK, _MOST_TRIES = "format", "lock", 100
+_HOLDER = re.compile(r"held-by-[0-9a-f-]{36}")
+"""With a boot id. It stands for a lock that other machines may not see."""
 _OURS = re.compile(
-    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|{_FATES}|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?"
+    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|outputs|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?"
 )
 """No other name is ever removed."""
 _AS_A_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -145,7 +147,8 @@ class Entry:
     def claim(self, *, is_idle: bool = False) -> bool:
         """Take its lock, which ends with the process. False if it may be in use, or is not this user's to write.
 
-        Lustre and NFS may be mounted without locks. Then it is enough that it `is_idle`: new, or finished.
+        Lustre and NFS may be mounted without locks, or with locks that only one machine sees. If that leaves it in
+        doubt, it is enough that it `is_idle`: new, or finished.
         """
         with contextlib.suppress(OSError):
             self._take_lock(is_idle)
@@ -164,13 +167,15 @@ class Entry:
                 is_free = os.fstat(lock).st_nlink > 0  # Its last holder may have removed it.
             except OSError as error:
                 is_free = is_idle and error.errno not in (errno.EAGAIN, errno.EACCES, errno.ESTALE)
-            if is_free:
+            if is_free and _claim_for_this_machine(folder, is_idle):
                 self._claim = folder, lock
                 undo.pop_all()
 
     def release(self) -> None:
         if claim := self._claim:
             self._claim = None
+            with contextlib.suppress(OSError):
+                os.unlink(_this_holder(), dir_fd=claim[0])
             with contextlib.suppress(OSError):  # A child that was forked meanwhile would keep it.
                 fcntl.flock(claim[1], fcntl.LOCK_UN)
             for descriptor in claim:
@@ -216,22 +221,9 @@ class Entry:
             return time.time() - os.fstat(folder).st_mtime > GIVEN_UP_S and file.read(len(command)) == command
         return False
 
-    def fates(self) -> list[bytes]:
-        """The lines that say what has become of its outputs."""
-        with contextlib.suppress(OSError), self._opened() as folder, files.reader(self.path / _FATES, folder) as file:
-            return file.read().split(b"\n")
-        return []
-
-    def add_fates(self, lines: list[bytes]) -> None:
-        """It only appends, so it needs no lock."""
-        with contextlib.suppress(OSError), self._opened() as folder:
-            flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
-            with open(files.open_plain(self.path / _FATES, flags, folder), "ab") as file:
-                if os.fstat(file.fileno()).st_nlink == 1:  # Another name could be that of any file of the user's.
-                    file.write(b"\n".join([b"", *lines]))
-                else:  # A backup may have linked it.
-                    earlier = filter(_FATE.fullmatch, self.fates())
-                    files.write_whole(self.path / _FATES, [b"\n".join([*earlier, *lines])], folder)
+    def has_ended(self) -> bool:
+        """Whether its script will not ask for it again."""
+        return os.path.lexists(self.path / ENDED)
 
     def has(self, name: str) -> bool:
         with self._opened() as folder:
@@ -257,11 +249,11 @@ class Entry:
             os.fsync(folder)
         earlier = self._kept
         self.continue_from((name, index))
-        self._keep_only(earlier | self._kept | self.pinned | {_FATES})
+        self._keep_only(earlier | self._kept | self.pinned)
 
     def make_room(self) -> None:
         """Keep only the last good save."""
-        self._keep_only(self._kept | self.pinned | {_FATES})
+        self._keep_only(self._kept | self.pinned)
 
     def _keep_only(self, wanted: set[str]) -> None:
         self._sound &= wanted
@@ -293,7 +285,7 @@ class Folder:
             with _releasing(entry):
                 if save := _last_save(entry):
                     times[entry.path] = saved_at = save.content.saved_at
-                    if entry.path not in used and saved_at < before and not _is_past(save):
+                    if entry.path not in used and saved_at < before and not save.entry.has_ended():
                         latest = max(latest, saved_at)
         return {path for path in used if times.get(path, latest) < latest}
 
@@ -340,13 +332,13 @@ class Folder:
                 with _releasing(entry):
                     if save := _last_save(entry):
                         (finished if save.content.is_finished else unfinished).append(save)
-                        ended += [save] * (save.content.is_finished and _is_past(save))
+                        ended += [save] * (save.content.is_finished and save.entry.has_ended())
                     elif _is_litter(entry) and entry.claim() and _is_litter(entry):
                         entry.remove()
         given_up = [each for each in _oldest(unfinished, MOST_UNFINISHED) if _age_s(each) > GIVEN_UP_S]
         for save in given_up + _oldest(ended, MOST_FINISHED):
             with _releasing(save.entry):
-                if _lock(save) and (not save.content.is_finished or _is_past(save)):
+                if _lock(save) and (not save.content.is_finished or save.entry.has_ended()):
                     save.entry.remove()
         for save in _oldest(finished, MOST_FINISHED):
             with _releasing(save.entry):
@@ -368,12 +360,30 @@ def _last_save(entry: Entry) -> _Save | None:
 
 
 def _is_litter(entry: Entry) -> bool:
-    return all(name == _LOCK or (_OURS.fullmatch(name) and not _INDEX.fullmatch(name)) for name in entry.names())
+    names = (name for name in entry.names() if name != _LOCK and not _HOLDER.fullmatch(name))
+    return all(_OURS.fullmatch(name) and not _INDEX.fullmatch(name) for name in names)
 
 
-def _is_past(save: _Save) -> bool:
-    """Whether its script will not ask for it again."""
-    return ENDED in save.entry.names()
+def _this_holder() -> str:
+    return f"held-by-{boot_id()}"
+
+
+def _claim_for_this_machine(folder: int, is_idle: bool) -> bool:
+    """With the entry's lock held. Of two machines that try at once, at least one sees the other's name."""
+
+    def others() -> set[str]:
+        return {*filter(_HOLDER.fullmatch, os.listdir(folder))} - {_this_holder()}
+
+    for name in others():
+        if not is_idle:
+            return False
+        os.unlink(name, dir_fd=folder)
+    if locks_reach_all_users(os.fstat(folder)):
+        return True
+    os.close(files.open_plain(Path(_this_holder()), os.O_WRONLY | os.O_CREAT, folder))
+    if rivals := others():
+        os.unlink(_this_holder(), dir_fd=folder)
+    return not rivals
 
 
 def _age_s(save: _Save) -> float:

@@ -6,7 +6,6 @@ up those that the save has.
 
 import contextlib
 import importlib.metadata
-import os
 import pickle
 import re
 import secrets
@@ -46,7 +45,7 @@ class Identity:
         self._reached = (0, 0, 0, 0)
         self._sent: set[tuple[Any, str]] = set()
         self._arguments, self._levels = list(sys.argv), sorted(logging_levels().items())
-        self.sources = {os.path.abspath(getattr(sys.modules[SCRIPT], "__file__", None) or SCRIPT)}
+        self.sources: set[str] = set()
         """The Python files whose every use by a worker is covered by a fact."""
         self.doubts: list[str] = []
         """Why no later run will match."""

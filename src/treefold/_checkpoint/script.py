@@ -5,9 +5,8 @@ import contextlib
 import os
 import sys
 import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
 
 from blake3 import blake3
 
@@ -15,10 +14,17 @@ from treefold._checkpoint.folder import ENDED, EXITED, Entry, Folder
 from treefold._python.main_frame import MainFrame
 
 
+class SkippedWrite(NamedTuple):
+    """An ignored output that was not as its call had left it, when that resumed from the `entry`."""
+
+    left: tuple[str, ...]
+    found: str
+    """Once it has another state, this run has written it."""
+    entry: Path
+
+
 class _Script:
     def __init__(self) -> None:
-        self.on_missing_file: Callable[[], None] = lambda: None
-        """For a script that has died of one, which a resumed call may once have written."""
         self.forget()
 
     def forget(self) -> None:
@@ -28,16 +34,8 @@ class _Script:
         """Of the finished entries that it has read, with their times. An entry's facts never change."""
         self.compacted: set[Path] = set()
         """The entries that pruning can do no more to until a script ends."""
-        self.saved_at: dict[Path, float] = {}
-        """The monotonic time of its last save in each entry."""
-        self.outputs: dict[str, Any] = {}
-        self.outputs_in: dict[str, set[str]] = {}
-        self.listings: dict[str, Any] = {}
-        self.outdated: dict[str, Any] = {}
-        self.shortened: dict[str, list[Any]] = {}
-        self.written: set[str] = set()
-        self.calls, self.skips_no_writes = 0, False
-        """For these eight, see `SkippedWrites` and `outputs`."""
+        self.skipped_writes: dict[str, SkippedWrite] = {}
+        """By real path."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False
@@ -51,8 +49,6 @@ class _Script:
             self._command = self._command or blake3(ascii((os.getcwd(), sys.orig_argv)).encode()).hexdigest().encode()
 
     def end(self) -> None:
-        if isinstance(getattr(sys, "last_value", None), FileNotFoundError):
-            self.on_missing_file()
         if self.is_cut_short or self.was_warned or hasattr(sys, "last_value"):  # That is an uncaught exception.
             return
         has_exited = self._main and not self._main.has_returned()

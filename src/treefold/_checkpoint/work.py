@@ -7,13 +7,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
 
-from treefold._checkpoint.data_files import FileList
+from treefold._checkpoint.data_files import FileList, Obstacle
 from treefold._checkpoint.durable import Encoded
 from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
 from treefold._checkpoint.folder import Entry, Folder, Index, Part
 from treefold._checkpoint.script import script
 from treefold._core import ranges
 from treefold._core.tree import Span, children, first_span, length, parent
+from treefold._errors import InputChanged
 from treefold._report.words import first_few
 
 Merge = Callable[[dict[Span, Any], Span], list[Any]]
@@ -33,11 +34,10 @@ class Job(Protocol):
     def files(self, done: list[Span]) -> list[FileList]: ...
     def digest_of_items(self, span: Span, like: str = "") -> str: ...
     def differences(self, facts: dict[str, str]) -> list[str]: ...
-    def first_changed(self, facts: dict[str, str], files: list[FileList], entry: Path, is_finished: bool) -> str: ...
+    def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str: ...
+    def obstacle(self, files: list[FileList]) -> Obstacle | None: ...
     def bad_items(self) -> dict[int, str]: ...
-    def adopt(
-        self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path, is_finished: bool
-    ) -> None: ...
+    def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path) -> None: ...
     def forget_values(self) -> None: ...
     def import_class(self, module: str, name: str) -> type | None: ...
     def encode(self, value: Any) -> Encoded: ...
@@ -102,6 +102,8 @@ class Work:
         self._earlier_runs: dict[Path, Index | None] = {}
         """The same for the entries that this run has left, with their kinds of node."""
         self._nearest: list[tuple[int, float, list[str]]] = []
+        self._blocked: list[tuple[Index, Entry, Obstacle]] = []
+        """Saves of this job of which no item can be used."""
         self._damage: list[Damaged] = []
         self.processor = ""
         self.saved: ranges.Ranges = []
@@ -127,7 +129,15 @@ class Work:
         alike = [each for each in matches if each.newest.repeat == self._repeat]
         if self._take_up_the_best(alike, processors):
             return
-        if matches and not alike:
+        if blocked := [each for each in self._blocked if each[0].repeat == self._repeat]:
+            _, entry, (reason, remedy) = max(blocked, key=lambda each: each[0].saved_at)
+            if not (entry.path in script.finished or entry.has_ended()):
+                raise InputChanged(
+                    f"the checkpoint is kept, but not used: {reason}. To resume, {remedy}. "
+                    f"To map those items again, remove {entry.path}."
+                )
+            self._say(f"starting afresh, since {reason}")
+        elif matches and not alike:
             self._say("starting afresh, since what is saved is for another call with the same inputs, in one process")
         elif self._nearest and not alike:
             differences = first_few(min(self._nearest)[2])
@@ -140,7 +150,7 @@ class Work:
 
     def _take_up_the_best(self, matches: list[_Match], processors: set[str]) -> bool:
         for match in sorted(matches, key=lambda each: (-each.size(), not each.is_the_same_job)):
-            if not self._parts:
+            if match.items and not self._parts:
                 self._take_up(match, processors)
         for text in dict.fromkeys(map(str, self._damage)):
             self._say(f"{text}, and is not used")
@@ -198,10 +208,13 @@ class Work:
             if index.count == job.count and index.all_items:
                 match.is_the_same_job = job.digest_of_items((0, job.count), like=index.all_items) == index.all_items
             match.files.extend(match.entry.load(name).data for name in index.files)
-            changed = job.first_changed(index.facts, match.files, match.entry.path, index.is_finished)
+            changed = job.first_changed(index.facts, match.files)
             differences = [changed] if changed else job.differences(index.facts)
         if differences:
             self._nearest.append((len(differences) - bool(match.files), -index.saved_at, differences))
+        elif obstacle := job.obstacle(match.files):
+            self._blocked.append((index, match.entry, obstacle))
+            match.items.clear()
         return None if differences else match
 
     def _take_up(self, found: _Match, processors: set[str]) -> None:
@@ -223,9 +236,7 @@ class Work:
                 return
             newest = match.newest
             self._items = {span: each for span, each in match.items.items() if ranges.contains(self.done, span)}
-            self._job.adopt(
-                newest.facts, match.files, dict(_among(self.done, newest.bad_items)), entry.path, newest.is_finished
-            )
+            self._job.adopt(newest.facts, match.files, dict(_among(self.done, newest.bad_items)), entry.path)
             # The next save would remove what cannot be read now.
             is_mine &= match.is_the_same_job and not any(isinstance(each, Unreadable) for each in damage + match.damage)
             self.processor, self.saved, self._is_saved = newest.processor, self.done, is_mine and not damage
@@ -314,7 +325,6 @@ class Work:
             self.failure = getattr(error, "strerror", "") or str(error)
             return
         self.saved, self.failure, self._is_saved = self.done, "", True
-        script.saved_at[self._entry.path] = time.monotonic()
         if not self._has_entry or self.result():
             self._has_entry = True
             self._folder.prune(script.compacted)

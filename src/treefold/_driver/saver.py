@@ -16,7 +16,7 @@ from .._checkpoint.work import Work
 from .._core import ranges
 from .._core.tree import Span
 from .._errors import EnvironmentMismatch, ImpureFunction, NotAssociative
-from .._report.words import first_few
+from .._evidence import REMOTE, Use
 
 
 class Finished(NamedTuple):
@@ -67,8 +67,6 @@ class Saver:
         except BaseException:
             saver.work.close()
             raise
-        if logs := packed.cut_logs():
-            saver.say(f"the saved items' lines are no longer in {first_few(logs)}")
         for doubt in packed.identity.doubts:
             saver.say(f"no later run will resume, since {doubt}")
         return saver
@@ -83,8 +81,9 @@ class Saver:
         self.notes.append(text)
         logging.getLogger("treefold").warning("treefold: checkpoint %s: %s", self._path, text)
 
-    def _warn_of_no_evidence(self, why: str) -> None:
-        text = f"the files that fn reads cannot be watched ({why}), so a later run resumes only with same_inputs=True"
+    def _warn_of_no_evidence(self, use: Use) -> None:
+        why = "fn uses the network" if use.how == REMOTE else f"the files that fn reads cannot be watched ({use.name})"
+        text = f"{why}, so a later run resumes only with same_inputs=True"
         if text not in self.notes:
             self.say(text)
 
@@ -97,7 +96,7 @@ class Saver:
         (script.finished.add if has_result else script.finished.discard)(self.work.path)
         script.is_cut_short = not has_result
         if has_result:
-            self._packed.note_delivery(self.work.path)
+            self._packed.note_delivery()
 
     def stop(self, error: BaseException) -> None:
         """It first saves what it has been given."""

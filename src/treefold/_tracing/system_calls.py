@@ -79,6 +79,9 @@ _WRITE: _Table = {
     "ftruncate": (77, 46),
     "fallocate": (285, 47),
 }
+_NAME_PEERS: _Table = {"connect": (42, 203), "sendto": (44, 206)}
+_INTERNET = (2, 10)
+"""The families of IPv4 and IPv6."""
 SHIELDED: _Table = {"recvmsg": (47, 212), "recvmmsg": (299, 243), "sendmmsg": (307, 269), "splice": _WRITE["splice"]}
 """A tracer could not go on with these once a signal had cut them short."""
 _AT_EMPTY_PATH, WAIT_FOR_ALL = 0x1000, 0x100
@@ -94,7 +97,7 @@ _long = ctypes.c_long
 
 
 def names_of_calls(machine: Machine) -> dict[int, str]:
-    return _numbers(machine, _NAME_FILES | _WRITE | SHIELDED)
+    return _numbers(machine, _NAME_FILES | _NAME_PEERS | _WRITE | SHIELDED)
 
 
 def _numbers(machine: Machine, table: _Table) -> dict[int, str]:
@@ -102,14 +105,16 @@ def _numbers(machine: Machine, table: _Table) -> dict[int, str]:
 
 
 def install_filter(machine: Machine) -> None:
-    """Every thread, and all that they start, will stop for its tracer at each call that names a file."""
+    """Every thread, and all that they start, will stop for its tracer at each call that names a file or a peer."""
     load, equals, has_bits, give, allow, trace = 0x20, 0x15, 0x45, 0x06, 0x7FFF0000, 0x7FF00000
     steps = [(load, 0, 0, 4), (equals, 1, 0, machine.audit_code), (give, 0, 0, allow), (load, 0, 0, 0)]
-    for number, name in _numbers(machine, _NAME_FILES | SHIELDED).items():
+    for number, name in _numbers(machine, _NAME_FILES | _NAME_PEERS | SHIELDED).items():
         then = [(give, 0, 0, trace)]
         if name in _NAMES_NO_FILE:
             argument, flag = _NAMES_NO_FILE[name]
             then = [(load, 0, 0, 16 + 8 * argument), (has_bits, 0, 1, flag), (give, 0, 0, allow), *then]
+        elif name == "sendto":  # With no address it is `send`.
+            then = [(load, 0, 0, 16 + 8 * 5), (equals, 0, 1, 0), (give, 0, 0, allow), *then]
         elif name == "recvmsg":
             then = [(load, 0, 0, 16 + 8 * 2), (has_bits, 1, 0, WAIT_FOR_ALL), (give, 0, 0, allow), *then]
         steps += [(equals, 0, len(then), number), *then]
@@ -166,6 +171,12 @@ def path_of(thread: int, descriptor: int) -> str:
         return os.readlink(f"/proc/{thread}/" + ("cwd" if descriptor == _WORKING_FOLDER else f"fd/{descriptor}"))
     except (FileNotFoundError, ProcessLookupError):  # The call will fail too.
         return ""
+
+
+def internet_port(thread: int, call: str, arguments: Sequence[int]) -> int:
+    """That of the peer which the call names, or 0 for another kind of socket."""
+    address = bytes_at(thread, arguments[1 if call == "connect" else 4], 4)
+    return int.from_bytes(address[2:], "big") if int.from_bytes(address[:2], sys.byteorder) in _INTERNET else 0
 
 
 def flags_of_an_open(thread: int, call: str, arguments: Sequence[int]) -> int:

@@ -26,6 +26,7 @@ from treefold._evidence import (
     MISSING,
     PACKAGE,
     PLUG_INS,
+    REMOTE,
     SPECIAL,
     TIMED,
     Event,
@@ -39,16 +40,16 @@ from treefold._evidence import (
 )
 from treefold._file_stamps import is_in_memory, with_any_ctime
 from treefold._pack.packages import is_user_spec, top_of
-from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
+from treefold._tracing.system_calls import flags_of_an_open, internet_port, path_in, path_of, width_of_a_path
 from treefold._worker.child_pythons import ChildPythons
-from treefold._worker.made_files import MadeFiles
+from treefold._worker.made_files import MadeFiles, takes_what_is_there
 from treefold._worker.own_files import OwnFiles
 
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
 TASK_ENDED, IMPORT_LISTS, VARIABLE, GROUP = "task ended", "import lists", "variable ", "group "
-TEXT_OF, ATTRIBUTES_OF, TIME_OF = "text of ", "attributes of ", "time of "
-"""Before a path, or for the last, the number of a folder's inode."""
+ATTRIBUTES_OF, TIME_OF = "attributes of ", "time of "
+"""Before a path, and before the number of a folder's inode."""
 
 _HOWS = {
     "looked": "stat lstat access readlink chdir newfstatat statx faccessat faccessat2 readlinkat",
@@ -120,6 +121,10 @@ class Recorder:
                 self._note("searched" if self._pythons.is_importing(thread, folder) else "listed", folder)
         elif call.startswith("symlink"):
             self._linked(path_in(thread, arguments[1 : 1 + width_of_a_path(call)]))
+        elif call in ("connect", "sendto"):
+            if (REMOTE,) not in self._seen and (port := internet_port(thread, call, arguments)):
+                self._seen.add((REMOTE,))
+                self._write(Event(REMOTE, f"port {port}", SPECIAL))
         else:
             self.lose_sight(f"fn used {call}")
         if not self._effects:
@@ -171,19 +176,18 @@ class Recorder:
         else:
             if how == "opened":
                 flags = flags_of_an_open(thread, call, arguments)
-                takes_what_is_there = flags & (os.O_CREAT | os.O_EXCL | os.O_TRUNC) == os.O_CREAT
                 if flags & os.O_EXCL and rest[1] & 0o777 != _MODE_OF_MKSTEMP:
                     self._note("looked", path)
                 how, may_create = _how_opened(flags), bool(flags & os.O_CREAT)
             else:
-                may_create, takes_what_is_there = call.startswith("mkdir"), False
+                may_create, flags = call.startswith("mkdir"), 0
             is_source = path.endswith(".py") and how in ("looked", "read")
             if is_source or how == "looked":
                 if os.path.exists(f"/proc/{self._worker}/task/{thread}"):
                     how = "source" if is_source else how
                 elif how == "looked":
                     how = "dated"  # As `make` does, it may go by the time of a file that it reads.
-            self._note(how, path, may_create, takes_what_is_there)
+            self._note(how, path, may_create, flags)
 
     def _removed(self, path: str) -> None:
         """What a link leads to stays as it is."""
@@ -220,8 +224,6 @@ class Recorder:
             self._importing[thread] = 2
         elif sign == TIMED:
             self._write(Event(TIMED, "", SPECIAL))
-        elif sign.startswith(TEXT_OF):
-            self._note("read", sign.removeprefix(TEXT_OF))
         elif sign.startswith(ATTRIBUTES_OF):
             self._note_a_fact(ATTRIBUTES, sign.removeprefix(ATTRIBUTES_OF))
         elif sign.startswith(TIME_OF):
@@ -251,11 +253,9 @@ class Recorder:
             self._own.end_task()
             self._write(Event("wrote", sign))
 
-    def _note(
-        self, how: str, path: str, may_create: bool = False, takes_what_is_there: bool = False, listing: str = ""
-    ) -> None:
+    def _note(self, how: str, path: str, may_create: bool = False, flags: int = 0, listing: str = "") -> None:
         path = self._own.behind_links(path)
-        key = how, path, may_create
+        key, keeps = (how, path, may_create, flags & os.O_APPEND), takes_what_is_there(flags)
         if key in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(how, path)):
             return
         self._seen.add(key)
@@ -272,8 +272,8 @@ class Recorder:
         if how == "looked" and state.startswith(FOLDER):
             with contextlib.suppress(OSError):
                 self._folders.setdefault(os.stat(real).st_ino, set()).add(path)
-        self._made.named(how, path, real, state, takes_what_is_there=takes_what_is_there)
-        may_find_nothing = takes_what_is_there or (how == "updating" and state != MISSING)  # inotify skips that read.
+        self._made.named(how, path, real, state, flags)
+        may_find_nothing = keeps or (how == "updating" and state != MISSING)  # inotify skips that read.
         if is_blank(state) and ((may_find_nothing and real not in self._own.of_the_task) or real in self._blank):
             # What it would have read there is an input, although it has made the file.
             self._blank.setdefault(real, "")
@@ -291,9 +291,9 @@ class Recorder:
         if how in ("emptied", "wrote"):
             self._seen.remove(key)
             self._targets.append(path)
-            self._effects.append(lambda: self._changed(Event(how, path, state, real), key, not takes_what_is_there))
+            self._effects.append(lambda: self._changed(Event(how, path, state, real), key, not keeps))
             return
-        if not self._own.is_news(how, real, state, is_sure=not takes_what_is_there):
+        if not self._own.is_news(how, real, state, is_sure=not keeps):
             return
         needs = {"read": os.R_OK, "updating": os.R_OK | os.W_OK}.get(how)
         if needs and is_of_a_file(state) and not os.access(path, needs):

@@ -11,15 +11,16 @@ import re
 import stat
 import sys
 from collections.abc import Callable, Iterator
-from importlib.metadata import EntryPoints
+from contextvars import ContextVar
+from importlib import metadata
 from typing import Any
 
 from treefold._core.position import POSITION_BYTES, item_at
 from treefold._evidence import (
+    ALL_PACKAGES,
     FOLDER,
-    LEFT,
-    MADE,
     MISSING,
+    OUTPUTS,
     OUTPUTS_LINK,
     PACKAGE,
     REWRITTEN,
@@ -47,18 +48,18 @@ from treefold._worker.recorder import (
     IMPORT_LISTS,
     SIGNS,
     TASK_ENDED,
-    TEXT_OF,
     TIME_OF,
     VARIABLE,
     Recorder,
 )
 
 _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}
-_PASS_ON = re.compile(r"genericpath|pathlib(\..*)?|codecs|treefold\._worker\.files")
-_SIGN_OF = {"open": TEXT_OF, "os.getxattr": ATTRIBUTES_OF, "os.listxattr": ATTRIBUTES_OF}
+_PASS_ON = re.compile(r"genericpath|pathlib(\..*)?")
 _LIST_FOR_OTHERS = re.compile(r"(glob|os|pathlib|importlib\.resources)(\..*)?")
+_WALK_FOR_OTHERS = re.compile(r"(pathlib|importlib\.metadata|treefold\._worker\.files)(\..*)?")
 _OF_A_SESSION = re.compile(r"(SLURM|PBS|LSB|SGE|SSH|XDG|PYTEST|TERM|COLOR).*|JOB_ID|COLUMNS|LINES|DISPLAY|PWD|_")
 """Libraries read these to describe where they run. The user's own code may compute with them."""
+_asks_for_a_group = ContextVar("asks_for_a_group", default=False)
 
 
 class Uses:
@@ -85,10 +86,13 @@ class Uses:
             self._refusal = error.strerror or str(error)
         else:
             sys.addaudithook(_tell_of_imports_listings)
-            sys.addaudithook(_tell_of_the_users_reads)
+            sys.addaudithook(_tell_of_attributes)
+            sys.addaudithook(_tell_of_entry_points)
             sys.meta_path.append(_FailedImports())
             reads.note = _tell_of_variable
-            setattr(EntryPoints, "select", _telling_of_groups(EntryPoints.select))  # noqa: B010
+            metadata.entry_points = _telling_of_groups(metadata.entry_points)
+            discover = _telling_of_walks(vars(metadata.Distribution)["discover"].__func__)
+            setattr(metadata.Distribution, "discover", classmethod(discover))  # noqa: B010
             for name in ("__getitem__", "__iter__"):
                 setattr(os.stat_result, name, _telling_of_times(getattr(tuple, name)))
             for name in ("st_mtime", "st_mtime_ns"):
@@ -105,7 +109,7 @@ class Uses:
         except BaseException:
             if os.getpid() == self._pid:
                 uses, item = self._new_uses(), item_at(position.tobytes())
-                found = [use.state for use in uses if use.how not in (LEFT, MADE, OUTPUTS_LINK, REWRITTEN)]
+                found = [use.state for use in uses if use.how not in (*OUTPUTS, OUTPUTS_LINK, REWRITTEN)]
                 self.has_untold = found not in ([], [MISSING])
                 if uses and item is not None:
                     ask("used", uses, [], item)
@@ -193,28 +197,55 @@ def _telling_of_folders(field: Any) -> property:
     return property(telling)
 
 
-def _telling_of_groups(select: Callable[..., Any]) -> Callable[..., Any]:
-    tell = functools.cache(_sign)
+def _telling_of_groups(entry_points: Callable[..., Any]) -> Callable[..., Any]:
+    """Its walk over the distributions shows nothing but that group."""
 
-    @functools.wraps(select)
-    def telling(entry_points: EntryPoints, **wanted: Any) -> Any:
-        if isinstance(group := wanted.get("group"), str) and group.isprintable():
-            tell(GROUP + group)
-        return select(entry_points, **wanted)
+    @functools.wraps(entry_points)
+    def telling(**wanted: Any) -> Any:
+        group = wanted.get("group")
+        _tell_of_group(group if isinstance(group, str) and group.isprintable() else ALL_PACKAGES)
+        token = _asks_for_a_group.set(True)
+        try:
+            return entry_points(**wanted)
+        finally:
+            _asks_for_a_group.reset(token)
 
     return telling
 
 
-def _tell_of_the_users_reads(event: str, arguments: tuple[Any, ...]) -> None:
-    """The tracer takes a read of a Python file for a traceback's, and `shutil` asks for attributes to copy them."""
-    if event not in _SIGN_OF or not isinstance(path := arguments[0], int | str | bytes | os.PathLike):
-        return
-    path = f"/proc/self/fd/{path}" if isinstance(path, int) else os.fsdecode(path)
-    if event == "open" and (not path.endswith(".py") or arguments[2] & os.O_ACCMODE != os.O_RDONLY):
-        return
-    if _is_for_the_user(callers()):
-        with contextlib.suppress(OSError, ValueError):
-            _sign(_SIGN_OF[event] + os.path.realpath(path))
+def _telling_of_walks(discover: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(discover)
+    def telling(cls: type, **wanted: Any) -> Any:
+        if not (wanted.get("name") or getattr(wanted.get("context"), "name", None)):
+            _tell_of_a_walk(callers())
+        return discover(cls, **wanted)
+
+    return telling
+
+
+def _tell_of_entry_points(event: str, arguments: tuple[Any, ...]) -> None:
+    """As `pkg_resources` and the backport of `importlib.metadata` read them."""
+    if event == "open" and str(arguments[0]).endswith("-info/entry_points.txt"):
+        _tell_of_a_walk(callers())
+
+
+def _tell_of_a_walk(frames: Iterator[tuple[str, str]]) -> None:
+    walker = next((module for module, _ in frames if not _WALK_FOR_OTHERS.fullmatch(module)), "")
+    if not _asks_for_a_group.get() and top_of(walker) != "treefold":
+        _tell_of_group(ALL_PACKAGES)
+
+
+@functools.cache
+def _tell_of_group(group: str) -> None:
+    _sign(GROUP + group)
+
+
+def _tell_of_attributes(event: str, arguments: tuple[Any, ...]) -> None:
+    """`shutil` asks for them only to copy them."""
+    if event in ("os.getxattr", "os.listxattr") and _is_for_the_user(callers()):
+        with contextlib.suppress(OSError, ValueError, TypeError):
+            path = f"/proc/self/fd/{arguments[0]}" if isinstance(arguments[0], int) else os.fsdecode(arguments[0])
+            _sign(ATTRIBUTES_OF + os.path.realpath(path))
 
 
 def _is_for_the_user(frames: Iterator[tuple[str, str]]) -> bool:

@@ -1,0 +1,141 @@
+"""A resumed item writes nothing again, so a save is used only if every file that its items left is as they left it."""
+
+import os
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from typing import NamedTuple
+
+from treefold._checkpoint.contents import Contents, StatesOnNodes, contents_among
+from treefold._evidence import (
+    ADDED,
+    APPENDED,
+    BYTES,
+    LEFT,
+    MISSING,
+    OUTPUTS_LINK,
+    PARTS,
+    REMOVED,
+    SPECIAL,
+    Addition,
+    Use,
+    claim_of,
+    is_of_a_file,
+    size_in,
+    state_of,
+)
+from treefold._file_stamps import times_at, with_any_ctime
+from treefold._ignored_files import IgnoredFiles
+
+_FILES_AT_ONCE, _PARTS_A_CLAIM = 2000, 64
+
+
+class LeftFile(NamedTuple):
+    path: str
+    states: Collection[str]
+    """The last that a saved item saw. There are several if they fell within a tick of the file system's clock."""
+    parts: list[Addition] | None = None
+    """What it must still hold, if it may have grown."""
+
+
+def left_files(uses: Iterable[Use]) -> Iterator[LeftFile]:
+    by_path = defaultdict[str, list[Use]](list)
+    for use in uses:
+        if use.how in (LEFT, ADDED, REMOVED):
+            by_path[use.name].append(use)
+    for path, its_uses in by_path.items():
+        yield from _as_last_left(path, its_uses)
+
+
+def _as_last_left(path: str, uses: list[Use]) -> Iterator[LeftFile]:
+    """Stages are saved in any order. Each node may append to a file of its own under the one name."""
+    written = [use.state for use in uses if use.how == LEFT and is_of_a_file(use.state)]
+    removals = [_ctime_in(use.state) for use in uses if use.how == REMOVED]
+
+    def last(states: list[str]) -> tuple[str, ...]:
+        latest = max(map(_ctime_in, states), default=0)
+        gone = [MISSING] * any(each >= latest for each in removals)
+        return *(each for each in states if _ctime_in(each) == latest), *gone
+
+    since, copies = max(map(_ctime_in, written), default=0), defaultdict[int, list[Addition]](list)
+    for addition in (Addition.parse(use.state) for use in uses if use.how == ADDED):
+        if _ctime_in(addition.times) >= since:
+            copies[addition.inode].append(addition)
+    for additions in copies.values():
+        parts = _fewest_that_cover(additions)
+        has_a_gap = bool(written) and parts[0].start > 0
+        yield LeftFile(path, last([*written, *(each.times for each in additions)]), None if has_a_gap else parts)
+    if not copies and (written or Use(LEFT, path, SPECIAL) in uses):  # Older saves have no state of an open file.
+        yield LeftFile(path, last(written), [] if Use(LEFT, path, APPENDED) in uses else None)
+
+
+def _fewest_that_cover(additions: list[Addition]) -> list[Addition]:
+    """A task's part of a shared file also has what other workers added meanwhile."""
+    parts: list[Addition] = []
+    for each in sorted(additions, key=lambda each: (each.start, -each.stop)):
+        if not parts or each.stop > parts[-1].stop:
+            if len(parts) > 1 and each.start <= parts[-2].stop:
+                parts.pop()
+            parts.append(each)
+    return parts
+
+
+class LeftFiles:
+    def __init__(self, states_on_nodes: StatesOnNodes, contents: Contents, ignored: IgnoredFiles) -> None:
+        self._states_on_nodes, self._contents, self._ignored = states_on_nodes, contents, ignored
+
+    def some_changed(self, uses: Collection[Use]) -> list[str]:
+        """Paths. There may be a million, so nodes are asked only of those that this machine does not see unchanged."""
+        files = [each for each in left_files(uses) if not self._ignored.matches(each.path)]
+        if links := self._moved_links(uses, files):
+            return links
+        doubted = [each for each in files if times_at(each.path) not in each.states]
+        digests = contents_among(uses if doubted else ())
+        batches = (doubted[at : at + _FILES_AT_ONCE] for at in range(0, len(doubted), _FILES_AT_ONCE))
+        return next(filter(None, (self._changed_among(each, digests) for each in batches)), [])
+
+    def _changed_among(self, files: list[LeftFile], digests: dict[Use, set[str]]) -> list[str]:
+        changed, rewritten, grown = set[str](), dict[Use, set[str]](), list[Use]()
+        for file, found in zip(files, self._states_on_nodes([(LEFT, each.path) for each in files]), strict=True):
+            now = {each.partition(" -> ")[0] for each in found if is_of_a_file(each)}
+            sizes = {size_in(each) for each in file.states if is_of_a_file(each)}
+            as_long = [each for each in now if size_in(each) in sizes]
+            if not now.isdisjoint(file.states) or (as_long and sizes == {0}):
+                continue
+            saved = {_bytes_in(it) for each in file.states for it in digests.get(Use(BYTES, file.path, each), ())}
+            if parts := file.parts:
+                groups = (parts[at : at + _PARTS_A_CLAIM] for at in range(0, len(parts), _PARTS_A_CLAIM))
+                grown += (Use(PARTS, file.path, claim_of(each)) for each in groups)
+            elif parts is not None and sizes and any(size_in(each) > max(sizes) for each in now):
+                continue
+            elif saved and as_long:
+                rewritten |= {Use(BYTES, file.path, each): saved for each in as_long}
+            elif {*map(with_any_ctime, now)}.isdisjoint(map(with_any_ctime, file.states)):
+                changed.add(file.path)
+        if changed:  # No file need be read.
+            return sorted(changed)
+        contents = self._contents.now([*rewritten, *grown])
+        same = {each.name for each, saved in rewritten.items() if _bytes_in(contents.get(each, "")) in saved}
+        return sorted({each.name for each in rewritten} - same | {each.name for each in grown if each not in contents})
+
+    def _moved_links(self, uses: Iterable[Use], files: list[LeftFile]) -> list[str]:
+        """One may lead to each node's own disk, or be gone with the work folder that held it."""
+        links, moved = [*{use for use in uses if use.how == OUTPUTS_LINK}], dict[str, tuple[str, str]]()
+        links = [each for each in links if state_of(OUTPUTS_LINK, each.name) != each.state]
+        for link, now in zip(links, self._states_on_nodes([each[:2] for each in links]), strict=True):
+            if link.state not in now and now != {MISSING}:
+                moved[link.state] = link.name, max(now)
+        changed = []
+        for path in (each.path for each in files if moved):
+            if (target := path if path in moved else os.path.dirname(path)) in moved:
+                name, new_path = (each + path.removeprefix(target) for each in moved[target])
+                changed += [name] * (not self._ignored.matches(new_path))
+        return changed
+
+
+def _ctime_in(times: str) -> int:
+    return int(times.split()[2])
+
+
+def _bytes_in(content: str) -> str:
+    """Its last word is the reader's rights."""
+    return content.rpartition(" ")[0]
