@@ -1,0 +1,69 @@
+# A restart and the files that saved items left
+
+## Problem
+
+A resumed item writes nothing again. Up to commit f0e4781, a restart tried to tell whether a changed output would be missed. Audit hooks in the caller followed
+the script's reads, listings and renames, a name ending in `log` spared a file, and the words near a listing told a clean-up from a use. Each cure bred a further bug:
+24 scripts were open, and 12 of them lost rows or gave a short answer with no error. The notes in `bugs/` on logs, listings and renames describe that code and its tests.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Go on guessing | See above. Compiled code and other programs are never seen in the caller. |
+| Map a call again if an output has changed | With five rounds that reuse their names, and each run killed in its second new one, the script had not ended after 7 runs. |
+| **Refuse, and keep the save** | The same script gets a named error in run 2, and with `ignore_files=` ends in run 5. In a prototype, it refused one of 42 programs: a volume filled in place. |
+
+All 24 scripts now pass or end in that error. The caller has no audit hook.
+
+## Files that grow
+
+The prototype compared sizes, which passes a table that was emptied and has grown longer again. So the saved part needs a digest.
+
+| Who digests | Verdict |
+|---|---|
+| A node, the whole file at each save | Not built. It is quadratic. |
+| A node, the new part at each save | Not built. A save waits only 3 s for digests, so with a log for each of 9,600 workers, load would decide whether a restart is refused. |
+| **The tracer, what was added during the task** | Built. It is exact, and a restart reads only as many parts as cover the file. |
+
+The price is that each worker also reads what others add to a file while it has that open. With 4 workers, on a machine so busy that it hides any difference, in seconds:
+
+| | Before | After |
+|---|---|---|
+| 2,000 items, a file each | 7.6, 7.1, 6.2 | 7.1, 4.4, 3.6 |
+| 2,000 items append 100 bytes to one file | 5.9, 4.4, 2.7 | 6.4, 7.3, 2.8 |
+| 400 items append 1 MiB to one file | 4.3, 3.5, 2.9 | 4.1, 4.2, 3.1 |
+
+Thousands of workers that append gigabytes to one file would each read all of it. That was not measured.
+A file that is open for reading too, as with `"a+"` or a Fortran unit, gets no such digest and may not grow: inotify would show the tracer's read to other workers as their own.
+
+## 1.2 million outputs
+
+The caller's CPU time, with made-up records and nodes that answer at once, in saves of 8,192 items. Each ran once.
+
+| | An early save; a late one | Written in all | Restart | Peak memory |
+|---|---|---|---|---|
+| A file each, before | 170 ms; 112 ms | 137 MB | 109 s | 3.0 GB |
+| A file each | 78 ms; 67 ms | 133 MB | 46 s | 1.3 GB |
+| The same for 300,000 | 65 ms; 72 ms | 35 MB | 12 s | 0.4 GB |
+| One shared log | 26 ms; 29 ms | 206 MB | 19 s | 1.1 GB |
+
+## What the patterns cover
+
+- **Not inputs,** or `ignore_files=["data"]` would hide a new model. A file that items both read and changed is covered, since a volume that they fill through a map counts as read.
+  A first draft took any file that was open for writing as an output, so a pattern would have hidden a change to a SQLite database that items only read.
+- **Not a later call's reads.** If a forward call writes residuals for an adjoint one, the pattern alone would have round 1's adjoint start afresh on round 3's files.
+  So `skipped_writes` keeps which ignored files differ, compares a later save with what was left, and refuses a later read. The script's own reads are not seen.
+
+## The network, and locks
+
+A model behind HTTP leaves no evidence, so the tracer stops at `connect`, and at a `sendto` with an address. To stop at `socket` would count every import of urllib3, which makes one to test for IPv6.
+
+Under Lustre's `localflock` or NFS's `nolock`, `flock` succeeds on each machine by itself, so two callers could write one entry and remove each other's files.
+Unless the mount is known to share its locks, a holder now leaves a file with its boot id, and another machine resumes into a copy.
+To do that everywhere would leave a stale entry behind each requeued job. The tests use made-up mount tables, with the options that the kernel's sources print.
+
+## What remains
+
+A file that every round appends to may have grown, so a script that reads it after a resumed round finds later rounds' rows too. The hooks caught that for Python's reads.
+To refuse it would stop every inversion that has one log.
