@@ -15,7 +15,7 @@ So `touch -c gain; cat gain` gave 1 for 5 with no error. Three cures followed, w
 | Never read a copy (reasoned) | It still has to tell old files from the job's, and refuses every container that carries its data. |
 | Serve the caller's files (reasoned) | Compiled code would need FUSE. |
 | Birth times, and the names that a task has emptied (a prototype) | It ended all four scripts, and refused 12 of 43 test rows. A name is no file: after `echo 0 >input; mv gain input`, it stands for a stale one. |
-| **Birth times, and the inodes that a worker has made or emptied** | Chosen. 29 ways to disguise a stale file are all refused. |
+| **Birth times, and the inodes that a worker has made or emptied** | Chosen. 32 ways to disguise a stale file are all refused. |
 
 The tracer notes an inode once the call has succeeded, so a failed `O_EXCL` excuses nothing, and a worker's own files need no clock.
 Birth times are needed only for other workers' files. The job's start is taken late rather than early, so an error there refuses.

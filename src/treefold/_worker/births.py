@@ -1,5 +1,6 @@
 """What tells a job's own files from those that a node had before. Touching, moving and linking change none of it."""
 
+import contextlib
 import ctypes
 import os
 import struct
@@ -32,15 +33,24 @@ def inode_of(path: str, *, follows: bool = True) -> tuple[int, int]:
     return status.st_dev, status.st_ino
 
 
-def behind_links(path: str, is_followed: Callable[[str], bool], *, with_the_last: bool) -> str:
-    """The caller lacks the job's own links, so it is asked for what they lead to."""
+def behind_links(path: str, is_own: Callable[[str], bool], *, with_the_last: bool) -> str:
+    """The caller lacks the job's own links and folders, so it is asked for what they and their ".." lead to."""
     for _ in range(_MOST_LINKS):
         whole = PurePath(path)
-        starts = map(str, (*reversed(whole.parents), *[whole] * with_the_last))
-        if not (link := next((each for each in starts if os.path.islink(each) and is_followed(each)), "")):
-            break
-        try:
-            path = str(PurePath(link).parent / os.readlink(link) / whole.relative_to(link))
-        except OSError:  # Another item has removed it.
+        for start in (*reversed(whole.parents), *[whole] * (with_the_last or whole.name == "..")):
+            if target := _target_of(start, is_own):
+                path = str(target / whole.relative_to(start))
+                break
+        else:
             break
     return path
+
+
+def _target_of(path: PurePath, is_own: Callable[[str], bool]) -> PurePath | None:
+    if path.name == "..":
+        is_a_folder = path.parent.name not in ("", "..") and os.path.isdir(path.parent)
+        return path.parent.parent if is_a_folder and is_own(str(path.parent)) else None
+    with contextlib.suppress(OSError):  # Another item has removed it.
+        if os.path.islink(path) and is_own(str(path)):
+            return path.parent / os.readlink(path)
+    return None
