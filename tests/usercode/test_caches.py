@@ -381,6 +381,81 @@ def test_so_is_one_that_the_disk_has_from_another_run(one_worker, write_module, 
         one_worker.map_reduce(importlib.reload(stored).scaled, max, [2])
 
 
+WITHOUT_A_RECORD = {
+    "closure in a cycle": """
+        down = (lambda weights: numba.njit(lambda level: weights[0] if level < 1 else up(level - 1)))(WEIGHTS)
+        up = numba.njit(lambda level: WEIGHTS[0] if level < 1 else down(level - 1))
+        fn = lambda _: down(2)
+    """,
+    "stencil": """
+        smooth = numba.stencil(lambda a: a[0] * WEIGHTS[0], neighborhood=((0, 0),))
+        fn = numba.njit(lambda _: smooth(np.ones(1))[0])
+    """,
+    "jitable": """
+        @numba.extending.register_jitable
+        def weight():
+            return WEIGHTS[0]
+        fn = numba.njit(lambda _: weight())
+    """,
+    "inlined": """
+        weight = numba.njit(inline="always")(lambda: WEIGHTS[0])
+        fn = numba.njit(lambda _: weight())
+    """,
+    "stored with its caller's fastmath": """
+        def weight(x):
+            return WEIGHTS[0] * x
+        first = numba.njit(cache=True)(weight)
+        numba.njit(fastmath=True)(lambda: first(1.0))()
+        fn = numba.njit(cache=True)(weight)
+    """,
+}
+
+
+@pytest.mark.parametrize("text", WITHOUT_A_RECORD.values(), ids=WITHOUT_A_RECORD)
+def test_so_is_one_that_takes_more_to_compile_again(one_worker, write_module, text):
+    pytest.importorskip("numba")
+    write_module("compiled.py", "        import numba.extending, numpy as np; WEIGHTS = np.ones(3)" + text)
+    compiled = importlib.import_module("compiled")
+    compiled.fn(1.0)
+    compiled.WEIGHTS[0] = 3
+    assert compiled.fn(1.0) == 1
+    with pytest.raises(treefold.NotSerializable, match=r"(?i)compiled when `.*WEIGHTS` had"):
+        one_worker.map_reduce(compiled.fn, max, [1.0])
+    compiled.WEIGHTS[0] = 1
+    assert one_worker.map_reduce(compiled.fn, max, [1.0]) == 1
+
+
+def test_so_is_a_stencil_that_was_defined_with_another_value(one_worker):
+    gain = 1.0
+    scale = pytest.importorskip("numba").stencil(lambda a: a[0] * gain)
+    job = functools.partial(one_worker.map_reduce, lambda x: scale(np.full(1, x))[0], max, [2.0])
+    gain = 3.0
+    with pytest.raises(treefold.NotSerializable, match="compiled when `gain` had"):
+        job()
+    gain = 1.0
+    assert job() == 2
+
+
+@pytest.mark.parametrize("has_a_compiled_loop", [False, True])
+def test_a_kernel_that_cannot_be_checked_is_refused(one_worker, has_a_compiled_loop):
+    weights = np.ones(3)
+
+    @pytest.importorskip("numba").jit(forceobj=True, looplift=has_a_compiled_loop)
+    def total(count):
+        value = 0.0
+        for k in range(count):
+            value += weights[k]
+        return value
+
+    assert one_worker.map_reduce(total, max, [2]) == total(2) == 2
+    weights[0] = 3
+    if has_a_compiled_loop:
+        with pytest.raises(treefold.NotSerializable, match="nothing shows that this is today's"):
+            one_worker.map_reduce(lambda count: total(count), max, [2])
+    else:
+        assert one_worker.map_reduce(total, max, [2]) == total(2) == 4
+
+
 def test_a_parallel_ufunc_that_no_module_has_is_refused_with_a_remedy(one_worker, monkeypatch):
     def successor(x):
         return x + 1

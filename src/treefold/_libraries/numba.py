@@ -93,64 +93,92 @@ def numbas_compiled_versions(kernel: Any) -> Iterator[tuple[Any, Any, dict[str, 
     if type(kernel).__name__ == "CFunc":
         yield kernel._pyfunc, kernel._library, {}
         return
+    if type(kernel).__name__ == "StencilFunc":
+        yield kernel.kernel_ir.func_id.func, kernel, _variables_in(_assigned_in(kernel.kernel_ir.blocks.values()))
     for dispatcher, version in _versions_of(kernel):
-        recorded: dict[str, list[Any]] = {}
         blocks = getattr(version.type_annotation, "blocks", {})  # One from the cache on disk has none.
         loops = getattr((version.metadata or {}).get("parfor_diagnostics"), "hoist_info", {}).values()
         hoisted = [each.value for loop in loops for each in loop.get("hoisted", ()) if hasattr(each, "value")]
-        for node in (*_assigned_in(blocks.values()), *hoisted):
-            if type(node).__name__ in ("Global", "FreeVar"):
-                recorded.setdefault(node.name, []).append(node.value)
-        yield dispatcher.py_func, version.library, recorded
+        yield dispatcher.py_func, version.library, _variables_in((*_assigned_in(blocks.values()), *hoisted))
 
 
-def compiles_otherwise_now(kernel: Any, library: Any, cycle: list[Any]) -> bool:
-    """Whether a version's code differs from what two new compilations agree on. False where that cannot be told."""
-    with contextlib.suppress(Exception):  # A worker's compilation will say why.
+def _variables_in(nodes: Iterable[Any]) -> dict[str, list[Any]]:
+    recorded: dict[str, list[Any]] = {}
+    for node in nodes:
+        if type(node).__name__ in ("Global", "FreeVar"):
+            recorded.setdefault(node.name, []).append(node.value)
+    return recorded
+
+
+def compiles_the_same_now(kernel: Any, library: Any, cycle: list[Any]) -> bool | None:
+    """Whether a new compilation gives a version's code. None if that cannot be told."""
+    if type(kernel).__name__ == "StencilFunc":  # Each call compiles it.
+        return True
+    with contextlib.suppress(Exception):
         if cycle:  # The one that was compiled first has the code of all.
             versions = [(each, version) for each in cycle for version in each.overloads.values()]
-            if any(each.py_func.__closure__ for each in cycle):
-                return False
             kernel, first = min(versions, key=lambda each: each[1].fndesc.uid)
-            if is_from_the_disk(library := first.library):
-                return False
-        now = _code_of(_compile_again(kernel, library, cycle))
-        return _code_of(library) != now and now == _code_of(_compile_again(kernel, library, cycle))
-    return False
+            library = first.library
+        if (now := _code_of(_compile_again(kernel, library, cycle))) == _code_of(library):
+            return True
+        if now == _code_of(_compile_again(kernel, library, cycle)):
+            return False
+    return None
 
 
 def _compile_again(kernel: Any, library: Any, cycle: list[Any]) -> Any:
-    """It gives `library` itself if the version's options cannot be had."""
+    """It raises if the version's options cannot be had."""
     if type(kernel).__name__ == "CFunc":
         return _new_other_numba_kernel("CFunc", *_other_numba_parts("CFunc", kernel))._library
     old, version = next(each for each in _versions_of(kernel) if each[1].library is library)
-    if version.objectmode:
+    if version.objectmode:  # It reads arrays and attributes as it runs, except in loops that were compiled apart.
+        if any(not each.objectmode for loop in version.lifted for each in loop.overloads.values()):
+            raise LookupError("a lifted loop has no function")
         return library
-    function = _with_own_globals(old.py_func)
-    if type(old).__name__ == "CPUDispatcher":
-        # A kernel takes some options from the one that first calls it. The tags show whether all are the same.
-        context = version.target_context
-        inherited = {"fastmath": context.fastmath} if context.fastmath else {}
-        if context.error_model and not context.error_model.raise_on_fp_zero_division:
-            inherited["error_model"] = "numpy"
-        new = sys.modules["numba"].jit(locals=old.locals, **inherited | old.targetoptions)(function)
-        copies = {id(old): new}  # A copy that called an old one would differ.
-        for each in (each for each in cycle if each is not old):
-            jit = sys.modules["numba"].jit(locals=each.locals, **each.targetoptions)
-            copies[id(each)] = jit(_with_own_globals(each.py_func))
-        for held in (each.py_func.__globals__ for each in copies.values()):
-            held |= {name: copies[id(value)] for name, value in held.items() if id(value) in copies}
-        with sys.modules["numba.core.typeinfer"].register_dispatcher(new):
-            new.compile(version.signature)
-    else:
-        (new := type(old)(function, old.locals, old.targetoptions)).compile(version.signature)
-    (again,) = [new.overloads[version.signature.args]] if cycle else new.overloads.values()
-    return again.library if again.fndesc.abi_tags == version.fndesc.abi_tags else library
+    if type(old).__name__ != "CPUDispatcher":
+        (new := type(old)(_with_own_variables(old.py_func), old.locals, old.targetoptions)).compile(version.signature)
+        return next(iter(new.overloads.values())).library
+    # A kernel takes some options from the one that first calls it. The tags show whether all are the same.
+    tries = (_compile_with(each, old, version.signature, cycle) for each in _likely_options(version.target_context))
+    return next(each.library for each in tries if each.fndesc.abi_tags == version.fndesc.abi_tags)
 
 
-def _with_own_globals(function: Any) -> types.FunctionType:
-    held = dict(function.__globals__)
-    return types.FunctionType(function.__code__, held, None, function.__defaults__, function.__closure__)
+def _likely_options(context: Any) -> Iterator[dict[str, Any]]:
+    """The context of a version from the disk does not have them."""
+    fast, as_numpy = {"fastmath": context.fastmath or True}, {"error_model": "numpy"}
+    is_as_numpy = context.error_model and not context.error_model.raise_on_fp_zero_division
+    yield (fast if context.fastmath else {}) | (as_numpy if is_as_numpy else {})
+    yield from (fast, as_numpy, fast | as_numpy)
+
+
+def _compile_with(inherited: dict[str, Any], old: Any, signature: Any, cycle: list[Any]) -> Any:
+    def copy_of(kernel: Any, options: dict[str, Any]) -> Any:
+        jit = sys.modules["numba"].jit(locals=kernel.locals, **options | kernel.targetoptions)
+        return jit(_with_own_variables(kernel.py_func))
+
+    copies = {id(each): copy_of(each, {}) for each in cycle} | {id(old): (new := copy_of(old, inherited))}
+    for function in (each.py_func for each in copies.values()):  # A copy that called an old one would differ.
+        held = function.__globals__
+        held |= {name: copies[id(value)] for name, value in held.items() if id(value) in copies}
+        for cell in function.__closure__ or ():
+            cell.cell_contents = copies.get(id(cell.cell_contents), cell.cell_contents)
+    with sys.modules["numba.core.typeinfer"].register_dispatcher(new):
+        new.compile(signature)
+    return new.overloads[signature.args]
+
+
+def _with_own_variables(function: Any) -> types.FunctionType:
+    cells = function.__closure__ and tuple(types.CellType(each.cell_contents) for each in function.__closure__)
+    return types.FunctionType(function.__code__, dict(function.__globals__), None, function.__defaults__, cells)
+
+
+def compiled_into_its_caller(value: Any) -> Any:
+    """The function of a stencil or of an inlined kernel, which have no versions. Else None."""
+    if type(value).__name__ == "StencilFunc":
+        return value.kernel_ir.func_id.func
+    if type(value).__name__ == "CPUDispatcher" and value.targetoptions.get("inline", "never") != "never":
+        return value.py_func
+    return None
 
 
 def _code_of(library: Any) -> list[str]:
@@ -170,9 +198,18 @@ def _assigned_in(blocks: Iterable[Any]) -> Iterator[Any]:
 
 def numba_overloads(function: Any) -> list[Any]:
     """The functions that tell numba how to compile this one, as `@overload` and `@register_jitable` make them."""
+    return [each._overload_func for each in _templates_of(function)]
+
+
+def kernels_made_of(function: Any) -> list[Any]:
+    """Those that numba has made by its `numba_overloads`, and uses for all its callers."""
+    return [kernel for each in _templates_of(function) for kernel, _ in each._impl_cache.values() if kernel]
+
+
+def _templates_of(function: Any) -> list[Any]:
     templates = sys.modules.get("numba.core.typing.templates")
     kinds = [kind for known, kind in templates.builtin_registry.globals if known is function] if templates else []
-    return [each._overload_func for kind in kinds for each in kind.templates if hasattr(each, "_overload_func")]
+    return [each for kind in kinds for each in kind.templates if hasattr(each, "_overload_func")]
 
 
 def _new_numba_kernel(kind: Any, states: dict[str, Any], source_stamp: object) -> Any:

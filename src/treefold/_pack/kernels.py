@@ -10,7 +10,13 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.jax import Traced, check_before_tracing, digest_of_trace, was_compiled_with_other_arrays
-from treefold._libraries.numba import compiles_otherwise_now, is_copied_in, is_from_the_disk
+from treefold._libraries.numba import (
+    compiled_into_its_caller,
+    compiles_the_same_now,
+    is_copied_in,
+    is_from_the_disk,
+    kernels_made_of,
+)
 from treefold._libraries.table import row_of
 from treefold._pack.caches import recipe_of
 from treefold._pack.packages import is_library_module
@@ -35,13 +41,17 @@ def why_stale(kernel: Any) -> str:
         now = {name: (value, _digest(value)) for name, value in _constants(function) if value is not kernel}
         if version not in _first_seen:
             unrecorded = [name for name, (value, _) in now.items() if _is_unrecorded(name, value, version)]
-            if unrecorded and compiles_otherwise_now(kernel, version, _cycle_of(kernel)):
-                return _stale(function, "` or `".join(unrecorded[:5]))
-        first = _first_seen.setdefault(version, now)
+            if unrecorded and not (is_same := compiles_the_same_now(kernel, version, _cycle_of(kernel))):
+                return (_in_doubt if is_same is None else _stale)(function, "` or `".join(unrecorded[:5]))
+        first = _first_seen.get(version, now)
         for name, (value, digest) in now.items():
             is_other = name in recorded and not any(each is value or _digest(each) == digest for each in recorded[name])
             if is_other or first.get(name, (None, digest))[1] != digest:
                 return _stale(function, name)
+        _first_seen[version] = first
+        helpers = (each for each in _named(function).values() if _is_the_users_function(each) and each is not function)
+        if why := next(filter(None, (why_stale(made) for each in helpers for made in kernels_made_of(each))), ""):
+            return why
     return ""
 
 
@@ -50,6 +60,13 @@ def _stale(function: types.FunctionType, name: str) -> str:
         f"`{function.__name__}` was compiled when `{name}` had another value, and keeps that one, while a "
         "worker would compile it with today's. Pass it as an argument, define the kernel again, or call its "
         "`recompile()`."
+    )
+
+
+def _in_doubt(function: types.FunctionType, name: str) -> str:
+    return (
+        f"`{function.__name__}` keeps the value that `{name}` had when it was compiled, and nothing shows that this "
+        "is today's, which a worker would use. Pass it as an argument, or do not call the kernel before the job."
     )
 
 
@@ -124,15 +141,26 @@ def stale_trace(function: Any) -> str:
     )
 
 
-def _constants(function: types.FunctionType) -> Iterator[tuple[str, Any]]:
-    facts, held = mentions(function.__code__), function.__globals__
+def _named(function: types.FunctionType) -> dict[str, Any]:
+    held = function.__globals__
     cells = {name: value for name, value in named_parts(function) or () if name in function.__code__.co_freevars}
-    for name, value in ({name: held[name] for name in facts.globals if name in held} | cells).items():
+    return {name: held[name] for name in mentions(function.__code__).globals if name in held} | cells
+
+
+def _is_the_users_function(value: Any) -> bool:
+    return type(value) is types.FunctionType and not is_library_module(value.__module__)
+
+
+def _constants(function: types.FunctionType, callers: tuple[Any, ...] = ()) -> Iterator[tuple[str, Any]]:
+    facts = mentions(function.__code__)
+    for name, value in _named(function).items():
         if isinstance(value, types.ModuleType) and not is_library_module(value.__name__):
             named = ((each, vars(value)[each]) for each in facts.names if each in vars(value))
             yield from ((f"{name}.{each}", part) for each, part in named if _is_constant(part))
         elif _is_constant(value):
             yield name, value
+        if _is_the_users_function(inner := compiled_into_its_caller(value)) and inner not in callers:
+            yield from ((f"{name}.{each}", part) for each, part in _constants(inner, (*callers, inner)))
 
 
 def _is_constant(value: Any) -> bool:
