@@ -324,6 +324,16 @@ def test_a_librarys_object_is_the_workers_own_unless_the_job_holds_it_too(one_wo
     assert one_worker.map_reduce(lambda _: survey()["geometry"] is table, max, [0])
 
 
+def test_neither_a_filled_property_nor_a_pickle_makes_a_difference(one_worker):
+    class Survey:
+        lines = functools.cached_property(lambda self: [1])
+
+    spatial = pytest.importorskip("scipy.spatial")
+    survey = functools.cache(lambda: (Survey(), spatial.KDTree(np.arange(200.0).reshape(-1, 2))))
+    survey()[0].lines.append(2)
+    assert one_worker.map_reduce(lambda _: survey()[0].lines[:], max, [0]) == [1, 2]
+
+
 def test_the_recipe_for_gpus_never_uses_an_old_model(on_both):
     torch, velocity = pytest.importorskip("torch"), np.ones(10, "f4")
 
@@ -334,7 +344,7 @@ def test_the_recipe_for_gpus_never_uses_an_old_model(on_both):
     job = functools.partial(on_both, lambda _: on_gpu()[0].item())
     assert job() == [on_gpu()[0].item()] * 2 == job()
     velocity[:] = 2
-    with refused(match=r"out of date: call `on_gpu.cache_clear\(\)`"):
+    with refused(match=r"out of date.*: call `on_gpu.cache_clear\(\)`"):
         job()
     on_gpu.cache_clear()
     assert job() == [2, 2]

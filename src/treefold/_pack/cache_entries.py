@@ -22,10 +22,15 @@ class Entry(NamedTuple):
     value: Any
 
 
-class Unpickled(NamedTuple):
-    """It stands for a value that cannot travel."""
+class Expected(NamedTuple):
+    """The value of an entry that a worker is to compute again."""
 
-    fingerprint: bytes
+    copies: tuple[Any, ...]
+    """The value, or nothing if it cannot travel."""
+    fingerprint: bytes | None = None
+    """It is taken before a library's pickle can alter the value."""
+    is_partial: bool = False
+    """Whether the fingerprint leaves out something that the copy has, such as a cached property."""
 
 
 def attributes_of(cache: Any) -> dict[str, Any]:

@@ -63,7 +63,7 @@ class Cached(NamedTuple):
         return ImpureFunction(
             f"{self.is_repeated}, and {found}.\n"
             f"- To use your value, with any changes that you made to it: {self.capture}\n"
-            f"- If yours is out of date: {self._clear}.\n"
+            f"- If yours is out of date, or its library has changed it as it was used: {self._clear}.\n"
             f"- If each worker is to have its own, as with a work folder or a pointer: do that, and {self._list}."
         )
 

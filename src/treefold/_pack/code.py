@@ -26,7 +26,7 @@ from treefold._pack.arrays import MOST_KEPT_BYTES, ArrayLayout, SentMemory, arra
 from treefold._pack.buffers import memory_of
 from treefold._pack.bundles import LEAST_ARRAYS, Bundles
 from treefold._pack.by_attributes import goes_by_its_name, is_a_decorator, would_not_load
-from treefold._pack.fingerprints import Fingerprinter
+from treefold._pack.fingerprints import expect
 from treefold._pack.hooks import has_hooks, in_order, reducers_in_reach
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.kept_hashes import hash_fields
@@ -416,17 +416,14 @@ class Shipment:
         entries = self.reach.read(cache, None)
         if not (entries := cache_entries.entries_of(cache) if entries is None else entries) or type(entries) is Call:
             return [Call(receive, "add_entries", cache, entries, [])] if entries else []
-        if self.failure(entries):
-            entries = [self._able_to_travel(each) for each in entries if not self.failure(each[:2])]
-        data, others = list[Any](), list[Any]()
+        data, others, can_all_travel = [], [], not self.failure(entries)
         for each in entries:
-            (data if cache_entries.is_data(each.value) else others).append(each)
+            can_travel = can_all_travel or not self.failure(each)
+            if can_travel and cache_entries.is_data(each.value):
+                data.append(each)
+            elif can_travel or not self.failure(each[:2]):
+                others.append(each._replace(value=expect(each.value, can_travel=can_travel)))
         return [Call(receive, "add_entries", cache, data, others)]
-
-    def _able_to_travel(self, entry: cache_entries.Entry) -> cache_entries.Entry:
-        if not self.failure(entry.value):
-            return entry
-        return entry._replace(value=cache_entries.Unpickled(Fingerprinter().take(entry.value)))
 
     def failure(self, value: Any, *, as_item: bool = False) -> str:
         """Why `value` cannot be pickled, or "" if it can."""

@@ -1,5 +1,6 @@
 """Digests of cached values and their arguments, which are equal in any two processes that have made them alike."""
 
+import functools
 from collections.abc import Callable
 from typing import Any
 
@@ -8,13 +9,15 @@ import numpy as np
 from treefold._libraries.cupy import is_cupy_array
 from treefold._libraries.table import gpu_mark
 from treefold._libraries.torch import is_tensor
-from treefold._pack.cache_entries import is_a_librarys_object
+from treefold._pack.cache_entries import Expected, is_a_librarys_object
 from treefold._pack.digests import Digester
+from treefold._pack.lazy_fields import cached_properties
 from treefold._pack.left_behind import reopener_for
 from treefold._pack.packages import is_importable
 from treefold._pack.reach import Reach, class_variables
-from treefold._python.objects import CONSTANTS, HEAP_TYPE, needs_a_token
+from treefold._python.objects import CONSTANTS, HEAP_TYPE, is_immutable, needs_a_token
 from treefold._values.arrays import bases_of
+from treefold._values.sameness import are_same
 
 _UNSEEN = "unseen", ()
 
@@ -30,10 +33,11 @@ class _NothingSent:
 class Fingerprinter(Digester):
     """It passes over what has no pickle, and over the whole of a library's object that holds such a thing."""
 
-    def __init__(self, token_of: Callable[[Any], object] | None = None) -> None:
+    def __init__(self, token_of: Callable[[Any], object] | None = None, *, skips_properties: bool = False) -> None:
         """`token_of` names the objects that all the processes have, and those are not read."""
         super().__init__(_NothingSent())
         self._token_of, self._is_in_a_library = token_of, False
+        self._skips_properties, self.skipped_any = skips_properties, False
         self._parts: dict[int, tuple[bytes, Any]] = {}
         self.saw_all, self.met_a_stranger = True, False
         """These are of the last value. A stranger equals only itself, and no other process has it."""
@@ -91,4 +95,32 @@ class Fingerprinter(Digester):
         except Exception:
             head, parts = _UNSEEN
         self.saw_all &= head not in ("unseen", "left behind")
+        kind: Any = type(obj)
+        if self._skips_properties and head == "reduced" and cached_properties(kind):
+            return head, (*parts[:2], self._without_properties(kind, next(iter(parts[2:]), None)), *parts[3:])
         return head, parts
+
+    def _without_properties(self, kind: type, state: Any) -> Any:
+        if type(state) is not dict:
+            return state
+        names = {name for name, each in cached_properties(kind).items() if isinstance(each, functools.cached_property)}
+        self.skipped_any |= not names.isdisjoint(state)
+        return {name: each for name, each in state.items() if name not in names} or None
+
+
+def expect(value: Any, *, can_travel: bool) -> Expected:
+    """In the caller."""
+    if is_immutable(value) and can_travel:
+        return Expected((value,))
+    fingerprint = (fingerprinter := Fingerprinter(skips_properties=can_travel)).take(value)
+    if not can_travel:
+        return Expected((), fingerprint)
+    return Expected((value,), fingerprint, fingerprinter.skipped_any or not fingerprinter.saw_all)
+
+
+def is_as_expected(value: Any, expected: Expected) -> bool:
+    """In a worker."""
+    if any(are_same(value, each) for each in expected.copies):
+        return True
+    take = Fingerprinter(skips_properties=bool(expected.copies)).take
+    return (own := take(value)) == expected.fingerprint or own in map(take, expected.copies)

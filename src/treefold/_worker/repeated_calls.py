@@ -3,6 +3,8 @@
 It may change no file then, and must get the caller's value.
 """
 
+import contextlib
+import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, ClassVar
@@ -10,15 +12,16 @@ from typing import Any, ClassVar
 from treefold._errors import JobError
 from treefold._ops.bad_items import MAY_BE_THE_NODES, summary_of
 from treefold._pack import caches
-from treefold._pack.cache_entries import Entry, Unpickled, all_parts, is_a_librarys_object, key_of
+from treefold._pack.cache_entries import Entry, Expected, all_parts, is_a_librarys_object, key_of
 from treefold._pack.cache_refusals import Cached
-from treefold._pack.fingerprints import Fingerprinter
+from treefold._pack.fingerprints import is_as_expected
 from treefold._pack.settings import Settings
 from treefold._python.contexts import around_users_code
 from treefold._python.objects import compares_by_identity, is_immutable
 from treefold._tracing.write_guard import without_writes
-from treefold._values.sameness import are_same
 from treefold._worker import generators, leftovers
+
+_thread = threading.local()
 
 
 class RepeatedCalls:
@@ -28,7 +31,7 @@ class RepeatedCalls:
     def __init__(self, settings: Settings, captured: Callable[[], Iterable[Any]]) -> None:
         """`captured` gives all else that the job has from the caller."""
         self._settings, self._captured = settings, captured
-        self._expected: weakref.WeakKeyDictionary[Any, dict[Any, Any]] = weakref.WeakKeyDictionary()
+        self._expected: weakref.WeakKeyDictionary[Any, dict[Any, Expected]] = weakref.WeakKeyDictionary()
         self._held_elsewhere: dict[int, Any] | None = None
         self.callers_keys: weakref.WeakKeyDictionary[Any, set[Any]] = weakref.WeakKeyDictionary()
         self.made: dict[str, None] = {}
@@ -57,19 +60,16 @@ class RepeatedCalls:
 
     def repeat(self, cache: Any, key: Any, cached: Cached, compute: Callable[[], Any]) -> Any:
         """The value that the cache is to keep."""
-        if (callers := self._expected[cache].get(key, self)) is self:  # Another thread has just done it.
+        if not (expected := self._expected[cache].get(key)):  # Another thread has just done it.
             return compute()
         self.made[cached.name] = None
         try:
-            with self._leaving_no_trace(cached, is_compared=type(callers) is not Unpickled):
+            with self._leaving_no_trace(cached, is_compared=bool(expected.copies)):
                 value = compute()
-            if type(callers) is Unpickled:
-                if Fingerprinter().take(value) != callers.fingerprint:
-                    raise cached.differs_from_the_callers(value)
-            elif not (are_same(value, callers) or _are_made_alike(value, callers)):
-                raise cached.differs_from_the_callers(value, callers)
-            elif not self._is_better_made_here(callers, value):
-                value = callers
+            if not is_as_expected(value, expected):
+                raise cached.differs_from_the_callers(value, *expected.copies)
+            if expected.copies and not self._is_better_made_here(expected, value):
+                (value,) = expected.copies
         except Exception as error:
             self._failures.append(failure := self._failure(cached, error))
             if failure is error:
@@ -82,11 +82,19 @@ class RepeatedCalls:
     def _leaving_no_trace(self, cached: Cached, *, is_compared: bool) -> Iterator[None]:
         """Its draws are no fault if the comparison will show what came of them."""
         draws: Any = generators.as_if_unused() if is_compared else generators.filling(cached.name, ())
-        guard = without_writes(
-            cached.is_repeated, cached.would_write, f"To run it only in your process, {cached.capture} "
-        )
-        with draws, leftovers.keeping_settings(self._settings), guard:
+        with draws, contextlib.nullcontext() if hasattr(_thread, "is_guarded") else self._guarded(cached):
             yield
+
+    @around_users_code
+    def _guarded(self, cached: Cached) -> Iterator[None]:
+        """It takes milliseconds, so it also serves the calls that this one leads to."""
+        remedy = f"To run it only in your process, {cached.capture} "
+        with leftovers.keeping_settings(self._settings), without_writes(cached.is_repeated, cached.would_write, remedy):
+            _thread.is_guarded = True
+            try:
+                yield
+            finally:
+                del _thread.is_guarded
 
     def _failure(self, cached: Cached, error: Exception) -> Exception:
         """Another node may have the file. But no item is at fault, so `on_error` must not see it."""
@@ -98,28 +106,24 @@ class RepeatedCalls:
             return error
         return refusal
 
-    def _is_better_made_here(self, callers: Any, value: Any) -> bool:
+    def _is_better_made_here(self, expected: Expected, value: Any) -> bool:
         """A library's pickle may have lost something. But only the caller's copy is what other objects refer to."""
-        if _always_stands(callers):
+        if _always_stands(expected):
             return False
         if self._held_elsewhere is None:
             standing = [each for values in self._expected.values() for each in values.values() if _always_stands(each)]
             self._held_elsewhere = {id(each): each for each in all_parts([*self._captured(), *standing])}
-        parts = {id(each) for each in all_parts(callers) if not is_immutable(each)} - {*map(id, all_parts(value))}
+        parts = {id(each) for each in all_parts(*expected.copies) if not is_immutable(each)} - {
+            *map(id, all_parts(value))
+        }
         return parts.isdisjoint(self._held_elsewhere)
 
 
-def _always_stands(value: Any) -> bool:
+def _always_stands(expected: Expected) -> bool:
     """Items may refer to an object of the user's, and only the caller's kernel tells what it was compiled with."""
-    parts = [*all_parts(value, but=is_a_librarys_object)]
+    parts = [*all_parts(expected.copies, but=is_a_librarys_object)]
     is_known = (
         caches.recipe_of(each) if callable(each) else compares_by_identity(each) and not is_a_librarys_object(each)
         for each in parts
     )
-    return any(is_known) or not any(map(is_a_librarys_object, parts))
-
-
-def _are_made_alike(value: Any, callers: Any) -> bool:
-    """Two kernels, for example, differ in the names that their library makes up."""
-    fingerprinter = Fingerprinter()
-    return fingerprinter.take(callers) == fingerprinter.take(value) and fingerprinter.saw_all
+    return expected.is_partial or any(is_known) or not any(map(is_a_librarys_object, parts))
