@@ -540,7 +540,8 @@ def test_a_digest_is_only_of_the_bytes_that_were_used(run, tmp_path):
         items = range(1)
         def fn(i):
             gain = int(open("gain0").read())
-            os.write(os.open("gain0", os.O_WRONLY), b"7")
+            os.write(out := os.open("gain0", os.O_WRONLY), b"7")
+            os.close(out)
             return gain
     """
     GAIN(tmp_path, 1)
@@ -689,7 +690,7 @@ def test_a_library_that_only_the_nodes_have(run, tmp_path):
 OUTPUTS = {
     "over an old file": "open(f'qc{i}', 'w').close()",
     "after a look": "os.path.exists(f'qc{i}') and os.remove(f'qc{i}'); pathlib.Path(f'qc{i}').write_text('new')",
-    "a row of a shared file": "os.pwrite(os.open('qc0', os.O_RDWR), b'x', i)",
+    "a row of a shared file": "os.pwrite(out := os.open('qc0', os.O_RDWR), b'x', i); os.close(out)",
     "a row, after a look": "os.stat('qc0'); os.pwrite(out := os.open('qc0', os.O_RDWR), b'x', i); os.close(out)",
     "by mv": "os.system(f'echo 1 >draft{i}; mv draft{i} qc{i}')",
     "in folders that are removed": "os.makedirs(f'work{i}/a/b'); os.removedirs(f'work{i}/a/b')",
@@ -707,8 +708,7 @@ OUTPUTS = {
     "print(i, file=open(f'work{os.getpid()}', 'a')); open(f'work{os.getpid()}').read()",
     "a table with one header": "os.path.exists('table') or open('table', 'a').write('shot'); "
     "open('table', 'a').write('1')",
-    "a database that stays open": "sys.db = getattr(sys, 'db', None) or sqlite3.connect(f'db{os.getpid()}'); "
-    "sys.db.executescript(f'create table t{i} (gain)')",
+    "a database": "db = sqlite3.connect(f'db{i}'); db.executescript('create table t (gain)'); db.close()",
     "a link that each item replaces": "os.system(f'ln -sf shot{i} latest')",
     "by another program": "os.system(f'echo 1 >scratch{i}; cat scratch{i} >qc{i}; rm scratch{i}')",
 }

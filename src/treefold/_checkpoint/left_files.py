@@ -34,7 +34,7 @@ class LeftFile(NamedTuple):
     states: Collection[str]
     """The last that a saved item saw. There are several if they fell within a tick of the file system's clock."""
     parts: list[Addition] | None = None
-    """What it must still hold, if it may have grown."""
+    """What it must still hold, if it may have grown. An older save has none, so only its size can tell."""
 
 
 def left_files(uses: Iterable[Use]) -> Iterator[LeftFile]:
