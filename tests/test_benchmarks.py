@@ -63,9 +63,17 @@ def test_a_benchmark_on_the_test_bed(testbed, command):
     assert run(f"-m benchmarks.{command}")
 
 
-@pytest.mark.parametrize("case", untuned.CASES)
-def test_untuned(case):
-    assert case in run(f"-m benchmarks.untuned --cases {case} --workers 2 --most-items 40")
+def test_untuned():
+    assert "windows" in run("-m benchmarks.untuned --cases generator scattered-windows --workers 2 --most-items 40")
+
+
+def test_every_case_of_untuned():
+    """On one cluster, since the command starts two for each case."""
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        for name, make_case in untuned.CASES.items():
+            case = make_case()
+            expected = untuned.plain_reduce(case, case.fn, case.op, untuned.first_items(case, 40))
+            assert same(expected, cluster.map_reduce(case.fn, case.op, untuned.first_items(case, 40))), name
 
 
 def test_windows_are_compared_by_their_cells():
