@@ -32,7 +32,7 @@ from .owners import Owners
 from .tasks import Tasks
 from .values import Values
 
-SOONEST_TICK_S, BUSY_TICK_S, IDLE_TICK_S = 0.005, 0.05, 0.5
+BUSY_TICK_S, IDLE_TICK_S = 0.05, 0.5
 TRIM_S = 5.0
 _log = logging.getLogger("treefold.node")
 
@@ -211,7 +211,7 @@ class Runtime:
         if not self.scheduler.jobs:
             return IDLE_TICK_S
         latest_s = max(self.scheduler.steady_s(time.monotonic()), BUSY_TICK_S)
-        return min(max(self.scheduler.budget.measure_in_s(), SOONEST_TICK_S), latest_s)
+        return min(self.scheduler.budget.measure_in_s(), latest_s)
 
     def _tick(self) -> None:
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)  # The decision brings it forward.

@@ -18,6 +18,7 @@ from .workers import WorkerState, WorkerTable
 
 ALLOCATION_RATE = 8e9  # bytes a second: about the most that one worker can touch
 STOPPING_TICKS = 3  # measurements from the last one that looks safe until a stopped worker's memory is back
+SOONEST_S, SOONEST_FOR_ONE_S = 0.005, 0.001  # between measurements, which take processor time
 MOST_STOPPING_BYTES = 128 << 20
 LONGEST_PAUSE_S = 1.0  # a worker may never die, as on a hung disk
 NOISE_BYTES = 1 << 20
@@ -96,9 +97,17 @@ class MemoryBudget:
         return is_adding or any(w.ending or (w.task and not w.unplaced_bytes) for w in workers)
 
     def measure_in_s(self) -> float:
-        """Soon enough to see the workers coming before they could fill the memory."""
-        rate = ALLOCATION_RATE * max(len(self._workers.busy), 1)
-        return (self._usable - self.used_bytes()) / rate / STOPPING_TICKS
+        """Soon enough to see the workers coming before they could fill the memory.
+
+        Several that grow are stopped early. One that grows alone is not, so the headroom has to last until it is seen.
+        """
+        busy = self._workers.busy.values()
+        for_one_s = (self._usable - self.used_bytes()) / ALLOCATION_RATE / STOPPING_TICKS
+        if for_one_s < SOONEST_S:
+            rises = [worker.rise_bytes for worker in busy if not worker.ending]
+            if any(rises) and sum(rise > NOISE_BYTES for rise in rises) <= 1:
+                return max(for_one_s, SOONEST_FOR_ONE_S)
+        return max(for_one_s / max(len(busy), 1), SOONEST_S)
 
     def make(self, nbytes: int, job: NodeJob, silent: list[NodeJob], warm: WorkerState | None = None) -> bool:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
