@@ -239,11 +239,8 @@ UNSEEDED = {
     """,
 }
 
-MAPPED = 'out = np.memmap("out.bin", float, "w+", shape=12)\nfn = lambda i: out.put(i, 1) or i\n'
 DRAWING = "fn = lambda item: [item[1].random()]\n"
 LOST_UPDATES = {
-    "memory map under scratch=True": (MAPPED + "options = dict(scratch=True)", "memory map"),
-    "memory map that is listed": (MAPPED + "options = dict(scratch=[out])", ""),
     "generators that the caller holds": (
         DRAWING + "streams = np.random.default_rng(0).spawn(COUNT)\nitems = zip(range(COUNT), streams)",
         "random generators",

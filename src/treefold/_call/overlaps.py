@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from treefold._pack.arrays import is_a_files_memory, memory_between
+from treefold._pack.arrays import WritableMaps, memory_between
 from treefold._values.arrays import Array
 from treefold._values.views import any_share_memory, overlap_groups
 
@@ -57,7 +57,7 @@ class Overlaps:
         There the check of `fn` sees a write at once. Unless views `are_aliases`, only the very same memory
         may be shared.
         """
-        starts, stops = self._starts, self._stops
+        starts, stops, maps = self._starts, self._stops, WritableMaps()
         chosen = self._crosses & (self._costs > few_uses(len(self._first_rows)) * (stops - starts))
         if not are_aliases:
             chosen &= self._by_group(np.maximum, self._lows) == starts
@@ -67,7 +67,7 @@ class Overlaps:
         shared = [
             memory_between(int(starts[group]), int(stops[group]), members[0])
             for group, members in groups
-            if (chosen[group] or not is_a_files_memory(members[0])) and any_share_memory(members)
+            if (chosen[group] or not maps.hold(members[0])) and any_share_memory(members)
         ]
         return shared if sum(each.nbytes for each in shared) <= room else []
 

@@ -71,7 +71,6 @@ from treefold._values.ownership import Ownership, has_separate_totals
 from treefold._waiting import Readers
 
 _LARGEST_UNTRIED_INITIAL_BYTES = 4096
-_LOST_WRITE = "fn changed a memory map of a file. Workers have copies, so the file is as it was."
 
 
 class PackedJob:
@@ -263,8 +262,6 @@ class PackedJob:
                 return to_message(lambda _: self._pages.note_writes(number, places))
             case ("changed", span, places):
                 return to_message(lambda _: self._judge_changed_items(span, {*places}))
-            case ("wrote_to_a_file",):
-                return to_message(lambda _: self.add_warning(_LOST_WRITE))
             case ("builds", _, imported, *_):
                 self.imported.update(imported)
             case ("imports",):

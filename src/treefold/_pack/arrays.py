@@ -4,6 +4,7 @@ Each array keeps its strides and its alignment, on which the last bits of a sum 
 an aligned address, so zeros come before an array that is not aligned here.
 """
 
+import functools
 import itertools
 import mmap
 import re
@@ -31,7 +32,7 @@ _LARGE_MAP_BYTES = 16 << 20
 MOST_KEPT_BYTES = 8 << 20
 """Of the arrays that one cache or kernel reads."""
 _C_CONTIGUOUS, _OWNS_DATA, _WRITABLE = 0x1, 0x4, 0x400
-_SHARED_WITH_A_FILE = re.compile(rb"^(\w+)-(\w+) rw.s \w+ \S+ \d+ +(?!/dev/zero )/", re.MULTILINE)
+_SHARED_WITH_A_FILE = re.compile(rb"^(\w+)-(\w+) rw.s \w+ \S+ \d+ +(?!/dev/zero )(/.*)", re.MULTILINE)
 _have_files = weakref.WeakKeyDictionary[mmap.mmap, bool]()
 _ROW = np.dtype(
     [(name, np.int64) for name in ("low", "high", "number", "offset", "home", "home_offset", "home_bytes", "cost")]
@@ -44,15 +45,30 @@ Location = tuple[int, int, Index | int]
 """A region's number, an array's offset in it, and its strides. For a plain buffer, its length instead of strides."""
 
 
-def is_a_files_memory(array: Array) -> bool:
-    """Whether writing to it changes a file. A large result, for one, lies in a map that has none."""
-    *_, whole = (each for each in bases_of(array) if isinstance(each, np.ndarray))
-    if not (isinstance(owner := owner_of(whole), mmap.mmap) and whole.flags.writeable):
-        return False
-    if owner not in _have_files:
-        address, lines = extent_of(whole)[0], _SHARED_WITH_A_FILE.findall(Path("/proc/self/maps").read_bytes())
-        _have_files[owner] = any(int(start, 16) <= address < int(stop, 16) for start, stop in lines)
-    return _have_files[owner]
+class WritableMaps:
+    """This process's writable maps of files, as they are when it is first asked."""
+
+    @functools.cached_property
+    def _lines(self) -> list[tuple[range, bytes]]:
+        lines = _SHARED_WITH_A_FILE.findall(Path("/proc/self/maps").read_bytes())
+        return [(range(int(start, 16), int(stop, 16)), path) for start, stop, path in lines]
+
+    @functools.cached_property
+    def _named(self) -> list[range]:
+        """A library's map of a deleted file is only memory that it shares with other processes."""
+        return [addresses for addresses, path in self._lines if not path.endswith(b" (deleted)")]
+
+    def hold(self, array: Array) -> bool:
+        """Whether writing to it changes a file. A large result, for one, lies in a map that has none."""
+        *_, owner = bases = bases_of(array)
+        *_, whole = (each for each in bases if isinstance(each, np.ndarray))
+        if whole.flags.owndata or not whole.flags.writeable:
+            return False
+        if not isinstance(owner, mmap.mmap):  # A tensor, for one, hides what it lies in.
+            return any(extent_of(whole)[0] in addresses for addresses in self._named)
+        if owner not in _have_files:
+            _have_files[owner] = any(extent_of(whole)[0] in addresses for addresses, _ in self._lines)
+        return _have_files[owner]
 
 
 def large_read_only_map(array: Array) -> mmap.mmap | None:
@@ -114,7 +130,7 @@ class ArrayLayout:
         self._small: list[Region] = []
         self._large: list[Region] = []
         self._strides: dict[int, Index] = {}
-        self._kept = set(kept)
+        self._kept, self._maps = set(kept), WritableMaps()
         self.copied: set[int] = set()
         """The regions that hold those arrays."""
         if arrays:
@@ -156,10 +172,11 @@ class ArrayLayout:
         groups = overlap_groups(lows[new], highs[new])
         is_lone = (np.bincount(groups)[groups] == 1) & (sizes[new] < LARGE_BYTES) & (flags[new] & _C_CONTIGUOUS > 0)
         bases = [*map(attrgetter("base"), arrays)]
-        if any(
-            isinstance(owner_of(each), mmap.mmap) for each in dict(zip(map(id, bases), bases, strict=True)).values()
-        ):
+        owners = {type(owner_of(each)) for each in dict(zip(map(id, bases), bases, strict=True)).values()}
+        if any(issubclass(kind, mmap.mmap) for kind in owners):
             is_lone[:] = False
+        elif owners - {np.ndarray, type(None)}:
+            is_lone[is_lone] = [not self._maps.hold(arrays[index]) for index in new[is_lone].tolist()]
         if self._kept:
             is_lone &= ~np.isin(lows[new], list(self._kept))
         if len(lone := new[is_lone]):
@@ -211,7 +228,7 @@ class ArrayLayout:
             place = 0, _shifted(self.sizes[0], shift)
             self.sizes[0] += _room_for(nbytes)
         (self._large if place[0] else self._small).append(region._replace(offset=place[1]))
-        if array.base is not None and is_a_files_memory(array):
+        if array.base is not None and self._maps.hold(array):
             self.files.append((*place, nbytes))
         return place
 

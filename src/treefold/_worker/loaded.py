@@ -90,6 +90,8 @@ class LoadedJob(Originals):
         self.cells: list[types.CellType] = []
         self.files: list[Array] = []
         """The memory that is a file's in the caller."""
+        self.digests_of_files: list[bytes] = []
+        """As that memory came, before `setup` could write to it."""
         self.page_files: list[Array] = []
         self.page_overlaps: list[Array] = []
         self.refusals: list[str] = []
@@ -311,7 +313,8 @@ class LoadedJob(Originals):
             self.input_names.add(loader.memo.copy().values())
             self._parts += 1
             self.assign(settings)
-        self.files += _arrays_at(packet.files, regions)
+        self.files += (files := _arrays_at(packet.files, regions))
+        self.digests_of_files += map(self.inputs.digest, files)
         return roots
 
     def _note_state(self) -> None:

@@ -67,14 +67,13 @@ class Watch:
         )
         self._bindings: dict[str, int] = {}
         self._mark([*job.variables()])
-        self._files = self._digests(job.files)
         self._page: tuple[list[bytes], list[bytes]] = [], []
         self.look_s = 0.0
         """The processor time of the last look."""
         job.on_new_variables = self._add
 
     def before_first_item(self) -> None:
-        self._page = self._digests(self._job.page_files), self._digests(self._job.page_overlaps)
+        self._page = self._of_files(self._job.page_files), self._digests(self._job.page_overlaps)
 
     def look(self) -> dict[str, Write]:
         """The variables that have changed."""
@@ -82,8 +81,7 @@ class Watch:
         if not job.manifest.check_fn:
             if job.files or job.page_files:
                 job.inputs.scan()
-                if self._wrote_to_a_file():
-                    job.ask("wrote_to_a_file")
+                self._refuse_writes_to_files([])
             return {}
         job.inputs.scan()
         now = self._take(job.variables(), self._exempt(), is_first=False)
@@ -91,12 +89,7 @@ class Watch:
         self.look_s = time.thread_time() - used_s
         if cached or any(map(job.namespaces.is_in_a_workers_own_module, names)):
             job.namespaces.keep_workers_own_modules()
-        if self._wrote_to_a_file():
-            raise ImpureFunction(
-                f"fn or op wrote to {quoted(names) or 'an item'}, a memory map of a file or a very large array "
-                "in which items overlap. Workers have copies, so the file or the other items would stay as they are. "
-                "Work on a copy and return the values, or open the file inside fn."
-            )
+        self._refuse_writes_to_files(names)
         names += [SHARED_MEMORY] * (self._digests(job.page_overlaps) != self._page[1])
         return self._sorted_by_kind(names) if names else {}
 
@@ -119,15 +112,21 @@ class Watch:
         parts = (leaf for name, value in variables for leaf in leaves(name, value, ()))
         return {name: id(value) for name, value in [*(each for each in parts if "." not in each[0]), *variables]}
 
-    def _wrote_to_a_file(self) -> bool:
-        return (
-            self._digests(self._job.files[: len(self._files)]) != self._files
-            or self._digests(self._job.page_files) != self._page[0]
-        )
+    def _refuse_writes_to_files(self, names: list[str]) -> None:
+        job = self._job
+        if self._of_files(job.files) != job.digests_of_files or self._of_files(job.page_files) != self._page[0]:
+            raise ImpureFunction(
+                f"fn, op or setup wrote to {quoted(names) or 'an array'}, a memory map of a file or a very large array "
+                "in which items overlap. Workers have copies, so the file or the other items would stay as they are, "
+                "whatever scratch= says. Work on a copy and return the values, or open the file inside fn. "
+                'If a map is only work space, open it with mode="c" and list it in scratch=.'
+            )
+
+    def _of_files(self, arrays: list[Array]) -> list[bytes]:
+        return [*map(self._job.inputs.digest, arrays)]
 
     def _add(self, variables: Variables) -> None:
         self._mark([*variables])
-        self._files += self._digests(self._job.files[len(self._files) :])
 
     def _mark(self, variables: list[tuple[str, Any]]) -> None:
         if self._job.manifest.check_fn:
