@@ -17,7 +17,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Tried: paths of any length through lists, tuples and dicts. That mended the script, but any `is` in the job's code sets off the search, and each item that is found adds to every page. With 500,000 captured tuples, a right job on 100 other items went from 0.3 s to 3.8 s, and one on those tuples from 41 s to 156 s, so it was taken out. Each page would have to name its own paths. |
 | `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | [Mended where a generator's `for` loop names the array that it overwrites](bugs/late-overwrite-of-a-large-array.md). Reading 8 MB after each of 2,000 items took a job from 1.4 s to 5.7 s, so it is not done for arrays that are only handed to a helper. Read-only flags miss older views, and protected pages would fail a `readinto`. |
 | `list_that_two_librarys_objects_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md) and [`UserDict`](bugs/list-in-two-user-dicts-was-changed.md). To open all would take a library's own cache for a write. |
-| `datasets_subclass_shares_its_slices_attrs` | To read an empty slot, as pickle does, turns attrs of `None` into a dict. | [`Dataset` itself is mended](bugs/slices-of-a-dataset-shared-their-attrs.md), [in results too](bugs/chosen-dataset-shared-its-slices-attrs.md). Its reducer is found by name, and a subclass may pickle in its own way. Not tried. |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
 | `kernels_that_call_each_other_see_a_later_array` | A [cycle is compiled again](bugs/kernels-that-call-each-other-were-stale.md) only if no kernel in it has a closure. A stencil's versions are not listed. | Cycles with several versions are now covered. Give the copies cells of their own. |
 | `alias_inside_a_library_is_ignored` | An alias [counts](bugs/alias-inside-a-library-was-ignored.md) only if running code assigns it with `=`, and its name is another. | None. Libraries rebind their own functions on first use, so to compare them all would refuse right programs. |
@@ -69,7 +68,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
 | `slice_is_added_twice_after_none` | A value's views [come apart only if `initial` has totals](bugs/slice-was-added-twice.md). After None, `op` may keep the first value, whose views must stay, or copy it. The other way round, an `op` that keeps a value in the place of totals misses its views. | The rule by `initial` was built, and cannot tell these apart. Only running `op` on each value would, which doubles its cost and its effects. |
 | `one_series_under_two_keys_is_added_twice` | Only a numpy array gets a copy for each mention. | Tried: a copy for each mention of anything, as under `treefold.add`. That mends the script, but a value that holds itself then fails. |
-| `two_dead_shots_widen_the_sum` | `np.add(0, 0)` is an int64, and only a tree adds the two to each other. | [One dead shot is mended](bugs/dead-shots-zero-widened-the-sum.md). To add two Python numbers without the ufunc would change the tree's value for other jobs. |
 | `op_reaches_its_writer_through_a_field` | Compiled writes have to be foreseen, and the search does not open objects or nested tables. The last release did not try such an `op`. | [Wrappers, defaults and flat tables are followed](bugs/wrapper-hid-the-writes-of-op.md). To follow all that `op` can reach would refuse any that names the job's settings. Not tried. |
 | `unlisted_library_beside_a_file_is_refused` | A library counts as a writer [unless it is listed](bugs/value-that-names-a-file-was-refused.md). | List more. To trust all of them would run a compiled write twice. |
 | `timed_op_is_refused` | As the row above, for a library that a decorated helper uses. | The same. |

@@ -295,11 +295,14 @@ def test_frames_with_two_columns_of_one_name(anywhere, starts_from_a_frame):
 
 
 def test_python_numbers_widen_the_narrow_ones_beside_them(anywhere):
-    assert anywhere(lambda i: np.float16(1) if i % 2 else 1e5, np.add, range(40), initial=0.0) == 2_000_020
+    run = functools.partial(anywhere, lambda i: np.float16(1) if i % 2 else 1e5, np.add, range(40), initial=0.0)
+    with pytest.raises(treefold.NotAssociative, match="would widen"):
+        run()
+    assert run(check_op=False) == 2_000_020
 
 
-@pytest.mark.parametrize(("kind", "dead"), [("float32", 5), ("int32", 6), ("float32", 0)])
-def test_a_python_zero_widens_a_ufuncs_sum_only_where_it_does_a_loops(anywhere, kind, dead):
+@pytest.mark.parametrize(("kind", "dead"), [("float32", 5), ("int32", 6)])
+def test_a_later_python_zero_does_not_widen_a_ufuncs_sum(anywhere, kind, dead):
     def fn(shot):
         return 0 if shot == dead else np.full(3, shot, kind)
 

@@ -300,7 +300,8 @@ TABLE = {
     "xarray": Library(
         lambda xr: dict(xr.get_options()),
         lambda xr, options: xr.core.options.OPTIONS.update(options),
-        reducers={"CachingFileManager": reduce_file_manager, "Dataset": reduce_dataset},
+        reducers={"CachingFileManager": reduce_file_manager},
+        base_reducers={"Dataset": reduce_dataset},
         essences={"CachingFileManager": essence_of_file_manager, "Dataset": essence_of_dataset}
         | dict.fromkeys(("SerializableLock", "CombinedLock"), type),
         lazy={"MemoryCachedArray": unread_xarray_data, "CachingFileManager": never_written},

@@ -7,9 +7,17 @@ import contextlib
 import copyreg
 from typing import Any
 
+_OWN_STATE = frozenset({"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__", "__dict__"})
+
 
 def is_a_dataset(kind: type) -> bool:
-    return kind.__name__ == "Dataset" and kind.__module__ == "xarray.core.dataset"
+    """Or a subclass that pickles in the same way."""
+    for base in kind.__mro__:
+        if base.__name__ == "Dataset" and base.__module__ == "xarray.core.dataset":
+            return True
+        if not vars(base).keys().isdisjoint(_OWN_STATE):
+            break
+    return False
 
 
 def slots_of_dataset(dataset: Any) -> dict[str, Any]:

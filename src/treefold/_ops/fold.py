@@ -25,7 +25,7 @@ from treefold._ops.initial import (
     numeric_parts,
     promote,
 )
-from treefold._ops.mixed_types import may_mix_types, refuse_mixed_types
+from treefold._ops.mixed_types import may_mix_types, refuse_mixed_types, refuse_widening
 from treefold._ops.plan import OpPlan
 from treefold._ops.telling_apart import TellingApart
 from treefold._ops.thread_pools import in_one_thread
@@ -96,7 +96,7 @@ class Folder:
         self._pair_stop = _TRIED_PAIR_STOP if initial is NO_INITIAL else 2
         self._promote = None
         self._never_promoted = frozenset[type]() if isinstance(op, np.ufunc) else PYTHON_NUMBERS
-        self._checks_types = check_op and self.plan.is_a_sum
+        self._checks_types = check_op and (self.plan.is_a_sum or isinstance(op, np.ufunc))
         self._kept: list[int] | None = None
         """The places on the stack of the operands that `op` kept in the last merge of stored ones, if any."""
         if initial is not NO_INITIAL and (self.plan.is_a_sum or any(op is each for each in PRODUCTS)):
@@ -250,7 +250,10 @@ class Folder:
 
     def _merge(self, stack: list[Any], bounds: tuple[int, int, int], for_large: Callable[[Any, Any], Any]) -> None:
         if self._checks_types and not (type(stack[-2]) is type(stack[-1]) and type(stack[-1]) in ATOMS):
-            refuse_mixed_types(stack[-2], stack[-1], bounds, leafwise=self.plan.is_leafwise_add)
+            if type(stack[-2]) is not type(stack[-1]) and isinstance(self.op, np.ufunc):
+                refuse_widening(self.op, stack[-2], stack[-1])
+            if self.plan.is_a_sum:
+                refuse_mixed_types(stack[-2], stack[-1], bounds, leafwise=self.plan.is_leafwise_add)
         try:
             right = stack[-1]
             is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < SMALL_ARRAY_BYTES)

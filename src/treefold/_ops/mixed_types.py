@@ -10,6 +10,22 @@ from treefold._ops.initial import number_type
 from treefold._ops.variants import is_narrow
 from treefold._python.containers import BUILTIN_ATOMS, children_of, summed_kind
 
+_FOR_PYTHONS_NUMBERS = (np.int64, np.float64, np.complex128)
+
+
+def refuse_widening(op: Any, left: Any, right: Any) -> None:
+    """For a ufunc. It makes a wide number of two of Python's, which in a loop would each take the total's type."""
+    for number, other in ((left, right), (right, left)):
+        if type(number) not in _FOR_PYTHONS_NUMBERS or (narrow := number_type(other)) is None:
+            continue
+        if np.result_type(narrow, number) != np.result_type(narrow, number.item()):
+            remedy = "Use operator.add, give" if op is np.add else "Give"
+            raise NotAssociative(
+                f"op's result depends on how the values are grouped: one {number.dtype} would widen the {narrow} "
+                f"values, and np.{op.__name__} makes such a number of Python's. {remedy} all values one type, or pass "
+                "check_op=False for the tree's value."
+            )
+
 
 def refuse_mixed_types(left: Any, right: Any, bounds: tuple[int, int, int], *, leafwise: bool) -> None:
     """For a known sum. `bounds` are the left operand's start, the right one's start, and its stop."""

@@ -45,8 +45,8 @@ def take_apart(kind: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]]:
         return _empty_enum, (kind.__name__, kind.__bases__, names, built_in, parts, token), members
     meta, name, bases, first, *rest = _class_getnewargs(kind)
     first["__qualname__"] = kind.__qualname__
-    if members.get("__slots__"):  # Slots would have no effect if they were set later.
-        first["__slots__"] = members["__slots__"]
+    if "__slots__" in vars(kind):  # Slots would have no effect if they were set later.
+        first["__slots__"] = members.get("__slots__", ())
     if issubclass(kind, ctypes.Structure | ctypes.Union):  # Its layout makes its fields, and is then final.
         meta = type
         first.update({name: members.pop(name) for name in _C_LAYOUT if name in members})
