@@ -1,13 +1,7 @@
 """A write to captured state ends the job with advice that fits it. A read never does, whatever it fills."""
 
-import contextlib
-import functools
 import operator
-import os
-import tempfile
 import textwrap
-import time
-from unittest import mock
 
 import pytest
 from program_tables import LAYOUTS, Check, Program, table
@@ -214,7 +208,7 @@ WRITES = {
     ),
     "environment variable": (
         "def fn(i):\n    os.environ['LAST_SHOT'], last = str(i), os.getenv('LAST_SHOT', '0')\n    return int(last)",
-        "`LAST_SHOT` as an earlier item left it.*put the old value back",
+        "leaves `LAST_SHOT` changed.*put the old value back",
         True,
     ),
     "op": ("log = []\nfn, op = int, lambda a, b: log.append(a) or a + b", "log`", None),
@@ -270,148 +264,6 @@ def test_a_write_is_seen_however_its_target_is_held(once, program):
     """Only a worker's first item changes it."""
     once.refused(Program(program.text + "\nfn = lambda i: [not seen(), seen().add(1)][0]"), treefold.ImpureFunction)
     once.same(Program(program.text + "\nfn = lambda i: len(seen()) + i"))
-
-
-def test_a_variable_that_an_earlier_job_has_left_is_not_the_old_value(clusters):
-    def fn(name, keep):
-        os.environ[name] = "1"
-        return os.environ[name] if keep else os.environ.pop(name)
-
-    cluster, names = clusters(LAYOUTS[0]), ["LEFT BEHIND"]
-    assert cluster.map_reduce(lambda name: fn(name, keep=True), max, names, scratch=[os.environ]) == "1"
-    assert cluster.map_reduce(lambda name: fn(name, keep=False), max, names) == "1"
-    assert cluster.map_reduce(lambda name: fn(name, keep=True), max, names) == "1"
-    assert cluster.map_reduce(lambda name: os.environ.copy().get(name, "absent"), max, names) == "absent"
-
-
-UNSTEADY = {
-    "count": "os.environ['SHOT'] = os.getenv('SHOT', '') + 'x'",
-    "one item": "if i == 0: os.environ['SHOT'] = '1'\n    os.getenv('SHOT')",
-    "program": "os.system('true'); os.environ['SHOT'] = str(i)",
-    "copy": "os.environ.copy(); os.environ['SHOT'] = str(i)",
-    "look that does more": "if os.getenv('SHOT') != str(i): os.environ['SHOT'] = str(i); i += 1",
-    "look at another value": "if os.getenv('SHOT') != str(i - 1): os.environ['SHOT'] = str(i)",
-    "beside a guard": "os.environ.setdefault('DONE', '1')\n    if i == 0: os.environ['SHOT'] = '1'\n"
-    "    os.getenv('SHOT')",
-    "pop": "last = os.environ.pop('SHOT', ''); os.environ['SHOT'] = str(i)",
-}
-
-
-@table({key: f"def fn(i):\n    {text}\n    return i" for key, text in UNSTEADY.items()})
-def test_a_variable_that_follows_the_schedule_is_refused(clusters, program):
-    exec(program.text, space := {"os": os, "__name__": "__main__"})
-    with pytest.raises(treefold.ImpureFunction, match="`SHOT` as an earlier item left it"):
-        clusters(LAYOUTS[0]).map_reduce(space["fn"], operator.add, range(12))
-
-
-@pytest.mark.parametrize("default", [str, lambda _: str(3 + 4), lambda _: f"work-{os.getpid()}"])
-def test_the_defaults_of_workers_that_map_one_item_each_are_compared(tmp_path, default):
-    def fn(i):
-        (tmp_path / str(i)).touch()
-        while len(os.listdir(tmp_path)) < 2:
-            time.sleep(0.01)
-        return bool(os.environ.setdefault("SHOT", default(i)))
-
-    refused = pytest.raises(treefold.ImpureFunction, match="`SHOT`") if default is str else contextlib.nullcontext()
-    with treefold.Cluster.local(nodes=1, workers=2) as cluster, refused:
-        assert cluster.map_reduce(fn, operator.add, range(2)) == 2
-
-
-DEFAULTS = {
-    "the item's": (str, True),
-    "one of two": (lambda i: "odd" if i % 2 else "even", True),
-    "the same for all": (lambda _: str(3 + 4), False),
-    "the worker's own": (lambda _: tempfile.mkdtemp(), False),
-}
-
-
-@pytest.mark.parametrize(("default", "follows_the_item"), DEFAULTS.values(), ids=DEFAULTS)
-def test_the_defaults_of_one_workers_items_are_compared(clusters, default, follows_the_item):
-    def fn(i):
-        return {os.environ.setdefault("SHOT", default(i))}
-
-    run = functools.partial(clusters(LAYOUTS[0]).map_reduce, fn, operator.or_, range(12))
-    assert run(costs=[100] + [1] * 11) == {default(0)} or not follows_the_item
-    with pytest.raises(treefold.ImpureFunction, match="`SHOT`") if follows_the_item else contextlib.nullcontext():
-        assert len(run(costs=[1] * 11 + [100])) == 1
-
-
-def test_a_guarded_store_leaves_the_locals_alone(clusters):
-    def fn(i):
-        arguments = locals()
-        threads = "1"
-        if "SOLVER_THREADS" not in os.environ:
-            os.environ["SOLVER_THREADS"] = threads
-        return {*arguments}
-
-    assert clusters(LAYOUTS[0]).map_reduce(fn, operator.or_, range(8)) == {"i"}
-
-
-def test_a_default_may_change_once_workers_have_agreed_with_item_0(tmp_path):
-    """As the date does at midnight."""
-
-    def fn(i):
-        day = os.environ.setdefault("DAY", str(int((tmp_path / str(os.getpid())).exists())))
-        (tmp_path / str(os.getpid())).touch()
-        # A worker has told of its first item by the time that it begins a second.
-        if i == 1:
-            (tmp_path / "told").touch()
-        while i > 1 and not (tmp_path / "told").exists():
-            time.sleep(0.01)
-        return {day}
-
-    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
-        assert cluster.map_reduce(fn, operator.or_, range(12), rebalance=False) == {"0"}
-
-
-@pytest.mark.parametrize("name", ["DONE", "SHOT", "PATH"])
-def test_what_a_guarded_block_takes_from_its_item_is_compared(tmp_path, name):
-    def fn(i):
-        (tmp_path / str(i)).touch()
-        while len(os.listdir(tmp_path)) < 2:
-            time.sleep(0.01)
-        if "DONE" not in os.environ:
-            os.environ.update({"DONE": "yes", name: f"{os.environ['PATH']}:{i}"})
-        return i
-
-    with treefold.Cluster.local(nodes=1, workers=2) as cluster, pytest.raises(treefold.ImpureFunction, match=name):
-        cluster.map_reduce(fn, operator.add, range(2))
-
-
-def test_a_guarded_block_runs_once_in_a_worker(clusters, tmp_path):
-    def fn(i):
-        if "PICKS" not in os.environ:
-            (tmp_path / "picks").write_text("")
-            os.environ["PICKS"] = str(tmp_path / "picks")
-        with open(os.environ["PICKS"], "a") as file:
-            return file.write(str(i))
-
-    assert clusters(LAYOUTS[0]).map_reduce(fn, operator.add, range(8)) == 8
-    assert (tmp_path / "picks").read_text() == "01234567"
-
-
-STEADY = {
-    "constant": "os.environ['SHOT'] = '7'",
-    "default": "os.environ.setdefault('SHOT', '7')",
-    "computed default": "os.environ.setdefault('SHOT', str(3 + 4))",
-    "guard": "if '7' not in os.getenv('SHOT', ''): os.environ['SHOT'] = os.getenv('SHOT', '') + '7'",
-    "two under one guard": "if 'DONE' not in os.environ: os.environ.update(DONE='1', SHOT='7')",
-    "computed under a guard": "if 'DONE' not in os.environ: os.environ.update(DONE='1', SHOT=str(3 + 4))",
-    "set or deleted": "if i % 2: os.environ['SHOT'] = '7'\n    elif 'SHOT' in os.environ: del os.environ['SHOT']",
-    "set if it differs": "if os.environ.get('SHOT') != str(i // 3): os.environ['SHOT'] = str(i // 3)",
-    "work folder": "import tempfile; os.environ.setdefault('WORK', tempfile.mkdtemp())",
-    "set first": "os.environ['SHOT'] = str(i)",
-    "set or removed": "os.environ.pop('SHOT', None)\n    if i % 2: os.environ['SHOT'] = '7'",
-}
-
-
-@table(STEADY)
-def test_a_variable_that_every_item_sets_needs_no_option(clusters, program):
-    use = "return [os.getenv('SHOT', ''), os.popen('printf %s $SHOT').read()]"
-    exec(f"def fn(i):\n    {program.text}\n    {use}", space := {"os": os, "__name__": "__main__"})
-    got = clusters(LAYOUTS[0]).map_reduce(space["fn"], operator.add, range(12))
-    with mock.patch.dict(os.environ):
-        assert got == [each for i in range(12) for each in space["fn"](i)]
 
 
 def test_a_write_to_a_value_of_a_cache_that_a_worker_made(once):

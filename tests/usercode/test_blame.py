@@ -34,7 +34,7 @@ def test_a_retry_has_a_new_worker(options):
         return 1
 
     with treefold.Cluster.local(nodes=2, workers=4) as cluster:
-        assert cluster.map_reduce(solve, operator.add, range(40), timeout=200, **options) == 40
+        assert cluster.map_reduce(solve, operator.add, range(40), timeout=200, scratch=[os.environ], **options) == 40
 
 
 @pytest.mark.parametrize("options", [{}, {"on_error": lambda *_: 0}], ids=["plain", "on_error"])

@@ -110,7 +110,7 @@ def test_what_fn_sets_it_reads(other_shell, from_the_shell):
         finally:
             del os.environ[name]
 
-    assert other_shell.map_reduce(fn, max, ["SHELL_ONLY"]) == "its own"
+    assert other_shell.map_reduce(fn, max, ["SHELL_ONLY"], scratch=[os.environ]) == "its own"
 
 
 def test_a_forked_child_is_told_of_a_variable_that_it_lacks(other_shell, from_the_shell):

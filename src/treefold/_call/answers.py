@@ -60,8 +60,6 @@ class Answers:
         self.at_submit: GlobalsAtSubmit | None = None
         self.calls_builds = CallsBuilds()
         self._called_at = time.monotonic()
-        self._left_variables: dict[str, str] = {}
-        self._left_in_order: set[str] = set()
         self.lock = threading.RLock()
 
     def answer(self, question: bytes) -> list[memoryview]:
@@ -98,15 +96,6 @@ class Answers:
     def variable(self, name: str) -> tuple[str | None]:
         self._shipment.reach.strings.add(name)  # A checkpoint then depends on it.
         return (capture_variables([name]).get(name),)
-
-    def left_variable(self, name: str, value: str, is_in_order: bool) -> bool:
-        """Whether another worker's item has left another value."""
-        self._left_in_order.update([name] * is_in_order)
-        return self._left_variables.setdefault(name, value) != value
-
-    def is_left_in_order(self, name: str) -> bool:
-        """Whether the item that would set it in the plain loop has done so."""
-        return name in self._left_in_order
 
     def other_variables(self, theirs: tuple[tuple[str, bytes], ...]) -> set[str]:
         return differing_variables(dict(theirs))

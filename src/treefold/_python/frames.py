@@ -9,8 +9,6 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
-_SETDEFAULT = os._Environ.setdefault.__code__
-
 
 def callers() -> Iterator[tuple[str, str]]:
     """The module and the name of each function that led to the one that asks, nearest first."""
@@ -30,12 +28,6 @@ def glob_under_way() -> Callable[[str], object]:
             if function in ("_rlistdir", "_iterate_directories", "select_recursive_step", "walk"):
                 break
     return bool
-
-
-def default_under_way() -> object:
-    """What the nearest `os.environ.setdefault` of this thread was given."""
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
-    return next((each.f_locals["value"] for each in frames if each.f_code is _SETDEFAULT), None)
 
 
 def callers_globals() -> dict[str, Any]:

@@ -31,13 +31,10 @@ class _Reads:
         self.note: Callable[[str, str], None] = lambda name, asker: None
         """It is told of each variable whose value has not come from the caller, and of the module that reads it."""
         self.replaced: dict[str, tuple[str | None, bool]] = {}
-        """The values that the user's code has replaced in this task, outside imports and cached functions.
+        """The values that the user's code has replaced since the last look, outside imports and cached functions.
 
         With each: whether it was the job's. Any other is the node's, or an earlier job has left it.
         """
-        self.on_read: Callable[[str, bool], None] | None = None
-        """It is told the name, and whether a listing gave that."""
-        self.on_write: Callable[[str, object], None] | None = None
         self.set_by_imports: set[str] = set()
         self.thread_counts: dict[str, str] = {}
         """Those that imports have set. The user's code and its programs see them, and libraries see the pinned ones."""
@@ -60,8 +57,6 @@ def install() -> None:
         name = os.fsdecode(key) if isinstance(key, str | bytes) else ""
         if name in reads.thread_counts and _is_for_the_user(callers()):
             return reads.thread_counts[name] if type(key) is str else os.fsencode(reads.thread_counts[name])
-        if reads.on_read:
-            reads.on_read(name, reads.listed.get(key) is key)
         is_new = name and name not in reads.settled and reads.listed.get(key) is not key
         if is_new and not is_the_nodes_own(name):
             asker = next((each for each in callers() if not _passes_it_on(*each)), ("os",))[0]
@@ -80,8 +75,6 @@ def install() -> None:
             writer = next((module for module, _ in callers() if module not in _WRITE_FOR_US), "")
             if not (is_library_module(writer) or is_the_nodes_own(name := os.fsdecode(key)) or is_a_set_up()):
                 reads.replaced.setdefault(name, (value_of(name), name in reads.settled))
-                if reads.on_write:
-                    reads.on_write(name, value[0] if value else None)
             write(environ, key, *value)
             if not writer.startswith("treefold."):
                 reads.settled.add(os.fsdecode(key))
@@ -104,14 +97,21 @@ def value_of(name: str) -> str | None:
     return None if value is None else os.fsdecode(value)
 
 
-def undo_writes(left: dict[str, str | None]) -> None:
-    """Give the caller's values to these variables of `reads.replaced`."""
-    for name in left:
-        value, was_the_jobs = reads.replaced.pop(name)
-        swap_variables({name: value})
-        if not was_the_jobs and (value, left[name]) != (None, None):  # One that it set and removed is no change.
+def undo_writes() -> dict[str, str | None]:
+    """Give the caller's values to the variables of `reads.replaced`. It returns those that were left with others."""
+    left = {}
+    while reads.replaced:
+        name, (found, was_the_jobs) = reads.replaced.popitem()
+        value = value_of(name)
+        swap_variables({name: found})
+        if not was_the_jobs:
             reads.settled.discard(name)
+            if value is not None and value == found:  # The node's own has been put back from a copy.
+                continue
             reads.fetch(name)
+        if value != value_of(name):
+            left[name] = value
+    return left
 
 
 def give_to_programs(thread_counts: dict[str, str]) -> None:

@@ -160,12 +160,6 @@ class LoadedJob(Originals):
             note_place(error, "setup")
             raise
 
-    def differs_from_others(self, variable: str, value: str, is_in_order: bool) -> bool:
-        return bool(self._ask("left_variable", variable, value, is_in_order)[0])
-
-    def is_the_loops(self, variable: str) -> bool:
-        return bool(self._ask("is_left_in_order", variable)[0])
-
     @property
     def is_starting(self) -> bool:
         """Later parts may load in any of `fn`'s threads."""

@@ -71,8 +71,7 @@ class Guard:
             self._watch.before_first_item()
             generators.begin_task(are_distinct=type(items) is range)
             digits = precisions(settings := self.job.manifest.settings)
-            is_in_order = not span[0] or ranges.contains(self._mapped, (0, span[0]))
-            with refusing_patches(self.job), self._variables.in_force(is_in_order=is_in_order):
+            with refusing_patches(self.job), self._variables.in_force():
                 values: dict[Span, Any] = self.job.folder.fold_until_stopped(items, span[0], observers, hold)
             if self.job.manifest.check_fn:
                 check_precision(digits, precisions(settings), [*values.values()], self.job.roots["op"])
@@ -85,7 +84,6 @@ class Guard:
             before, self._mapped = self._mapped, ranges.union(self._mapped, [span])
             values: dict[Span, Any] = self.job.with_items(span, page, fold)
             self._mapped = ranges.union(before, values)
-            self._variables.compare_with_others(self.job.differs_from_others, self.job.is_the_loops)
             if writes := self._look(generators.unseeded_draws()):
                 may_be_listed = any(_can_be_listed(*each) for each in writes)
                 raise _refusal(writes, may_be_listed and self._repeats(values, page))
@@ -145,13 +143,6 @@ class Guard:
         began = time.perf_counter()
         if not self.job.manifest.check_fn:
             note_unchecked_task()
-        if unsteady := self._variables.unsteady:
-            raise ImpureFunction(
-                f"fn or op reads, or starts a program with, {quoted(sorted(unsteady))} as an earlier item left it in "
-                "os.environ, so what it finds depends on the items that its worker has run. Set it before the job or, "
-                "for fn, at the start of each item, give it to a program as env=, or put the old value back. "
-                "Only if no item needs what another wrote, list os.environ in scratch=."
-            )
         writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws if self.job.manifest.check_fn)]
         self._check_s += time.perf_counter() - began
         return writes
