@@ -64,16 +64,12 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
-| `slice_is_added_twice_after_none` | A value's views [come apart only if `initial` has totals](bugs/slice-was-added-twice.md). After None, `op` may keep the first value, whose views must stay, or copy it. The other way round, an `op` that keeps a value in the place of totals misses its views. | The rule by `initial` was built, and cannot tell these apart. Only running `op` on each value would, which doubles its cost and its effects. |
-| `one_series_under_two_keys_is_added_twice` | Only a numpy array gets a copy for each mention. | Tried: a copy for each mention of anything, as under `treefold.add`. That mends the script, but a value that holds itself then fails. |
 | `op_reaches_its_writer_through_a_field` | Compiled writes have to be foreseen, and the search does not open objects or nested tables. The last release did not try such an `op`. | [Wrappers, defaults and flat tables are followed](bugs/wrapper-hid-the-writes-of-op.md). To follow all that `op` can reach would refuse any that names the job's settings. Not tried. |
 | `unlisted_library_beside_a_file_is_refused` | A library counts as a writer [unless it is listed](bugs/value-that-names-a-file-was-refused.md). | List more. To trust all of them would run a compiled write twice. |
 | `timed_op_is_refused` | As the row above, for a library that a decorated helper uses. | The same. |
 | `settings_with_a_saver_refuse_a_pure_op` | [Any function in a table that `op` names](bugs/wrapper-hid-the-writes-of-op.md) counts as called. The last release was right. | Follow only the entries that its keys could select. Not tried. Without the rule, the trial ran on real files. |
 | `unused_packages_record_fails_the_call` | The caller reads every package's `RECORD` to find a module's owner. | Skip one that cannot be read, as a node does. Not tried. |
 | `kernel_that_adds_zeros_is_refused` | An image that is still zero passes for one that was not added to. | [To trust an `image +=` in the kernel lost shots](bugs/kernel-that-added-zeros-was-refused.md), and was taken out. |
-| `none_beside_two_totals_leaves_views_stale` | Two arrays in `initial` [make all of a value's views come apart](bugs/slice-was-added-twice.md), even in the part that replaces a None. b040fc4 is wrong too. | Decide for each part of `initial`. Not tried. To let any None keep the views would add a slice twice beside a `"best": None`. |
-| `gathered_views_are_copied_apart` | With `initial={}`, entries come apart even for an `op` that only gathers, as at b040fc4. | Spare the ops that are known to write to no entry. Not tried. |
 | `op_whose_class_can_read_hdf5_is_refused` | A compiled library's writes have to be [foreseen](bugs/op-near-files-was-not-tried.md), and `File` in any special method counts. So does pyarrow, if a value names a file. | Read the mode from the call. Not built: a wrong guess runs `op`'s writes twice, while the refusal names `check_op=False`. |
 | `generator_inside_a_cached_value_is_drained_again` | A generator has no pickle, so a mark takes it not to change. | [A cached value that is itself one](bugs/cached-generator-was-drained-again.md) is now refused. Not extended to those inside a value, since a library's object may advance one of its own on a read. Its frame's locals need not show a step. |
 | `cached_value_arrives_altered` | [An entry travels](bugs/cache-travelled-empty.md) by its library's pickle, and nothing shows whether the caller has changed it. b040fc4 computed it again, and was right here. | Tried, for values that are a library's objects: to compute them again mended the script, but lost the caller's change to a cached frame, 1 for 10. To do so and keep the worker's value only if both pickle alike mended it too, but every such loader then ran again: one that counts its loads was refused, and one that saves a random table overwrote the caller's file. Both were taken out. Left: a reducer for each kind, which would mend captured ones too. |

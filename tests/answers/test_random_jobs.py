@@ -112,4 +112,5 @@ def test_a_random_job_has_the_bits_of_a_plain_tree(clusters, layout, kind):
 
         expected = described(tree(plain_op, [*map(fn, items())]), stations)
         for run in (treefold.serial_map_reduce, clusters(layout).map_reduce):
-            assert described(run(fn, op, items()), stations) == expected, f"seed {seed}, {run.__name__}"
+            total = run(fn, op, items(), check_op=op is not add_flat)  # That changes what a value holds twice.
+            assert described(total, stations) == expected, f"seed {seed}, {run.__name__}"

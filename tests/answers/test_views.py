@@ -5,6 +5,7 @@ import operator
 import numpy as np
 from program_tables import table
 
+import treefold
 from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults
 from treefold._pack.buffers import memory_of
@@ -18,7 +19,7 @@ IN_VALUES = {
             def __iadd__(self, other):
                 self.flat += other.flat
                 return self
-        program = lambda run: vars(run(Gradient, operator.iadd, range(COUNT)))
+        program = lambda run: vars(run(Gradient, operator.iadd, range(COUNT), check_op=CHECK))
     """,
     "entries of a dict": """
         def fn(shot):
@@ -27,19 +28,33 @@ IN_VALUES = {
         def op(total, part):
             total["flat"] += part["flat"]
             return total
+        options = {"check_op": CHECK}
     """,
-    "each added in place": """
+    "large views that op writes and reads under other names": """
+        def fn(shot):
+            flat = np.full(200_000, shot)
+            return {"flat": flat, "head": flat[:2]}
+        def op(total, part):
+            total["flat"][:2] += part["head"]
+            return total
+        items, options = range(20), {"check_op": CHECK, "initial": fn(0)}
+    """,
+    "None, which the first value replaces": """
         def fn(shot):
             flat = np.full(SIZE, shot)
-            return flat, flat[:2]
-        op = lambda a, b: (a[0] + b[0], a[1] + b[1])
+            return 1, 0.5, {"flat": flat, "last": flat[-1:]}
+        def op(total, part):
+            if total[2] is not None:
+                total[2]["flat"] += part[2]["flat"]
+            return total[0] + part[0], total[1] + part[1], total[2] or part[2]
+        options = {"check_op": CHECK, "initial": (0, 0.0, None)}
     """,
 }
 
 EACH_IN_PLACE = """
         def fn(shot):
             image = np.full((3, SIZE), shot)
-            return {"image": image, "well": image[1], "again": image}
+            return {"image": image, "well": image[1]COPY, "again": imageCOPY}
         def op(total, part):
             for key in part:
                 total[key] += part[key]
@@ -56,46 +71,15 @@ BESIDE_INITIAL = {
         import collections
         options = {{"initial": collections.defaultdict(int)}}
     """,
-    "an empty dict, which takes copies of arrays and keeps objects": """
-        class Gradient:
-            def __init__(self, shot):
-                self.flat = np.full(SIZE, shot)
-                self.last = self.flat[-1:]
-            def __iadd__(self, other):
-                self.flat += other.flat
-                return self
+    "an empty dict, which takes copies": """
         def fn(shot):
             image = np.full((3, SIZE), shot)
-            return {"image": image, "well": image[1], "gradient": Gradient(shot)}
+            return {"image": image, "well": image[1]COPY}
         def op(total, part):
             for key, each in part.items():
-                if key in total:
-                    total[key] += each
-                else:
-                    total[key] = each if key == "gradient" else each.copy()
+                total[key] = operator.iadd(total[key], each) if key in total else each.copy()
             return total
-        def program(run):
-            total = run(fn, op, range(COUNT), initial={})
-            return total["image"], total["well"], total["gradient"].last
-    """,
-    "large views that op writes and reads under other names": """
-        def fn(shot):
-            flat = np.full(200_000, shot)
-            return {"flat": flat, "head": flat[:2]}
-        def op(total, part):
-            total["flat"][:2] += part["head"]
-            return total
-        items, options = range(20), {"initial": fn(0)}
-    """,
-    "None, which the first value replaces": """
-        def fn(shot):
-            flat = np.full(SIZE, shot)
-            return 1, 0.5, {"flat": flat, "last": flat[-1:]}
-        def op(total, part):
-            if total[2] is not None:
-                total[2]["flat"] += part[2]["flat"]
-            return total[0] + part[0], total[1] + part[1], total[2] or part[2]
-        options = {"initial": (0, 0.0, None)}
+        options = {"initial": {}}
     """,
 }
 
@@ -109,14 +93,19 @@ BESIDE_GAPS = {
 }
 
 
+HELD_TWICE = r"(?s)holds in two places.*\.copy\(\).*check_op=False"
+
+
 @table(IN_VALUES)
-def test_views_in_a_value_stay_together(check, program):
-    check.same(program)
+def test_views_in_a_value_stay_together_if_op_may_change_them(check, program):
+    check.refused(program._replace(text=program.text.replace("CHECK", "True")), treefold.NotAssociative, HELD_TWICE)
+    check._replace(folder=check.folder / "remedy").same(program._replace(text=program.text.replace("CHECK", "False")))
 
 
 @table(BESIDE_INITIAL)
-def test_a_value_shares_memory_as_the_total_of_a_loop_does(check, program):
-    check.same(program)
+def test_an_op_that_adds_to_each_view_needs_copies(check, program):
+    check.refused(program._replace(text=program.text.replace("COPY", "")), treefold.NotAssociative, HELD_TWICE)
+    check._replace(folder=check.folder / "remedy").same(program._replace(text=program.text.replace("COPY", ".copy()")))
 
 
 @table(BESIDE_GAPS)
@@ -174,7 +163,7 @@ def test_a_captured_view_writes_through(check, program):
             def op(total, part):
                 total["flat"] += part["flat"]
                 return total
-            program = lambda run: run(fn, op, range(COUNT))["bias"].tolist()
+            program = lambda run: run(fn, op, range(COUNT), check_op=False)["bias"].tolist()
         """,
         "frames that copy on write": """
             # needs: pandas

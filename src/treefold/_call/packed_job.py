@@ -67,7 +67,7 @@ from treefold._python.notes import show_item
 from treefold._values.arrays import copying_arrays
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
-from treefold._values.ownership import Ownership, has_separate_totals
+from treefold._values.ownership import Ownership
 from treefold._waiting import Readers
 
 _LARGEST_UNTRIED_INITIAL_BYTES = 4096
@@ -165,7 +165,6 @@ class PackedJob:
             item_count=self.count,
             check_op=options["check_op"],
             check_fn=scratch is not True,
-            separates_views=has_separate_totals(op, initial),
             most_fills_told=most_told_by_each(workers),
             verified=sorted({k * (self.count - 1) // max(verify - 1, 1) for k in range(verify)}),
             patches=patches_in_reach(shipment.reach, builds),

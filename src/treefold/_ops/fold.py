@@ -13,9 +13,11 @@ import numpy as np
 
 from treefold._core.position import NO_ITEM, new_position
 from treefold._core.tree import Span, children, cover
+from treefold._errors import NotAssociative
 from treefold._libc import return_freed_memory
 from treefold._ops.bad_items import BadItems
 from treefold._ops.gathering import only_gathers
+from treefold._ops.held_twice import SHARING_REMEDY, HeldTwice
 from treefold._ops.initial import (
     NO_INITIAL,
     PRODUCTS,
@@ -77,17 +79,15 @@ class Folder:
         check_op: bool = False,
         bad_items: BadItems | None = None,
         position: memoryview | None = None,
-        *,
-        separates_views: bool = False,
     ) -> None:
-        """`initial` is only read, for its types and for the trial of `op`. It may be a sketch, which shows no views."""
+        """`initial` is only read, for its types and for the trial of `op`. It may be a sketch."""
         self.position = told = position or new_position()
         self.fn = bad_items.guard(fn, lambda: told[0] - 1) if bad_items else fn
         self.op, self._bad_items = op, bad_items
         self.plan = OpPlan(op)
         self.ownership = Ownership(op)
-        self.ownership.separates_entries = type(initial) is dict and not initial
-        self._separates_views = separates_views
+        self._held_twice = HeldTwice(op, self.plan.gathering)
+        self._searched = self._held_twice.starts
         self._telling_apart = TellingApart(op, self.plan)
         self.first_values: dict[int, FirstValue] = {}
         """Copies for the trial of `op`, by index."""
@@ -165,7 +165,9 @@ class Folder:
                 if observers and start + done in observers:
                     observers[start + done](stack[-1])
                 if type(stack[-1]) not in ATOMS:
-                    self._make_last_private(stack, by_op=False)
+                    self._make_leaf_private(stack, start + done)
+                    if ownership.loan_has_changed:
+                        self._settle_loans(stack, undo=False)
             except BaseException as error:
                 note_item(error, start + done, item)
                 raise
@@ -212,7 +214,7 @@ class Folder:
         """
         halves = children(span)
         loads = [operands.get(half) or functools.partial(self.merge_stored, operands, half) for half in halves]
-        stack, bounds = [load() for load in loads], (span[0], *halves[1])
+        stack, bounds = [*map(self._load, loads, halves)], (span[0], *halves[1])
         reset_float_state()
         if self._check_op:
             self._try_op_if_due(stack, bounds, loads)
@@ -221,6 +223,12 @@ class Folder:
         else:
             self._merge_whole(stack, bounds)
         return stack.pop()
+
+    def _load(self, load: Operand, span: Span) -> Any:
+        sharings, value = self.ownership.sharings, load()
+        if self.ownership.sharings != sharings:
+            self._note_sharing(span[0])
+        return value
 
     def _merge_whole(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """It takes one partial of the worker's memory, whether or not `op` works in place."""
@@ -259,14 +267,19 @@ class Folder:
             is_small = type(right) in ATOMS or (type(right) is np.ndarray and right.nbytes < SMALL_ARRAY_BYTES)
             del right
             has_originals = self.ownership.origins.kinds and self._telling_apart.put_back(stack, self.ownership)
-            stack.append((self.op if is_small else for_large)(stack.pop(-2), stack.pop()))
+            op = self.op if is_small else for_large
+            if self._searched and not self._searched.isdisjoint(bounds[:2]):
+                op = functools.partial(self._held_twice.merge, *bounds[:2])
+            stack.append(op(stack.pop(-2), stack.pop()))
             if has_originals:
                 stack.append(self.ownership.copy(stack.pop()))
             if not self.plan.listed or type(stack[-1]) not in _MERGED_WITHOUT_USER_CODE:
                 if 1.0 + SMALLEST != 1.0 - SMALLEST or not SMALLEST + SMALLEST:
                     reset_float_state()
                 if type(stack[-1]) not in ATOMS:
-                    self._make_last_private(stack, by_op=True)
+                    self.ownership.make_private(stack, -1, _WIDEST_RECHECKED)
+                    if self.ownership.loan_has_changed:
+                        self._settle_loans(stack, undo=True)
         except BaseException as error:
             note_place(error, merge_place(*bounds))
             if (
@@ -361,19 +374,30 @@ class Folder:
             trial.on_a_pair(*map(trial.operand, sample(pair)), are_unlike=are_unlike)
         else:
             trial = Trial(self.op, self._initial, may_cancel=may_cancel)
-            trial.on_a_pair(*(again or map(trial.operand, pair)), are_unlike=are_unlike)
+            try:
+                trial.on_a_pair(*(again or map(trial.operand, pair)), are_unlike=are_unlike)
+            except NotAssociative as error:
+                if self.ownership.leaves_have_sharing:
+                    add_note(error, f"op may not change what one value holds in two places. {SHARING_REMEDY}")
+                raise
             return_freed_memory()  # Otherwise a worker would keep a partial more than any task needs.
         reset_float_state()
 
-    def _make_last_private(self, stack: list[Any], *, by_op: bool) -> None:
-        if by_op:
-            self.ownership.make_private(stack, -1, _WIDEST_RECHECKED)
-        else:
-            self.ownership.make_private(stack, -1, apart=self._separates_views)
-        if self.ownership.loan_has_changed:
-            last = stack.pop()
-            self.ownership.settle(stack, undo=by_op)
-            stack.append(last)
+    def _make_leaf_private(self, stack: list[Any], index: int) -> None:
+        sharings = self.ownership.sharings
+        self.ownership.make_private(stack, -1)
+        if self.ownership.sharings != sharings:
+            self._note_sharing(index)
+
+    def _note_sharing(self, start: int) -> None:
+        if self._check_op:
+            self._searched.add(start)
+            self.ownership.leaves_have_sharing = True
+
+    def _settle_loans(self, stack: list[Any], *, undo: bool) -> None:
+        last = stack.pop()
+        self.ownership.settle(stack, undo=undo)
+        stack.append(last)
 
     def _merge_finished(self, stack: list[Any], start: int, done: int, width: int) -> None:
         """The last entry holds `width` items. Merge it with its sibling, and so on up, while there is one."""
@@ -401,7 +425,7 @@ class Folder:
                         continue
                     last = [value]
                     del value
-                    self.ownership.make_private(last, 0, apart=self._separates_views)
+                    self._make_leaf_private(last, start + done + len(values))
                 except BaseException as error:
                     note_item(error, start + done + len(values), item)
                     raise

@@ -12,7 +12,6 @@ from treefold._ops.thread_pools import in_one_thread
 from treefold._python.notes import show_place
 from treefold._tracing import write_guard
 from treefold._values.float_state import default_float_state
-from treefold._values.ownership import has_separate_totals
 
 
 def serial_map_reduce(
@@ -36,7 +35,7 @@ def serial_map_reduce(
     if not first:
         return empty_result(initial)
     bad_items = BadItems(on_error) if on_error is not None else None
-    folder = Folder(fn, op, initial, check_op, bad_items, separates_views=has_separate_totals(op, initial))
+    folder = Folder(fn, op, initial, check_op, bad_items)
 
     def fold() -> Any:
         if setup:

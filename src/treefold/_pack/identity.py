@@ -26,6 +26,7 @@ from treefold._python.reductions import Reduction, fill, name_of_its_dict
 from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
 from treefold._values.ownership import Ownership, Token
 from treefold._values.sameness import are_same, have_same_parts
+from treefold._values.sharing import Sharing
 from treefold._values.views import Views
 
 Space = str | int
@@ -86,6 +87,8 @@ class Originals:
     def dump(self, value: Any) -> tuple[list[Any], list[tuple[Array, Index | None]]]:
         if type(value) in (int, float) and value == value:  # A tiny job would feel the making of a pickler.
             return [pickle.dumps(value)], []
+        if self.ownership and self.ownership.leaves_have_sharing and Sharing(value).parts():
+            value = Call(receive, "with_sharing", value)
         pickler = dump(lambda: ResultPickler(self), value)
         if views := Views(pickler.met_arrays):
             pickler = dump(lambda: ResultPickler(self, views=views), value)
@@ -118,6 +121,12 @@ class Originals:
 
     def original(self, token: int) -> Any:
         return self.objects[token]
+
+    def with_sharing(self, value: Any) -> Any:
+        """It holds something in two places. Its maker says so, and no worker need search the other values."""
+        if self.ownership:
+            self.ownership.sharings += 1
+        return value
 
     def namespace(self, space: Space) -> dict[str, Any]:
         if space in self.spaces or isinstance(space, int):

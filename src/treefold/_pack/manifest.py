@@ -26,7 +26,6 @@ class Manifest(NamedTuple):
     item_count: int
     check_op: bool
     check_fn: bool
-    separates_views: bool
     most_fills_told: int
     """How many of a cached function's entries a worker has compared with the others'."""
     verified: list[int]

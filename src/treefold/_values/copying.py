@@ -7,6 +7,7 @@ import copy
 import functools
 import types
 import weakref
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -27,6 +28,8 @@ class Memo(dict[int, Any]):
     """The copies, by their originals' ids. It keeps a graph's shape, but gives each mention of an array a copy."""
 
     separate: type = np.ndarray
+    held_twice: Mapping[int, Any] = types.MappingProxyType({})
+    """By id, what has one copy all the same."""
     views: Views | None = None
     copies_closures = False
     """For copies that `op` is tried on, since it may change what a function holds by calling it."""
@@ -77,7 +80,8 @@ def deep_copy(value: Any, memo: Memo) -> Any:
     if (key := id(value)) in memo:
         return memo[key]
     if kind is np.ndarray and not value.dtype.hasobject:
-        return value.copy(order="K") if (view := memo.views and memo.views.copy_of(value)) is None else view
+        array = value.copy(order="K") if (view := memo.views and memo.views.copy_of(value)) is None else view
+        return memo.setdefault(key, array) if key in memo.held_twice else array
     if kind is types.FunctionType and memo.must_copy(value):
         return _copy_function(value, memo)
     if kind is types.BuiltinMethodType and id(value.__self__) in memo.parts:

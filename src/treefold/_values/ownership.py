@@ -9,6 +9,7 @@ if it holds only immutable attributes. In the second case it is *lent*: its attr
 import collections
 import copy
 import functools
+import itertools
 import operator
 import types
 import weakref
@@ -37,12 +38,12 @@ from treefold._values.arrays import owns_its_memory
 from treefold._values.copying import Memo, TreeMemo, deep_copy
 from treefold._values.elementwise import elementwise
 from treefold._values.sameness import are_same
-from treefold._values.views import Views, sharing_groups
+from treefold._values.sharing import ANY_WIDTH, Sharing
+from treefold._values.views import Views
 from treefold._values.window import Window
 
 _COLLECTIONS = {tuple, list, dict, collections.Counter}
 _DEEPEST = 32
-_ANY_WIDTH = 1 << 62
 
 
 class Token(NamedTuple):
@@ -92,8 +93,10 @@ class Ownership:
         self._keeps_keys, self._copies_closures = keeps_keys, copies_closures
         self._memo = TreeMemo if op is add or type(op) is elementwise else Memo
         self._keeps_views = _may_write_through_views(op)
-        self.separates_entries = False
-        """For an `op` that merges each entry into an empty dict. Only views inside objects stay together."""
+        self.sharings = 0
+        """It rises whenever a value that holds something in two places is made private, or arrives."""
+        self.leaves_have_sharing = False
+        """Whether that has been so for a leaf, or for what was made of such leaves."""
         self.loans: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The objects that are lent, by id, with their attributes at that time."""
         self.loan_has_changed = False
@@ -106,22 +109,14 @@ class Ownership:
         """What owns copy-on-write memory that need not be copied again, because the value is about to be stored."""
 
     def make_private(
-        self,
-        container: Any,
-        key: Any,
-        widest: int = _ANY_WIDTH,
-        depth: int = 0,
-        memo: Memo | None = None,
-        *,
-        apart: bool = False,
+        self, container: Any, key: Any, widest: int = ANY_WIDTH, depth: int = 0, memo: Memo | None = None
     ) -> None:
         """Leave in `container[key]` an equal value that shares nothing mutable with anything else.
 
         The contents of collections with more than `widest` entries are taken to be private.
-        With `apart`, its arrays share no memory with each other either.
         """
-        kind, memo = type(container[key]), self._memo() if apart else memo
-        if self.check_keys and kind is not np.ndarray and kind is not Window and not depth and widest == _ANY_WIDTH:
+        kind = type(container[key])
+        if self.check_keys and kind is not np.ndarray and kind is not Window and not depth and widest == ANY_WIDTH:
             self.check_keys(container, key)
         alone = is_private(container, key)
         if kind is np.ndarray and not container[key].dtype.hasobject:
@@ -131,7 +126,8 @@ class Ownership:
             value = container[key]
             if len(value) > widest or ATOMS.issuperset(map(type, value if kind in (tuple, list) else value.values())):
                 if not alone and kind is not tuple:
-                    container[key] = value.copy()
+                    is_held_twice = memo is not None and id(value) in memo.held_twice
+                    container[key] = self.copy(value, memo=memo) if is_held_twice else value.copy()
             elif not alone:
                 container[key] = self.copy(value, memo=memo)
             else:
@@ -159,6 +155,8 @@ class Ownership:
             self._survey(memo.whole or [value], memo)
         for part in reachable(value):
             if is_tensor(part):
+                if id(part) in memo.held_twice and id(part) in memo:
+                    continue
                 memory = memory_of_tensor(part) if memo.views else None
                 if memo.views and memory is not None and (view := memo.views.copy_of(memory)) is not None:
                     kept[id(part)] = tensor_over(view).view(part.dtype)
@@ -192,15 +190,15 @@ class Ownership:
         memo.update(memo.kept_keys)
         memo.copy_enclosed_arrays(parts)
 
-    def _memo_for(self, value: Any, widest: int = _ANY_WIDTH) -> Memo:
+    def _memo_for(self, value: Any, widest: int = ANY_WIDTH) -> Memo:
         memo = self._memo()
         memo.copies_closures = self._copies_closures
         if self._keeps_views:
-            parts = _own_parts(value, widest)
-            if self.separates_entries:
-                objects = [each for each in parts if not issubclass(type(each), dict | list | tuple)]
-                parts = _own_parts(tuple(filter(shows_all_its_state, objects)))
-            memo.views = Views(_arrays_among(parts)) or None
+            sharing = Sharing(value, widest)
+            if sharing.objects or sharing.groups:
+                self.sharings += 1
+                memo.held_twice = sharing.objects
+                memo.views = Views(itertools.chain(*sharing.groups)) or None
         return memo
 
     def with_originals(self, value: Any) -> Any:
@@ -242,36 +240,6 @@ def _may_write_through_views(op: Any) -> bool:
     return op is not add and op is not operator.add and type(op) not in (elementwise, np.ufunc)
 
 
-def has_separate_totals(op: Any, initial: Any) -> bool:
-    """Whether a loop adds each array of a value to a total that shares no memory with the others.
-
-    A tree adds to the values themselves, whose views must then come apart, or they would be added to twice.
-    Where `initial` has None or nothing, `op` may put the first value itself.
-    """
-    arrays = _arrays_among(parts := _own_parts(initial) if _may_write_through_views(op) else [])
-    if len(arrays) > 1:
-        return not sharing_groups([each for each in arrays if each.size])
-    held = [*map(type, referents(*filter(shows_all_its_state, parts)))]
-    numbers = sum(issubclass(kind, int | float | complex | np.number) for kind in held)
-    makes_totals = any(issubclass(type(each), collections.defaultdict | collections.Counter) for each in parts)
-    return (makes_totals or len(arrays) + numbers > 1) and types.NoneType not in held
-
-
-def _own_parts(value: Any, widest: int = _ANY_WIDTH) -> list[Any]:
-    """A library's arrays are its own affair. pandas, for one, copies those that are shared before it writes."""
-
-    def parts_of(part: Any) -> list[Any]:
-        is_wide = type(part) in _COLLECTIONS and len(part) > widest
-        return referents(part) if shows_all_its_state(part) and not is_wide else []
-
-    return [*walk([value], parts_of)]
-
-
-def _arrays_among(parts: list[Any]) -> list[Any]:
-    arrays = (np.asarray(each) if issubclass(type(each), np.ndarray) else memory_of_tensor(each) for each in parts)
-    return [each for each in arrays if each is not None]
-
-
 def _keys_in(whole: list[Any], parts: list[Any]) -> dict[int, Any]:
     """The objects that a copy would not stand for, by id. An optimizer's parameters are copied with it."""
 
@@ -311,7 +279,7 @@ def _is_fresh(window: Window) -> bool:
     )
 
 
-def holds_only_private_parts(value: Any, widest: int = _ANY_WIDTH, mappings: Sequence[Any] = ()) -> bool:
+def holds_only_private_parts(value: Any, widest: int = ANY_WIDTH, mappings: Sequence[Any] = ()) -> bool:
     if type(value) is set and (len(value) > widest or ATOMS.issuperset(map(type, value))):
         return True
     if type(value) is Window and _is_fresh(value):

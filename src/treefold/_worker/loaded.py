@@ -142,10 +142,8 @@ class LoadedJob(Originals):
         fn, op, initial = devices.watching(self.roots["fn"]), self.roots["op"], self.roots.get("initial", NO_INITIAL)
         retried = (*MAY_BE_THE_NODES, *self.roots.get("retry_on", ()))
         self.bad_items = BadItems(self.roots["on_error"], retried) if "on_error" in self.roots else None
-        self.folder = Folder(
-            fn, op, initial, check_op, self.bad_items, position, separates_views=manifest.separates_views
-        )
         self.repeated.has_stand_ins = bool(self.bad_items)
+        self.folder = Folder(fn, op, initial, check_op, self.bad_items, position)
         self.ownership = self.folder.ownership
         self.ownership.check_keys, self.ownership.object_of = KeyCheck(self.token_of, self.send), self.object_of
         self.keys_may_differ = lambda: not manifest.check_fn
