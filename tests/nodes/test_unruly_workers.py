@@ -51,17 +51,17 @@ def test_the_log_records_of_forks_reach_the_caller(node, caplog):
         return 6
 
     assert node.cluster.map_reduce(fn, operator.add, range(1), timeout=20) == 6
-    names = {record.getMessage().split()[1] for record in caplog.records if record.name == "solver"}
+    names = {record.getMessage().split()[0] for record in caplog.records if record.name == "solver"}
     assert names == {"0.1,", "part-0", "part-1", "part-2", "part-3"}
 
 
-def test_a_huge_log_record_is_shortened(node, caplog):
+def test_a_huge_log_record_arrives_whole(node, caplog):
     def fn(item):
         logging.getLogger("solver").warning("é" * 20_000_000)
 
     node.cluster.map_reduce(fn, operator.add, range(1), timeout=20)
     (record,) = (record for record in caplog.records if record.name == "solver")
-    assert record.getMessage().endswith("é" * 10_000)
+    assert record.getMessage().count("é") == 20_000_000
 
 
 @pytest.mark.parametrize(("ending", "status"), [(lambda: 1000, 0), (lambda: sys.exit(7), 7), (lambda: 1 / 0, 1)])

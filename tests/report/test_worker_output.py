@@ -38,6 +38,7 @@ def test_no_count_is_lost_among_many_distinct_lines(capsys):
 
 def test_an_ascii_or_closed_stream_does_not_fail_the_job(monkeypatch):
     monkeypatch.setattr(sys, "stdout", io.TextIOWrapper(io.BytesIO(), encoding="ascii"))
+    monkeypatch.setattr(sys, "__stdout__", sys.stdout)
     OutputPrinter().write("n1", 1, "5 µs\n")
     assert sys.stdout.buffer.getvalue() == b"[n1] 5 \\xb5s\n"
     sys.stdout.close()
@@ -47,12 +48,12 @@ def test_an_ascii_or_closed_stream_does_not_fail_the_job(monkeypatch):
 def records_from_a_worker(code):
     setup = (
         "import logging, threading\n"
-        "from treefold._report.output import apply_logging_levels, forward_logging\n"
-        "forward_logging(lambda record: print(record.decode()))\n"
+        "from treefold._worker.logs import apply_logging_levels, forward_logging\n"
+        "forward_logging(lambda record: print(*map(bytes.hex, record.pieces(''))))\n"
         f"apply_logging_levels({logging_levels()})\n"
         "log = logging.getLogger('survey.shots')\n"
     )
-    return subprocess.run([sys.executable, "-c", setup + code], stdout=subprocess.PIPE, check=True).stdout.splitlines()
+    return [*map(bytes.fromhex, subprocess.check_output([sys.executable, "-c", setup + code], text=True).split())]
 
 
 def test_records_reach_the_callers_handlers_at_the_callers_levels(caplog):
@@ -69,28 +70,23 @@ def test_records_reach_the_callers_handlers_at_the_callers_levels(caplog):
     for record in [*records, records[0], records[0]]:
         printer.log("n1", record)
     printer.flush()
-    assert caplog.messages == ["[n1] shot 7 is 100% done", "[n1] bad trace", "[n1] shot 7 is 100% done [2 more times]"]
+    assert caplog.messages == ["shot 7 is 100% done", "bad trace", *["shot 7 is 100% done"] * 2]
     first = caplog.records[0]
     assert (first.name, first.levelname, first.node, first.shot) == ("survey.shots", "INFO", "n1", 7)
     assert "ZeroDivisionError: division by zero" in caplog.text
 
 
-def test_records_whose_extras_differ_are_no_repeats(caplog):
+def test_records_whose_extras_differ_are_no_repeats_on_the_console(capsys, monkeypatch):
     records = records_from_a_worker(
-        "import numpy as np\n"
-        "log.addHandler(handler := logging.StreamHandler())\n"
-        "handler.setFormatter(logging.Formatter('%(asctime)s'))\n"
-        "for shot in np.array([1, 2, 3, 3, 3]):\n"
-        "    log.error('dead', extra={'shot': shot, 'gain': np.float32(0.1), 'lag': np.timedelta64(2, 's')})\n"
+        "import numpy as np\nfor shot in np.array([1, 2, 3, 3, 3]): log.error('dead', extra={'shot': shot})"
     )
+    monkeypatch.setattr(logging.getLogger("survey"), "handlers", [console := logging.StreamHandler()])
+    console.setFormatter(logging.Formatter("%(shot)d %(message)s"))
     printer = OutputPrinter()
     for record in records:
         printer.log("n1", record)
     printer.flush()
-    assert [(each.shot, each.gain, each.lag) for each in caplog.records] == [
-        (n, 0.1, "2 seconds") for n in (1, 2, 3, 3)
-    ]
-    assert caplog.messages[-1] == "[n1] dead [2 more times]"
+    assert capsys.readouterr().err == "1 [n1] dead\n2 [n1] dead\n3 [n1] dead\n3 [n1] dead [2 more times]\n"
 
 
 def test_a_level_that_the_caller_unsets_is_unset_in_the_worker(caplog):

@@ -201,6 +201,7 @@ class Cluster:
             self._session.flush_output(BRIEF_S if is_brief else seconds_until(call.deadline))
             deliver = job.result()
             self._session.links.check_output(job.id, has_ended=True)
+            self._session.printing.check_handlers(job.id)
             return deliver()
 
     @shows_options(progress=False)
@@ -431,6 +432,7 @@ class Cluster:
                 session.links,
                 session.pool,
                 flush_output=session.flush_output if is_submitted else lambda: None,  # a caller that waits does it
+                printing=session.printing,
                 on_closed=session.run_closed,
                 news=session.news,
             )

@@ -13,7 +13,7 @@ import time
 import traceback
 from collections.abc import Callable
 
-from .._errors import JobTimeout
+from .._errors import JobError, JobTimeout
 from .._report.output import OutputPrinter
 from .._waiting import Latch, seconds_until
 from .._wire.pool import in_background
@@ -30,7 +30,7 @@ class Printing:
         self._printer, self._pid, self._has_printed = OutputPrinter(), os.getpid(), False
         self._actions: queue.SimpleQueue[Callable[[], None] | Latch | None] = queue.SimpleQueue()
         self._ended = Latch()
-        self._taken_bytes = self._shown_bytes = 0
+        self._taken_bytes = self._shown_bytes = self._taken_records = self._handled_records = 0
         self._flushes: set[Latch] = set()
         self._busy_since: float | None = None
         atexit.register(self._flush_at_exit)
@@ -42,8 +42,12 @@ class Printing:
             if isinstance(output, Output):
                 self._printer.write(node, output.stream, output.text)
             else:
-                self._printer.log(node, output.record)
+                try:
+                    self._printer.log(node, output.record)
+                finally:
+                    self._handled_records += 1
 
+        self._taken_records += isinstance(output, Logged)
         self._taken_bytes += size_of(output)
         self._put(show_it)
 
@@ -70,6 +74,19 @@ class Printing:
                 return False
             flushed.wait(min(left_s or BRIEF_S, BRIEF_S))
         return True
+
+    def wait_for_handlers(self, call: str, deadline: float | None) -> None:
+        if self._handled_records < self._taken_records:
+            self.flush(seconds_until(deadline))
+        self.check_handlers(call)
+
+    def check_handlers(self, call: str) -> None:
+        if (error := self._printer.errors.get(call)) is not None:
+            raise JobError(
+                f"a log handler or filter failed on a worker's record, with {error!r}. Yours run in the calling "
+                "process, in a thread of treefold's. Install one that is tied to a thread, or that is to raise into "
+                "fn, in setup=."
+            ) from error
 
     def _is_stuck(self) -> bool:
         """A stream or a log handler may want a lock that the waiting thread holds. A slow reader is not that."""
@@ -100,7 +117,7 @@ class Printing:
                     action.set()
                 else:
                     action()
-            except BaseException:  # the caller's own stream or log handler, which is no reason to fail a job
+            except BaseException:  # the caller's own stream or log handler, whose call may have ended
                 with contextlib.suppress(Exception):
                     traceback.print_exc()
             self._busy_since = None

@@ -39,6 +39,7 @@ from .collector import Collector
 from .job import Job, describe_error, fail
 from .links import Link, Links
 from .news import NodeNews
+from .printing import Printing
 
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
 PROGRESS_S, PROGRESS_S_PER_NODE = 0.1, 1e-3
@@ -60,6 +61,7 @@ class Run:
         pool: Pool,
         *,
         flush_output: Callable[[], object],
+        printing: Printing,
         on_closed: Callable[["Run"], None],
         news: NodeNews,
     ) -> None:
@@ -69,7 +71,7 @@ class Run:
         self._blocks, self._requirements = blocks, packed.requirements
         packed.verdicts.maps.append(coordinator.attempts.verdicts)
         self._folder, self._processor, self._kinds_warning = packed.folder, packed.processor, ""
-        self._updates, self._links, self._pool = updates, links, pool
+        self._updates, self._links, self._pool, self._printing = updates, links, pool, printing
         self._flush_output, self._on_closed, self._news = flush_output, on_closed, news
         self._loop = asyncio.get_running_loop()
         self._scope, self._encoder = Scope(), Encoder()
@@ -263,6 +265,7 @@ class Run:
         if packed.is_submitted and not self.coordinator.admit.stage:  # a caller that waits does it
             self._links.wait_for_open_files(self.id, self._deadline)
             self._links.check_output(self.id, has_ended=True)
+            self._printing.wait_for_handlers(self.id, self._deadline)
         return packed.deliver(root)
 
     def _check_kinds(self, packed: PackedJob) -> None:
@@ -312,6 +315,7 @@ class Run:
     def _command(self, now: float) -> None:
         stage = self.coordinator.admit.stage
         self._links.check_output(stage.call if stage else self.id, has_ended=False)
+        self._printing.check_handlers(stage.call if stage else self.id)
         self.coordinator.reduction.collected(*self._collector.progress(), now)
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
         for command in self.coordinator.decide(now):

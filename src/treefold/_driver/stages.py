@@ -414,6 +414,7 @@ class Stages:
             self._post(self._session.end_staged_call, self._admit.job)  # until then, workers keep their files open
             self._session.links.wait_for_open_files(self._job.id, self._deadline)
             self._session.links.check_output(self._job.id, has_ended=True)
+            self._session.printing.wait_for_handlers(self._job.id, self._deadline)
         result = self._packed.result(value)
         self._saver.note_delivery(not (self._packed.is_submitted and self._job.done()))
         return result

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import json
 import math
 import os
 import re
@@ -11,7 +10,6 @@ import signal
 import socket
 import time
 from collections.abc import Callable
-from typing import Any
 
 import msgspec
 
@@ -60,7 +58,6 @@ _NOT_THE_USERS = re.compile(
     rb'^(  File "(%s/.*|<frozen runpy>)", line \d+ in |Extension modules: ).*\n' % _PACKAGE, re.M
 )
 """In the stack that a crash prints."""
-_RECORD_FIELDS: dict[str, Any] = {"name": str, "levelno": int, "msg": str, "exc_text": str | None}
 _DECODER: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 
 
@@ -308,10 +305,7 @@ class WorkerProcess:
                 record = self._logs.recv(LONGEST_RECORD_BYTES)
             except OSError:
                 return
-            with contextlib.suppress(ValueError, TypeError, LookupError, RecursionError):
-                fields = json.loads(record)
-                if all(isinstance(fields[name], kind) for name, kind in _RECORD_FIELDS.items()):
-                    self.client.outbox.add(Logged(record))
+            self.client.outbox.add(Logged(record))
 
     def _read_output(self, stream: int, flush: bool = False) -> None:
         data = b""

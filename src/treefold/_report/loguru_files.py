@@ -10,8 +10,6 @@ from typing import Any
 
 SINK = "loguru's sink"
 """A line travels as a log record, whose name begins so."""
-_MOST_CHARACTERS = 8192
-"""A longer record might be cut short."""
 
 
 def _handlers() -> dict[str, Any]:
@@ -41,8 +39,7 @@ def leave_to_the_caller(callers: Container[str], send: Callable[[logging.LogReco
         if name not in callers:
             type(sink).write(sink, line)
             return
-        for start in range(0, len(line), _MOST_CHARACTERS):
-            send(logging.LogRecord(name, logging.INFO, "", 0, line[start : start + _MOST_CHARACTERS], None, None))
+        send(logging.LogRecord(name, logging.INFO, "", 0, str(line), None, None))
 
     for name, handler in _handlers().items():
         handler._sink.write = functools.partial(forward, name, handler._sink)

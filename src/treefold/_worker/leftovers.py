@@ -12,11 +12,10 @@ from collections.abc import Iterator
 from treefold._machine import THREAD_VARIABLES
 from treefold._pack.settings import Settings, apply_settings, capture_settings, swap_variables
 from treefold._python.contexts import around_users_code
-from treefold._report.output import all_handlers, leave_files_to_the_caller
 from treefold._worker import import_guard
 from treefold._worker.descriptors import Handle, descriptors, new_handles
 from treefold._worker.environ import give_to_programs, reads
-from treefold._worker.namespaces import Namespaces
+from treefold._worker.logs import leaving_logs_to_the_caller
 
 _TIMERS = {signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF}
 """Only the user's code raises these in a worker, and no job brings their handlers."""
@@ -101,14 +100,12 @@ def undoing_changes(jobs: Settings) -> Iterator[None]:
     signals = signal.valid_signals() - _TIMERS
     before, handlers = _ProcessState(jobs), {each: signal.getsignal(each) for each in signals}
     streams = sys.stdout, sys.stderr
-    # Until the job has loaded, only imports have made handlers. Later ones may be `setup`'s or an item's.
-    logs = all_handlers() if Namespaces.current and Namespaces.current.has_loaded else []
     try:
-        yield
+        with leaving_logs_to_the_caller():
+            yield
     finally:
         before.restore()
         sys.stdout, sys.stderr = streams
-        leave_files_to_the_caller(logs)
         for number, handler in handlers.items() if threading.current_thread() is threading.main_thread() else ():
             if handler is not None and signal.getsignal(number) is not handler:
                 signal.signal(number, handler)
