@@ -29,7 +29,7 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
         raise Violation(f"wrong bits: {run.id}")
     elif _is_undisturbed(world, run) and _mapped_items_twice(world, run):
         raise Violation(f"a healthy job mapped items twice: {run.id}")
-    elif not run.spec.rebalance and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
+    elif not (run.spec.rebalance or run.sections) and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
         raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
 
 

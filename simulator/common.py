@@ -14,6 +14,7 @@ from .clock import Clock
 from .network import Host, Network
 from .overlaps import Contacts, Overlaps
 from .scenario import Phase, Scenario
+from .sections import Sections
 
 
 @dataclass(frozen=True)
@@ -39,6 +40,7 @@ class Common(ABC):
         self.random, self.clock = Random(scenario.seed), Clock()
         self.network = Network(self.clock, scenario.latency_s)
         self.specs = {f"job{number}": spec for number, spec in enumerate(scenario.jobs)}
+        self.sections = {job: Sections(spec, self.salt(job)) for job, spec in self.specs.items() if spec.sections}
         self.hosts: dict[str, Host] = {}
         """Every node and driver that there has been."""
         self.mishaps: dict[JobId, list[Mishap]] = defaultdict(list)

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from treefold._core import ranges
 from treefold._core.job.assignment import Assignment
 from treefold._core.job.attempts import Attempts
+from treefold._core.job.goals import Goals
 from treefold._core.job.member import Member
 from treefold._core.job.policy import Policy
 from treefold._core.job.roster import Roster
@@ -97,9 +98,9 @@ def play_map(
     job: JobSpec, workers: int, slowdowns: list[float], link_rate: float, lost: Sequence[int], lost_at: float
 ) -> tuple[float, list[Member]]:
     """When the last item ended, and the nodes that were left."""
-    beat, roster = beat_s(len(slowdowns)), Roster()
+    beat, roster = beat_s(len(slowdowns)), Roster(Goals(job.count))
     admit = Admit("job", job.count, [0], 0, 0, 0, b"", beat_s=beat)
-    assignment = Assignment(admit, roster, Attempts(job.count, 0, roster), Policy(costs=job.costs), link_rate)
+    assignment = Assignment(admit, roster, Attempts(0, roster), Policy(costs=job.costs), link_rate)
     nodes = {f"{at:04}": PlainNode(job, workers, slowdown) for at, slowdown in enumerate(slowdowns)}
     for name in nodes:
         roster.add(Member(name, f"host{name}", workers, 0.0, PATIENCE_S))
@@ -109,7 +110,7 @@ def play_map(
         for name, node in nodes.items():
             node.work_until(now)
             if (now < lost_at or name not in doomed) and (status := node.report(now, beat)):
-                roster.members[name].update(status, now)
+                roster.members[name].update(status, [], now)
                 assignment.heard(roster.members[name])
         while doomed and now > lost_at + PATIENCE_S:
             del nodes[name := doomed.pop()]
@@ -117,7 +118,7 @@ def play_map(
         assignment.plan(roster.live, now)
         assignment.help_the_late(roster.live, now)
         for name in sorted(roster.touched & nodes.keys()):
-            nodes[name].obey(roster.members[name].orders("job", now), now)
+            nodes[name].obey(roster.members[name].orders("job", roster.goals, now), now)
         roster.changed = False
         roster.touched.clear()
     return now, roster.live

@@ -62,6 +62,8 @@ class Node(NodeState):
         for command in self.scheduler.decide(now):
             self.world.trace(self.id, "does", command)
             self._carry_out(command)
+            if self.world.sections:
+                self._check_sections(command)
         if self.memory.used_bytes > max(self.spec.memory - DAEMON_BYTES, 0):
             largest = Counter(self.memory.users).most_common(8)
             raise Violation(f"memory: {self.id} uses {self.memory.used_bytes} of {self.spec}, most for {largest}")
@@ -125,6 +127,8 @@ class Node(NodeState):
                 self.values[value] = op(self.values[left], self.values[right])
             case do.Publish(job, span, value, makers):
                 self.jobs[job].publish(span, value, makers)
+            case do.Withdraw(job, spans):
+                self.jobs[job].withdraw(spans)
             case do.SetRound(job, plan):
                 self.jobs[job].set_round(plan)
             case do.EndWorker(worker):
@@ -146,6 +150,24 @@ class Node(NodeState):
                     control.abort()
             case _:
                 raise NotImplementedError(f"the simulator does not know {command}")
+
+    def _check_sections(self, command: do.Command) -> None:
+        all_sections = self.world.sections
+        match command:
+            case do.StartTask(task) if sections := all_sections.get(task.job):
+                if task.kind == "map":
+                    sections.check_map(self.id, self.scheduler.jobs[task.job].orders, task.span)
+                else:
+                    sections.check_within_a_goal(self.id, task.span)
+                self.jobs[task.job].spans[task.id] = task.span
+            case do.Publish() | do.FetchPiece() if sections := all_sections.get(command.job):
+                sections.check_within_a_goal(self.id, command.span)
+                self.jobs[command.job].spans[command.value] = command.span
+            case do.Report(_, status) if (sections := all_sections.get(status.job)) and status.state == "admitted":
+                job, steps = self.jobs[status.job], self.scheduler.jobs[status.job].folding.running.values()
+                read = {*self.scheduler.ledger.with_parts(each.value for step in steps for each in step.operands)}
+                stored = (job.spans[value] for value in self.values.keys() - read if value in job.spans)
+                sections.check_released(self.id, status, stored)
 
     def _add(self, task: Task) -> None:
         """Where it is in place, doing it twice counts the other operands twice."""

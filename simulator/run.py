@@ -1,6 +1,7 @@
 """One job in a driver, around the real `Coordinator`, after `_driver/run.py` and `_driver/collector.py`."""
 
 import hashlib
+from dataclasses import replace
 
 from treefold._core import ranges
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes, chunk_size
@@ -8,7 +9,7 @@ from treefold._core.job.coordinator import ASSUMED_LINK_RATE, TICK_S, Fail, Rera
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import CollectRoot
 from treefold._core.job.standing import Cause
-from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Round, Status
+from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Status
 from treefold._core.node.ledger import fit_chunks
 from treefold._core.stand_ins import Makers
 from treefold._core.timings import BLOCKED_S, DIAL_S, PATIENCE_S, beat_s
@@ -45,12 +46,13 @@ class Run:
         admit.user, admit.cluster_nodes, admit.priority = driver.id, len(driver.links), spec.priority
         admit.chunk_bytes = chunk_size(sum(spec.buffer_sizes), len(driver.links), driver.link_rate or ASSUMED_LINK_RATE)
         fit_chunks(admit, [node.memory for node in driver.world.scenario.nodes])
-        now = self._clock.now
+        now, self.sections = self._clock.now, driver.world.sections.get(job)
+        policy = Policy(spec.rebalance, spec.speculate, spec.retries, spec.costs, spec.on_error is not None)
         deadline = None if spec.timeout_s is None else now + spec.timeout_s
         self.coordinator = driver.world.coordinator_type(
             admit,
             now,
-            Policy(spec.rebalance, spec.speculate, spec.retries, spec.costs, spec.on_error is not None),
+            replace(policy, agenda=self.sections and self.sections.agenda()),
             deadline=deadline,
             link_rate=driver.link_rate,
         )
@@ -61,16 +63,13 @@ class Run:
         self._pieces: dict[Span, int] = {}
         self._flows_left = 0
         self._makers: Makers = ()
+        self.bad_items = {*self.sections.earlier_bad_items} if self.sections else set()
         self._due = float("inf")
         driver.runs[job] = self
         for link in driver.links.values():
             self.connected(link)
         self._decide_in(0)
         self._name_blocks()
-
-    @property
-    def bad_items(self) -> set[int]:
-        return {*self.coordinator.attempts.stand_ins.errors_in(self._makers)}
 
     def connected(self, link: Link) -> None:
         node, silent = link.node, link.silent or not link.control
@@ -141,25 +140,34 @@ class Run:
             return
         self._due = float("inf")
         self._decide_in(TICK_S)
+        if self.sections:
+            self.sections.add_to(self.coordinator.goals)
         self.coordinator.reduction.collected(*self._progress, self._clock.now)
         for command in self.coordinator.decide(self._clock.now):
             match command:
                 case Send(node, message):
                     if isinstance(message, Orders):
                         self._world.contacts.ordered(node, message)
+                        if self.sections:
+                            self.sections.ordered(node, message)
                         self._note_the_unwitnessed(node, message.retry_plan.upheld)
                     if link := self._driver.links.get(node):
                         link.send(message)
-                case CollectRoot(part):
+                case CollectRoot(goal, part):
+                    if self.sections:
+                        self.sections.check_round(goal.span, self.coordinator.members.values())
                     self._world.trace(self.id, "collects", part)
                     self._world.reached("round")
                     self._makers = command.makers
-                    self._collect(part)
+                    self._collect(command)
                 case Fail(error):
                     self.end(error)
                 case Reraise(exception):
                     self.end(OSError() if exception == MAY_PASS else UserError())
         self._redial_the_silent()
+        for member in self.coordinator.members.values() if self.sections and self.id in self._driver.runs else ():
+            if member.answers and member.heard.status:
+                self.sections.check_told(member.id, member.ordered.serial, member.heard.status)
 
     def _redial_the_silent(self) -> None:
         for member in self.coordinator.members.values():
@@ -168,19 +176,21 @@ class Run:
                 if self._clock.now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > DIAL_S:
                     link.redial()
 
-    def _collect(self, part: Round) -> None:
+    def _collect(self, plan: CollectRoot) -> None:
         self._scope.cancel()
-        self._pieces = {}
+        self._pieces, part = {}, plan.part
         self._chunks = {span: bits for span, bits in self._chunks.items() if ranges.intersect([span], part.kept)}
         self._progress = (part.id, [])
         self._flows_left = len(part.inbound)
         for flow in part.inbound:
-            self._scope.start(self._receive(part, flow))
+            self._scope.start(self._receive(plan, flow))
 
     def _join(self, span: Span) -> int:
         return self._pieces[span] if span in self._pieces else op(*map(self._join, children(span)))
 
-    def _receive(self, part: Round, flow: Flow) -> Steps:
+    def _receive(self, plan: CollectRoot, flow: Flow) -> Steps:
+        part = plan.part
+
         def deliver(flow: Flow, batch: Batch, values: dict[int, int]) -> None:
             chunks = {span: values[number % part.period] for number, span in batch if number % part.period in values}
             self._chunks |= chunks
@@ -197,7 +207,7 @@ class Run:
                 self._makers = makers if len(part.inbound) == 1 else self._makers
                 self._pieces[flow.span] = bits
                 if len(self._pieces) == len(part.inbound):
-                    self._chunks = {(0, nbytes): self._join((0, self.spec.count))}
+                    self._chunks = {(0, nbytes): self._join(plan.goal.span)}
             self._flows_left -= 1
             if not self._flows_left and part.chunk_bytes and ranges.size(ranges.union(self._chunks)) < nbytes:
                 raise ConnectionError("the round ended with chunks missing")
@@ -205,4 +215,17 @@ class Run:
             self.coordinator.collection_broke(part.id, flow.peer.id, self._clock.now)
             return
         if not self._flows_left:
-            self._driver.after(0, self.end, set(self._chunks.values()))
+            self._driver.after(0, self._collected, plan, set(self._chunks.values()), self._makers)
+
+    def _collected(self, plan: CollectRoot, bits: set[int], makers: Makers) -> None:
+        if self.sections and not self.coordinator.accepts(plan, self._clock.now):
+            return
+        self.bad_items.update(self.coordinator.attempts.stand_ins.errors_in(makers))
+        if not self.sections:
+            self.end(bits)
+            return
+        self._world.trace(self.id, "has", plan.goal)
+        self.sections.deliver(plan.goal.span, bits, self.bad_items, self._clock.now)
+        if self.coordinator.goals.are_met:
+            self.end({self.sections.root()})
+        self._decide_soon()

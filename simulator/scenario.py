@@ -10,6 +10,7 @@ from typing import Literal
 import numpy as np
 
 from treefold._core.node.ledger import DAEMON_BYTES, HEADROOM, WORKER_BYTES
+from treefold._core.tree import Span, children, cover, length
 
 KB, MB = 1 << 10, 1 << 20
 TASK_FAULTS = ("hang_map", "hang_merge", "crash_map", "crash_merge")
@@ -23,6 +24,8 @@ DEPARTURES = ("drain", "terminate", "terminate_all")
 """The last is a batch system's SIGTERM, which the workers get too."""
 FIRST_WITH_DEPARTURES = 100_000_000
 """Lower seeds have none, nor priorities."""
+FIRST_WITH_SECTIONS = 200_000_000
+"""From here on most jobs have several goals, and only odd seeds have departures."""
 BAD_ITEMS = ("raises", "errs", "crashes")
 Phase = Literal["start", "map", "round"]
 
@@ -33,6 +36,15 @@ class NodeSpec:
     memory: int
     joins_at: float = 0.0
     gpus: int = 0
+
+
+@dataclass(frozen=True)
+class SectionsSpec:
+    spans: list[Span]
+    """They tile the items, and become goals in this order."""
+    most_open: int = 1 << 30
+    done: list[Span] = field(default_factory=list)
+    """Those that an earlier run has delivered."""
 
 
 @dataclass(frozen=True)
@@ -69,6 +81,7 @@ class JobSpec:
     """Jobs with the same number call the same `fn`."""
     on_error: dict[int, str] | None = None
     """If the call has that option: its bad items, each with one of `BAD_ITEMS`."""
+    sections: SectionsSpec | None = None
 
     @property
     def bad_items(self) -> dict[int, str]:
@@ -148,6 +161,9 @@ def draw(seed: int) -> Scenario:
     departures = _draw_departures(Random(f"{seed} departures"), size) if seed >= FIRST_WITH_DEPARTURES else []
     if seed >= FIRST_WITH_DEPARTURES:
         jobs = [replace(job, priority=Random(f"{seed} {at}").choice([0, 0, 1, -1])) for at, job in enumerate(jobs)]
+    if seed >= FIRST_WITH_SECTIONS:
+        jobs = [replace(job, sections=_draw_sections(Random(f"{seed} goals {at}"), job)) for at, job in enumerate(jobs)]
+        departures *= seed % 2
     has_on_error, garbles = any(job.on_error is not None for job in jobs), Random(f"{seed} garbles")
     garbled = _draw_some(garbles, ["garble"], garbles.choice([0, 1, 3]) * has_on_error, size, 1)
     garbled += _draw_some(garbles, ["garble_always"], garbles.choice([0, 1, 2]) * has_on_error, size, 1)
@@ -232,6 +248,21 @@ def _draw_on_error(random: Random, job: JobSpec) -> JobSpec:
         run = range(first, min(first + random.choice([1, 1, 2, 12]), job.count))
         bad |= dict.fromkeys(run, random.choice(BAD_ITEMS))
     return replace(job, on_error=bad)
+
+
+def _draw_sections(random: Random, job: JobSpec) -> SectionsSpec | None:
+    """Even or uneven ones, which are known at the start or are added as earlier ones are delivered."""
+    if job.count == 1 or random.random() < 0.05:
+        return None
+    spans = list(cover(0, job.count, job.count, max(round(job.count / _between(random, 2, 12)), 1)))
+    for _ in range(random.choice([0, 0, 2, 8])):
+        if length(spans[at := random.randrange(len(spans))]) > 1:
+            spans[at : at + 1] = children(spans[at])
+    if random.random() < 0.15:
+        random.shuffle(spans)
+    share, fatal = random.choice([0, 0, 0, 0.3, 0.9]), job.bad_item[1] if job.bad_item else -1
+    done = [span for span in spans[:-1] if random.random() < share and not span[0] <= fatal < span[1]]
+    return SectionsSpec(spans, random.choice([1, 2, 3, len(spans), len(spans)]), done)
 
 
 def _draw_nodes(random: Random, workers: list[int], enough: int, healthy: bool) -> list[NodeSpec]:

@@ -28,6 +28,8 @@ class Transfers(NodeJob):
         self._round_scope, self._copy_scope = Scope(node), Scope(node)
         self.pieces: dict[Span, ValueId] = {}
         self.makers: dict[Span, Makers] = {}
+        self.spans: dict[ValueId, Span] = {}
+        """Of each partial that it may still store, in a job with sections."""
         self.stripes: Stripes | None = None
         self.joined_round = 0
         self.broadcast = Broadcast(self, lambda: node.post(node.inputs_ready, self.id))
@@ -35,6 +37,10 @@ class Transfers(NodeJob):
     def publish(self, span: Span, value: ValueId, makers: Makers) -> None:
         self.pieces[span], self.makers[span] = value, makers
         self.node.pieces_changed.notify()
+
+    def withdraw(self, spans: list[Span]) -> None:
+        for span in spans:
+            del self.pieces[span], self.makers[span]
 
     def set_round(self, plan: Round | None) -> None:
         self._round_scope.cancel()
@@ -82,7 +88,9 @@ class Transfers(NodeJob):
         bits, sender, makers = yield from await_piece(route, self.id, command.span)
         nbytes = self.spec.partial_bytes
         if not command.round and (job := route.source.scheduler.jobs.get(self.id)):  # a joined piece is larger
-            nbytes = job.folding.shelf.pieces[command.span].form.nbytes
+            if not (piece := job.folding.shelf.pieces.get(command.span)):
+                raise ConnectionResetError
+            nbytes = piece.form.nbytes
         yield from self._fetch(route, command.value, bits, nbytes, sender, makers)
 
     def _fetch_page(self, command: FetchPage) -> Steps:

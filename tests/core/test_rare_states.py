@@ -12,6 +12,7 @@ from simulator.values import Violation
 from simulator.workers import Workers
 from simulator.world import World
 from treefold._core.job.costs import Costs
+from treefold._core.job.goals import Goals
 from treefold._core.job.layout import Load, spread
 from treefold._core.job.member import Member
 from treefold._core.job.roster import Roster
@@ -81,7 +82,7 @@ def test_a_node_that_recovered_while_it_was_cut_off_is_tried():
     ],
 )
 def test_a_node_that_was_set_aside_is_recalled_though_it_waits_for_memory(causes, left):
-    roster, member = Roster(), Member("node", "host", slots=1, joined_at=0, patience_s=1)
+    roster, member = Roster(Goals(1)), Member("node", "host", slots=1, joined_at=0, patience_s=1)
     roster.add(member)
     for cause in causes:
         roster.mark(member, cause, 0)

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from treefold._core.form import Form
+from treefold._core.job.goals import Goals
 from treefold._core.job.member import Member
 from treefold._core.job.pieces import Pieces
 from treefold._core.job.reduction import Reduction
@@ -18,9 +19,9 @@ FORM = Form(400 * MB, b"alike", 400 * MB)
 
 def cluster(nodes):
     members = {f"n{i:03}": Member(f"n{i:03}", f"host{i}", 1, 0.0, 1.5) for i in range(nodes)}
-    roster = Roster()
+    roster = Roster(Goals(nodes))
     roster.members |= members
-    reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b""), roster, Pieces(nodes, roster))
+    reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b""), roster, Pieces(roster))
     for i, member in enumerate(members.values()):
         reduction._pieces.note(member, {(i, i + 1): FORM})
     return members, reduction
@@ -30,7 +31,7 @@ def relayed_after_cutting_all(members, reduction, now):
     for member in members.values():
         member.cut_from = set(members) - {member.id}
     reduction.collection_broke(reduction.rounds, now - 1)
-    assert reduction.plan(list(members.values()), now, changed=True)
+    assert reduction.plan(list(members.values()), now, changed=reduction.has_news(have_nodes_changed=True))
     return sum(flow.peer.via_driver for member in members.values() for flow in member.ordered.round.inbound)
 
 
@@ -83,11 +84,11 @@ def make_a_spare_copy(pieces, members, form):
 def test_chunks_are_kept_only_where_no_replaced_piece_has_a_part_in_them(event, before, after, kept):
     members, reduction = cluster(3)
     reduction._pieces.note(members["n001"], {(1, 2): before})
-    first = reduction.plan(list(members.values()), 0, changed=True)
+    first = reduction.plan(list(members.values()), 0, changed=reduction.has_news(have_nodes_changed=True))
     reduction.collected(first.part.id, [(at * MB, (at + 1) * MB) for at in range(1, 9)], 1)
     event(reduction._pieces, members, after)
     for now in (2, 4):  # a round that brings nothing loses nothing either
         reduction.collection_broke(reduction.rounds, now - 1)
-        part = reduction.plan(list(members.values()), now, changed=True).part
+        part = reduction.plan(list(members.values()), now, changed=reduction.has_news(have_nodes_changed=True)).part
         reduction.collected(first.part.id, [(at * MB, (at + 1) * MB) for at in range(1, 99)], now)
         assert part.kept == [(start * MB, stop * MB) for start, stop in kept]

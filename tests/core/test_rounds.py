@@ -30,7 +30,7 @@ def tilings(draw):
 def plan(count, holders, period, stand_ins=(), form=DENSE, absent=()):
     forms = {span: form for span in holders if span not in absent}
     new_part = functools.partial(Round, 1, 1024, period, [], 1.0)
-    return plan_round(count, holders, new_part, lambda _, source: Peer(source), dict(stand_ins), forms)
+    return plan_round((0, count), holders, new_part, lambda _, source: Peer(source), dict(stand_ins), forms)
 
 
 def busiest(parts, direction):

@@ -13,6 +13,7 @@ import pytest
 
 import treefold
 from tests.values.samples import rule
+from treefold._core.job.goals import Goal
 from treefold._core.job.reduction import CollectRoot
 from treefold._core.job.rounds import plan_round
 from treefold._core.messages import DRIVER, Peer, Round, Traffic
@@ -87,7 +88,7 @@ def run_round(fn, count, nodes, period, buffer_bytes, breaks):
     pieces = {span: stored(value) for span in holders if (value := fn(span[0])) is not None}
     forms = {span: form for span, (form, _) in pieces.items()}
     new_part = functools.partial(Round, 1, CHUNK_BYTES, period, [], 30.0, buffer_bytes=buffer_bytes)
-    parts = plan_round(count, holders, new_part, lambda _, source: Peer(source), {}, forms)
+    parts = plan_round((0, count), holders, new_part, lambda _, source: Peer(source), {}, forms)
     outcome, to_start, scope, traffic = queue.SimpleQueue(), [], Scope(), {node: Traffic() for node in parts}
     stripes = {span: Stripes(piece, parts[DRIVER].chunk_bytes) for span, (_, piece) in pieces.items()}
     with contextlib.ExitStack() as stack:
@@ -102,10 +103,10 @@ def run_round(fn, count, nodes, period, buffer_bytes, breaks):
         for work in to_start:
             in_background(*work)
         collector = Collector(
-            "job", network.pool, lambda root, _: outcome.put(root), lambda *why: outcome.put(why), outcome.put
+            "job", network.pool, lambda _, root, __: outcome.put(root), lambda *why: outcome.put(why), outcome.put
         )
         stack.callback(collector.close)
-        collector.collect(CollectRoot(parts[DRIVER], next(iter(forms.values())), {}, []), b"")
+        collector.collect(CollectRoot(Goal((0, count)), parts[DRIVER], next(iter(forms.values())), {}, []), b"")
         root = outcome.get(timeout=60)
     assert isinstance(root, memoryview), root
     return np.asarray(decode(root, Originals())), traffic

@@ -23,6 +23,7 @@ from treefold._call.iterators import as_sequence
 from treefold._call.last_step import LastStep
 from treefold._call.pages import ItemPages
 from treefold._call.rollback import rolling_back
+from treefold._call.sections import merge_sections
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
 from treefold._errors import JobError, JobTimeout, WorkerCrashed
@@ -306,6 +307,19 @@ class PackedJob:
             return functools.partial(self._finish, root)
         self.take_callers_settings()
         return self._finish(root)
+
+    def deliver_sections(self, sections: dict[Span, memoryview]) -> Any:
+        """Likewise for values that tile the items."""
+
+        def load(op: Callable[[Any, Any], Any]) -> Any:
+            folder = Folder(self._fn, self._frozen_op(), self._initial, check_op=self._manifest.check_op)
+            return merge_sections(sections, folder, functools.partial(self._load, op=op))
+
+        finish = functools.partial(self.finish, load)
+        if not self.is_submitted:
+            return finish
+        self.take_callers_settings()
+        return finish()
 
     def take_callers_settings(self) -> None:
         """In a thread that is to decode or merge values."""

@@ -112,7 +112,7 @@ class Flow(Struct, frozen=True, array_like=True):
 
 
 class Round(Struct, array_like=True):
-    """One participant's part in an attempt to combine the pieces into the root."""
+    """One participant's part in an attempt to combine one goal's pieces into its value."""
 
     id: int
     chunk_bytes: int
@@ -130,6 +130,11 @@ class Round(Struct, array_like=True):
     participant: NodeId = DRIVER
     absent: list[Span] = field(default_factory=list)
     """Spans below its merges that have no value. The merge with one is the other operand, unchanged."""
+    goal: Span | None = None
+    """None if that is the whole job."""
+
+    def concerns(self, span: Span) -> bool:
+        return self.goal is None or self.goal[0] <= span[0] < self.goal[1]
 
 
 class Copy(Struct, frozen=True, array_like=True):
@@ -218,6 +223,10 @@ class Orders(Message):
     """The job needs nothing more of it."""
     stand_ins_heard: tuple[str, int] = ("", 0)
     """A maker, and its `maps_with_stand_ins` in a status that has arrived."""
+    goals: list[Span] | None = None
+    """Those that it has a part in, in order. No task or piece crosses their edges. None: the whole job is one."""
+    delivered: list[Span] = field(default_factory=list)
+    """It drops all that it has of these items."""
 
 
 class End(Message):

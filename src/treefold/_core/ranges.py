@@ -1,6 +1,6 @@
 """Sets of item indices, as sorted lists of ranges that do not touch. No function changes its arguments."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from itertools import chain
 from operator import itemgetter
@@ -51,6 +51,12 @@ def intersect(ranges: Ranges, others: Ranges) -> Ranges:
 
 def contains(ranges: Ranges, span: Span) -> bool:
     return not subtract([span], ranges)
+
+
+def touching(spans: list[Span], items: Span) -> list[Span]:
+    """Those that have any of the items. `spans` are in order and have none in common."""
+    first = bisect_right(spans, items[0], key=itemgetter(1))
+    return spans[first : bisect_left(spans, items[1], first, key=itemgetter(0))]
 
 
 def size(ranges: Iterable[Span]) -> int:

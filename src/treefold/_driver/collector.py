@@ -1,4 +1,4 @@
-"""Pulls the root of the tree into the caller's memory."""
+"""Pulls a goal's value, which in a plain job is the root of the tree, into the caller's memory."""
 
 import contextlib
 import functools
@@ -64,7 +64,7 @@ class Collector:
         self,
         job: JobId,
         pool: Pool,
-        on_root: Callable[[memoryview, Makers], None],
+        on_root: Callable[[CollectRoot, memoryview, Makers], None],
         on_broken: Callable[[int, NodeId | None], None],
         on_error: Callable[[BaseException], None],
     ) -> None:
@@ -86,7 +86,7 @@ class Collector:
         self._scope = Scope()
         if root:
             self.received_bytes += len(root)
-            self._in_background(self._on_root, memoryview(root), plan.makers)
+            self._in_background(self._on_root, plan, memoryview(root), plan.makers)
         else:
             self._thread = self._in_background(self._collect, plan, self._scope, self._thread)
 
@@ -115,8 +115,8 @@ class Collector:
         except OSError:
             self._on_broken(part.id, None)
             return
-        self._is_delivered = True
-        self._on_root(*root)
+        self._is_delivered, self._root = part.goal is None, memoryview(b"")  # no later round may write to it
+        self._on_root(plan, *root)
 
     def _collect_whole(self, plan: CollectRoot, scope: Scope) -> Pulled:
         self._root = memoryview(b"")

@@ -37,7 +37,7 @@ class Tally:
 def phase(coordinator: Coordinator) -> Phase:
     if coordinator.waiting_for():
         return "waiting"
-    if coordinator.reduction.is_tiled:
+    if coordinator.reduction.is_final:
         return "reduce"
     return "map" if any(member.heard.may_map for member in coordinator.members.values()) else "broadcast"
 
@@ -45,7 +45,7 @@ def phase(coordinator: Coordinator) -> Phase:
 def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool = False) -> Progress:
     members, count = coordinator.members.values(), coordinator.admit.count
     live = [member for member in members if member.live]
-    items_done = count if done or coordinator.reduction.is_tiled else coordinator.items_done()
+    items_done = count if done or coordinator.reduction.is_final else coordinator.items_done()
     mapping_s = now - min((member.heard.ready_at for member in members if member.heard.ready_at), default=now)
     return Progress(
         phase="done" if done else phase(coordinator),

@@ -18,9 +18,9 @@ from .._core.job.likely_peers import DialAhead
 from .._core.job.reduction import CollectRoot
 from .._core.job.standing import Cause
 from .._core.messages import DRIVER, End, Names, NodeId, Status
-from .._core.stand_ins import Makers
+from .._core.stand_ins import Makers, in_a_row
 from .._core.timings import ANSWER_S, DIAL_S, PATIENCE_S
-from .._core.tree import shifted
+from .._core.tree import Span, shifted
 from .._errors import JobTimeout
 from .._pack.buffers import Buffer
 from .._pack.packages import OTHER_SOFTWARE
@@ -28,7 +28,7 @@ from .._python.frames import without_our_frames
 from .._report.model import Progress
 from .._wire.channel import Channel
 from .._wire.codec import Encoder
-from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background
+from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background, in_background_for
 from .._wire.protocol import AskStamp, Elsewhere, PullAnswer, PullChunks, PullPage
 from .._wire.streams import saying_later, send_value
 from . import reporting
@@ -44,6 +44,9 @@ from .printing import Printing
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
 PROGRESS_S, PROGRESS_S_PER_NODE = 0.1, 1e-3
 GLANCE_S = 0.5  # how old the progress that a job shows of itself may be
+
+Result = memoryview | dict[Span, memoryview]
+"""The root, or sections that tile the items."""
 
 
 class Run:
@@ -75,7 +78,10 @@ class Run:
         self._flush_output, self._on_closed, self._news = flush_output, on_closed, news
         self._loop = asyncio.get_running_loop()
         self._scope, self._encoder = Scope(), Encoder()
-        self._collector = Collector(self.id, pool, self._finish, self._collection_broke, self.fail)
+        self._collector = Collector(self.id, pool, self._collected, self._collection_broke, self.fail)
+        self.sections: dict[Span, memoryview] = {}
+        """The values that have been delivered to the caller, who merges them at the end."""
+        self._makers: list[Makers] = []
         self._relays = AnswerRelays(coordinator.members)
         self._libraries = packed.libraries
         self._processors: dict[NodeId, str] = {}
@@ -164,7 +170,7 @@ class Run:
         self.coordinator.end(self.tally.ended_at)
         self._scope.cancel()
         self._collector.close()
-        self._packed, self._blocks = None, []
+        self._packed, self._blocks, self.sections = None, [], {}
         members = self.coordinator.members.values()
         self._yet_to_end = {member.id for member in members if member.live}
         for member in members:
@@ -237,13 +243,32 @@ class Run:
     def _count_items(self, nbytes: int) -> None:
         self.tally.items_sent += nbytes
 
-    def _finish(self, root: memoryview, makers: Makers) -> None:
+    def _collected(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
+        if plan.goal.span == self.coordinator.goals.whole:
+            self._finish(value, makers)
+        else:
+            with contextlib.suppress(RuntimeError):  # the cluster has been closed
+                self._loop.call_soon_threadsafe(self._take_section, plan, value, makers)
+
+    def _take_section(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
+        try:
+            if self.coordinator.accepts(plan, time.monotonic()):
+                self.sections[plan.goal.span] = value
+                self._makers.append(makers)
+                if self.coordinator.goals.are_met:
+                    in_background_for(self.fail, self._finish, self.sections, in_a_row(self._makers))
+            self._decide_soon()
+        except Exception as error:  # left to the loop's handler, it would end the other jobs too
+            self.fail(error)
+
+    def _finish(self, root: Result, makers: Makers) -> None:
         packed, self._packed = self._packed, None  # so that a round that was planned meanwhile finishes nothing
         if packed:
             admit, errors = self.coordinator.admit, self.coordinator.attempts.stand_ins.errors_in(makers)
             if not (admit.stage and admit.stage.operands):
                 packed.note_bad_items(shifted((0, admit.count), admit.first), errors)
-            self.tally.result_bytes, self.tally.bad_items = len(root), packed.bad_items()
+            self.tally.result_bytes = max(map(len, root.values())) if isinstance(root, dict) else len(root)
+            self.tally.bad_items = packed.bad_items()
             packed.add_warning(self._kinds_warning)
             for member in list(self.coordinator.members.values()):
                 if (reason := member.causes.get(Cause.FAILED, "")).startswith(OTHER_SOFTWARE):
@@ -260,13 +285,13 @@ class Run:
         if self.job.done():
             self._free_the_nodes()
 
-    def _deliver(self, packed: PackedJob, root: memoryview) -> Any:
+    def _deliver(self, packed: PackedJob, root: Result) -> Any:
         self._check_kinds(packed)
         if packed.is_submitted and not self.coordinator.admit.stage:  # a caller that waits does it
             self._links.wait_for_open_files(self.id, self._deadline)
             self._links.check_output(self.id, has_ended=True)
             self._printing.wait_for_handlers(self.id, self._deadline)
-        return packed.deliver(root)
+        return packed.deliver_sections(root) if isinstance(root, dict) else packed.deliver(root)
 
     def _check_kinds(self, packed: PackedJob) -> None:
         """A late page or global, or a worker's import, may have added to the libraries that the job began with."""
@@ -323,7 +348,7 @@ class Run:
                 case Send(node, message):
                     if link := self._links.by_node.get(node):
                         link.send(message)
-                case CollectRoot(part):
+                case CollectRoot(_, part):
                     self._kinds_warning = self.coordinator.kinds.warning()
                     holder = self.coordinator.members[part.inbound[0].peer.id].heard.status
                     root = holder.root if holder and not part.chunk_bytes else b""

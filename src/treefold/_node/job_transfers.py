@@ -70,8 +70,7 @@ class JobTransfers:
         self._block_counts = [len(block_sizes(size)) for size in admit.buffer_sizes]
         self._scope, self._round_scope, self._copy_scope = Scope(), Scope(), Scope()
         self._changed = threading.Condition()
-        self._pieces: dict[Span, ValueId] = {}
-        self._makers: dict[Span, Makers] = {}
+        self._pieces: dict[Span, tuple[ValueId, Makers]] = {}
         self._striped: StripedRound | None = None
         self._likely_peers: list[Peer] = []
         self.joined_round = 0
@@ -106,11 +105,16 @@ class JobTransfers:
 
     def publish(self, span: Span, value: ValueId, makers: Makers) -> None:
         with self._changed:
-            self._makers[span], self._pieces[span] = makers, value
+            self._pieces[span] = value, makers
             self._changed.notify_all()
 
+    def withdraw(self, spans: list[Span]) -> None:
+        with self._changed:
+            for span in spans:
+                del self._pieces[span]
+
     def tiny_root(self) -> bytes:
-        root = self._values.get(self._pieces.get((0, self.admit.count), 0))
+        root = self._values.get(piece[0]) if (piece := self._pieces.get((0, self.admit.count))) else None
         return bytes(root.view) if root and len(root.view) <= TINY_BYTES and not root.joins else b""
 
     def expect(self, peers: list[Peer]) -> None:
@@ -126,12 +130,13 @@ class JobTransfers:
                 self.joined_round = plan.id
         # A node that has had to start the job afresh lacks its pieces, and the driver is about to learn that.
         if plan and plan.chunk_bytes and all(span in self._pieces for span in plan.pieces):
-            self._start(self._join_round, plan, self._round_scope)
+            self._start(
+                self._join_round, plan, {span: self._pieces[span][0] for span in plan.pieces}, self._round_scope
+            )
 
-    def _join_round(self, plan: Round, scope: Scope) -> None:
+    def _join_round(self, plan: Round, pieces: dict[Span, ValueId], scope: Scope) -> None:
         """Not on the loop, because it takes a while if the values are huge."""
         on_broken = functools.partial(self._flow_broke, plan.id)
-        pieces = {span: self._pieces[span] for span in plan.pieces}
         check_on_disk(filter(None, map(self._values.get, pieces.values())))
         stripes_of = _StripesOf(pieces, self._values, plan.chunk_bytes)
         pool = self.client.pool
@@ -166,14 +171,14 @@ class JobTransfers:
                 check_on_disk([answer], _keeping_alive(channel))
                 send_value(channel, [answer.view], request, self._count_relayed)
             elif isinstance(request, PullPiece):
-                piece = self._await(lambda: self._pieces.get(request.span), channel)
+                piece, makers = self._await(lambda: self._pieces.get(request.span), channel)
                 try:
                     parts = parts_of(piece, self._values)
-                except KeyError:  # the job has just ended
+                except KeyError:  # it has just been released
                     raise Cancelled from None
                 check_on_disk(parts, _keeping_alive(channel))
                 views = [stored_sides(parts[0].view)] if request.only_sides else _in_a_row(parts)
-                send_value(channel, views, request, self._count_sent, piece, self._makers[request.span])
+                send_value(channel, views, request, self._count_sent, piece, makers)
             else:
                 self._await(lambda: self._round(request.round), channel).serve(channel, request)
 
@@ -285,7 +290,7 @@ class _StripesOf:
     def __call__(self, span: Span) -> Stripes:
         known = self._known
         if not (found := known.get(span)):
-            if not (segment := self._values.get(self._pieces[span])):  # the job has just ended
+            if not (segment := self._values.get(self._pieces[span])):  # it has just been released
                 raise Cancelled
             stripes = Stripes(segment.view, self._chunk_bytes)
             found = known[span] = stripes, weakref.ref(segment, lambda _: known.pop(span, None))

@@ -263,6 +263,8 @@ class Runtime:
                 self._values.segments[value] = Segment(memoryview(head(left_bytes)), joins=joins)
             case do.Publish(job_id, span, value, makers):
                 self._jobs[job_id].publish(span, value, makers)
+            case do.Withdraw(job_id, spans):
+                self._jobs[job_id].withdraw(spans)
             case do.SetRound(job_id, plan):
                 self._jobs[job_id].set_round(plan)
             case do.EndWorker(worker):

@@ -16,6 +16,7 @@ from ..timings import ANSWER_S, BLIND_OVERDUE_S, BLOCKED_S, BUSY_STALL_S, LAPSE_
 from ..tree import Span, children, length
 from .attempts import Attempts
 from .costs import Costs
+from .dealing import Dealer
 from .forecast import Forecast
 from .layout import Load, balanced_s, one_span_each, spread
 from .long_items import find_long, hurry
@@ -60,12 +61,12 @@ class Assignment:
         self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
         self._roster, self._attempts, self._rebalance = roster, attempts, policy.rebalance
         self._costs = Costs(admit.count, policy.costs)
-        self._admit = admit
+        self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, admit.beat_s)
         self._forecast = Forecast(self._costs)
         self._long: Ranges = []
         """Items that go before all others, wherever they are."""
         self.link_rate = link_rate
-        self._laid_out = self._has_spares = self._has_planned = self._has_left_items = False
+        self._laid_out = self._has_spares = self._has_planned = self._has_left_items = self._had_dealt_all = False
         self._cost_left = self._costs.of((0, admit.count))
         self._plan_at_cost = -inf
         self._next_look_at = self._look_ahead_at = -inf
@@ -74,6 +75,7 @@ class Assignment:
         self._unordered: set[Member] = set()
 
     def heard(self, member: Member) -> None:
+        self._dealer.heard(member)
         if member.heard.timings:
             cost = self._costs.total([(start, stop) for start, stop, _ in member.heard.timings])
             window = 1.0 if self._costs.is_known else 0.1  # unknown costs drift from one region to the next
@@ -85,14 +87,28 @@ class Assignment:
 
     def plan(self, live: list[Member], now: float) -> None:
         self._settle_offers()
-        if self._roster.changed or self._roster.has_loose_items:
+        if has_changed := self._roster.changed or self._roster.has_loose_items:
             self.cover_orphans(live, now)
+        if self._laid_out and (self._goals.undealt or not self._goals.is_plain):
+            self._deal(live, now, looks_at_all=has_changed or self._had_dealt_all)
+            self._had_dealt_all = not self._goals.undealt
         self._order()
+
+    def _deal(self, live: list[Member], now: float, *, looks_at_all: bool) -> None:
+        for span, taker, holder in self._dealer.deals(live, now, looks_at_all=looks_at_all):
+            if not holder:
+                self._first_spans.setdefault(taker, span)
+                self._give(taker, span)
+            elif self._may_move(span, holder, taker) and not any(offer.is_return for offer in self._offers):
+                self._relieve(holder, now, is_blocked=holder.heard.may_map and holder.is_blocked(0.0))
+                self._offer([span], holder, taker)
 
     def _order(self) -> None:
         while self._unordered:
             member = self._unordered.pop()
-            order = self._costs.order(member.outstanding, member.slots)  # a stopped task hands items back
+            sections = self._goals.by_age(member.outstanding)  # a stopped task hands items back
+            orders = (self._costs.order(items, member.slots) or items * (len(sections) > 1) for items in sections)
+            order = [span for spans in orders for span in spans]
             first = ranges.intersect(member.unstarted, self._long)
             costs = self._forecast.costs
             order = sorted(first, key=lambda items: -costs.of(items) / length(items)) + order
@@ -109,13 +125,14 @@ class Assignment:
             return
         if not self._laid_out:
             self._laid_out = True
-            self._lay_out(live)
+            if self._goals.is_plain:
+                self._lay_out(live)
             return
         holding = self._roster.holding
         kept = ranges.union(
             *(member.ordered.wanted for member in holding), *(member.heard.pieces for member in holding)
         )
-        loose = ranges.subtract([(0, self._count)], ranges.union(kept, self._attempts.items))
+        loose = ranges.subtract(self._goals.dealt, ranges.union(kept, self._goals.delivered, self._attempts.items))
         # Nodes that are cut off together go silent, and come back, a moment apart.
         heard = [member for member in live if now - member.quiet_since < LAPSE_S]
         # To share out a rack's items node by node would make slivers. Until the others run out, waiting costs nothing.
@@ -162,6 +179,7 @@ class Assignment:
     def _lay_out(self, live: list[Member]) -> None:
         """Short items are best moved as nodes run out. Planning for them would cut long spans for no gain."""
         costs = self._costs
+        self._goals.deal(self._count)
         if costs.has_long_items(sum(member.slots for member in live)):
             self._plan_at_cost = (1 - FIRST_PLAN_SHARE) * self._cost_left
         elif self._rebalance:
@@ -231,9 +249,8 @@ class Assignment:
         ready = [member for member in live if member.heard.may_map]
         idle = [member for member in ready if not member.unstarted]
         is_planning = self._cost_left <= self._plan_at_cost and not self._offers
-        is_looking_ahead = (
-            self._rebalance and len(ready) > 1 and now >= self._look_ahead_at and self._foresee(live, now)
-        )
+        may_move = self._rebalance and not self._goals.undealt  # until then, the dealer evens things out
+        is_looking_ahead = may_move and len(ready) > 1 and now >= self._look_ahead_at and self._foresee(live, now)
         if not (idle or is_looking_ahead or (is_planning and ready)):
             return
         longest_s = max(member.heard.longest_task_s for member in ready)
@@ -249,7 +266,7 @@ class Assignment:
             self._hurry(live, supplied, now)
         if self._has_left_items:
             self._pass_on_ranges(idle, supplied)
-        if self._rebalance and (idle or is_planning) and len(live) > 1 and any(member.unstarted for member in live):
+        if may_move and (idle or is_planning) and len(live) > 1 and any(member.unstarted for member in live):
             self._steal(live, supplied, 2 * look_s, now, ahead=is_planning)
         for member in supplied.values():
             if not (member.heard.awaits_items and member.heard.stalled_s < BLOCKED_S):
@@ -301,10 +318,13 @@ class Assignment:
     def _move(self, moves: list[Move], supplied: dict[NodeId, Member], now: float) -> None:
         for move in moves:
             victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
-            is_free = (victim.id in supplied or not victim.heard.may_map) and not self._is_coming(victim, move.span)
-            if is_free and self._is_new_to(thief, move.span) and self._is_as_proven(thief, victim, move.span):
+            if (victim.id in supplied or not victim.heard.may_map) and self._may_move(move.span, victim, thief):
                 self._relieve(victim, now, is_blocked=victim.heard.may_map and victim.is_blocked(0.0))
                 self._offer([move.span], victim, thief, unit_s=move.unit_s if victim.pace.mapped_s else 0.0)
+
+    def _may_move(self, items: Span, holder: Member, taker: Member) -> bool:
+        is_free = not self._is_coming(holder, items)
+        return is_free and self._is_new_to(taker, items) and self._is_as_proven(taker, holder, items)
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:
         """Let idle nodes have the items of one that cannot run them. The wait doubles each time, up to a limit."""
@@ -409,6 +429,7 @@ class Assignment:
 
     def _give(self, member: Member, span: Span) -> None:
         self._roster.give(member, span)
+        self._dealer.note_given(member, span)
         self._unordered.add(member)
 
     def _give_spares(self, items: Ranges, takers: list[Member], now: float) -> None:

@@ -36,7 +36,6 @@ MOST_REPEATED = 32  # maps with stand-ins that a node repeats in its status, bef
 class Attempts:
     def __init__(
         self,
-        count: int,
         retries: int,
         roster: Roster,
         stage: Stage | None = None,
@@ -44,10 +43,10 @@ class Attempts:
         replaces: bool = False,
         history: History | None = None,
     ) -> None:
-        self._count, self._first, self._replaces = count, stage.span[0] if stage else 0, replaces
-        self._sound_elsewhere = [(-1, 0)] if stage and stage.sound_item is not None else []
+        self._first, self._replaces = stage.span[0] if stage else 0, replaces
+        self._sound_elsewhere = [(-1, 0)] if stage and stage.sound_item is not None else roster.goals.sound
         self._history = history or History()
-        self._retries, self._roster, self._stalls = retries, roster, Stalls(count, roster, self._history)
+        self._retries, self._roster, self._stalls = retries, roster, Stalls(roster, self._history)
         self._items: dict[Span, WorkRecord] = {}
         """Until they succeed."""
         self._search = Search(roster)
@@ -62,7 +61,7 @@ class Attempts:
         """By the doubted node, and by how many items were done then."""
         self.fatal: Attempt | None = None
         self._census = Census(roster, self._records, self._history, retries, is_a_stage=stage is not None)
-        self._suspects = Suspects(count, self._first, self._census, self._items)
+        self._suspects = Suspects(self._first, self._census, self._items)
         self._second_opinions = SecondOpinions(self._census, self._blame_node)
         self.verdicts = self._suspects.verdicts
         self.stand_ins = StandInTable()
@@ -210,7 +209,8 @@ class Attempts:
         for work in list(self._undecided_merges):
             if self._settles_merge(work, now):
                 del self._undecided_merges[work]
-        self._plan_retries(ranges.subtract(self._sound, in_hand), now)
+        to_probe_with = ranges.subtract(self._sound, self._roster.goals.delivered) or self._sound
+        self._plan_retries(ranges.subtract(to_probe_with, in_hand), now)
         is_open = any(record.recent or record.proof_of_sickness(m) for m, record in self._records.items() if m.live)
         is_open |= self._second_opinions.are_due  # Orders have to be changed once more when they are over.
         self._is_due = bool(self._items or self._suspects.waiting or self._undecided_merges or is_open)
@@ -230,7 +230,8 @@ class Attempts:
         for span in [span for span in self._items if ranges.contains(self._done, span)]:
             work = self._items.pop(span)
             candidates = [work.runner, *self._roster.holding] if work.runner else self._roster.holding
-            winner = next(member for member in candidates if ranges.contains(member.heard.done, span))
+            if not (winner := next((each for each in candidates if ranges.contains(each.heard.done, span)), None)):
+                continue  # it had been delivered when the failure was heard of
             self._roster.has_loose_items = True
             is_a_stand_in = winner.heard.status and self.stand_ins.has(winner.heard.status.maker, span)
             for attempt in () if is_a_stand_in else work.attempts:
@@ -335,12 +336,14 @@ class Attempts:
 
     def _awaits_proof(self) -> bool:
         """Whether some node may yet show that `fn` can succeed. A leaving one has only its running items."""
-        live = self._roster.live
-        return (
+        live, goals = self._roster.live, self._roster.goals
+        may_succeed = (
             any(map(self._may_prove_sound, live))
             or any(member.heard.mapping for member in self._roster.holding if not member.live)
             or any(self._could_prove(member, work) for member in live for work in self._items.values())
         )
+        goals.needs_more = not (may_succeed or self._sound or goals.are_all_known)
+        return may_succeed or goals.needs_more
 
     def _could_prove(self, member: Member, work: WorkRecord) -> bool:
         """It has failed at only one item, which may be a bad one, and has yet to try this."""
@@ -352,7 +355,7 @@ class Attempts:
         if self._sound:
             return not any(attempt.is_sound for attempt in self._records[member].recent)
         may_get_items = self._roster.changed or self._roster.has_loose_items  # those of a lost node
-        return bool(member.heard.mapping or member.outstanding or may_get_items)
+        return bool(member.heard.mapping or member.outstanding or may_get_items or self._roster.goals.undealt)
 
     def _needs_a_probe(self, member: Member, record: NodeRecord, now: float) -> bool:
         if not (member.live and (member.is_failing or (member.ordered.retry_plan.probe and record.recent))):
@@ -405,7 +408,7 @@ class Attempts:
         """Its operands are where it failed, so it is tried there twice before that node's items go to others."""
         last, failures = work.attempts[-1], work.failures
         member = last.member
-        if not member.live:
+        if not member.live or ranges.contains(self._roster.goals.delivered, work.span):
             return True
         if any(task.task == last.failure.task for task in member.heard.running):
             return False

@@ -9,6 +9,7 @@ from ..node.gpus import slots_of
 from ..timings import NO_NODES_S, PATIENCE_S
 from .assignment import Assignment
 from .attempts import Attempts
+from .goals import Goals
 from .handover import Handover
 from .health import Health
 from .history import History
@@ -72,18 +73,18 @@ class Coordinator:
         self._commands: list[Command] = []
         self._names: list[Names] = []
         self._refusals: dict[NodeId, type[errors.JobError]] = {}
-        self._roster = roster = Roster()
+        self.goals = Goals(admit.count, policy.agenda)
+        """Add to them at any time."""
+        self._roster = roster = Roster(self.goals)
         self.members, self.reassessed = roster.members, roster.reassessed
         self._history = policy.history or History()
         self._fit_earlier = {*self._history.fit_addresses}
         self.kinds = Kinds(roster, now, self._history.kind, self._history.lost_kind)
         self._health = Health(roster, admit.beat_s, now)
-        self.attempts = Attempts(
-            admit.count, policy.retries, roster, admit.stage, replaces=policy.replaces, history=self._history
-        )
+        self.attempts = Attempts(policy.retries, roster, admit.stage, replaces=policy.replaces, history=self._history)
         assignment_type = SpeculativeAssignment if policy.speculate else Assignment
         self._assignment = assignment_type(admit, roster, self.attempts, policy, link_rate or ASSUMED_LINK_RATE)
-        self.pieces = pieces = Pieces(admit.count, roster)
+        self.pieces = pieces = Pieces(roster)
         self._handover = Handover(admit.count, roster, pieces)
         self._sending_ahead = SendingAhead(admit.count, roster, pieces)
         self._relays = Relays(admit, roster)
@@ -91,7 +92,9 @@ class Coordinator:
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster, pieces)
         self._likely_peers = LikelyPeers(admit.count, roster)
-        self._started = self._over = False
+        self._started = self._over = self._pieces_changed = False
+        self._rounds_kind: tuple[Kind | None, int] = (None, 0)
+        """That of the last round's nodes, and the first round since they have been of it."""
 
     # Events
 
@@ -162,7 +165,7 @@ class Coordinator:
         self._health.wake(now)
         member = self.members[node]
         earlier, was_silent = member.heard.status, not member.answers
-        member.update(status, now)
+        member.update(status, self.goals.delivered, now)
         if self._over:
             return
         self._assignment.heard(member)
@@ -197,6 +200,19 @@ class Coordinator:
             self._health.challenge(self.members[source], now)
             self._health.dead_end(self.members[source], "fetching the result from it", self.reduction.progress_at, now)
 
+    def accepts(self, collect: CollectRoot, now: float) -> bool:
+        """A section's value has reached the driver. True if it is the one that counts, which releases its pieces."""
+        goal, (kind, first_round) = collect.goal.span, self._rounds_kind
+        if self._over or goal not in self.goals.open:
+            return False
+        self.reduction.close(goal)
+        if kind != self.kinds.chosen or collect.part.id < first_round:  # the job has started again meanwhile
+            return False
+        self.pieces.release(goal, now)
+        self._roster.release(goal)
+        self.reduction.advanced(now)
+        return True
+
     def end(self, now: float) -> None:
         """The job is over, however that came about."""
         self._over = True
@@ -226,7 +242,7 @@ class Coordinator:
         for node in sorted(roster.touched):
             member = self.members[node]
             if not self._over and _is_addressed(member):
-                self._commands.append(Send(node, member.orders(self.admit.job, now)))
+                self._commands.append(Send(node, member.orders(self.admit.job, self.goals, now)))
                 member.note_activity(now)
         roster.touched.clear()
         commands, self._commands = self._commands, []
@@ -238,7 +254,7 @@ class Coordinator:
         kinds, members = self.kinds, self.members.values()
         has_returned = any(member.heard.work.returned for member in members if Cause.UNLIKE not in member.causes)
         is_continued = self.admit.stage and self.admit.stage.items_before  # another kind would void the saved work
-        if has_returned or not self._retries or fatal.failure.work != "item":
+        if has_returned or self.goals.delivered or not self._retries or fatal.failure.work != "item":
             return False
         if is_continued and not kinds.may_return(now):
             return False
@@ -270,30 +286,34 @@ class Coordinator:
         self.link_rate = self._relays.link_rate or self.link_rate
         self._assignment.link_rate = self.link_rate or self.reduction.root_rate or ASSUMED_LINK_RATE
         self._assignment.plan(live, now)
-        changed = roster.changed or self.pieces.changed
+        changed = roster.changed or self._pieces_changed
         if not self._reduce(now):
             return
         if changed:
             self._assignment.drop_finished_elsewhere(live, now)
-        if not self.reduction.is_tiled:
+        if not self.reduction.is_final:
             self._assignment.help_the_late(live, now)
+        if self.reduction.rounds or not self.goals.is_plain:
+            return
         link_rate = self.link_rate or ASSUMED_LINK_RATE
-        if self._may_send_ahead and not self.reduction.rounds:
+        if self._may_send_ahead:
             self._sending_ahead.plan(live, link_rate, now)
-        if not self.reduction.rounds and (dial := self._likely_peers.plan(live, link_rate, now)):
+        if dial := self._likely_peers.plan(live, link_rate, now):
             self._commands.append(dial)
 
     def _reduce(self, now: float) -> bool:
         """False if the round stands still."""
-        changed = self._roster.changed or self.pieces.changed
+        changed = self.reduction.has_news(have_nodes_changed=self._roster.changed)
         if not changed and self.reduction.stands_still(now):
             for member in self._health.holding_up(self.reduction.rounds):
                 self.collection_broke(self.reduction.rounds, member.id, now)
             return False
-        self._roster.changed = self.pieces.changed = False
+        self._roster.changed = self._pieces_changed = False
         if collect := self.reduction.plan(self._roster.holding, now, changed=changed):
             self._commands.append(collect)
             self._sending_ahead.stop(now)
+            if self.kinds.chosen != self._rounds_kind[0]:
+                self._rounds_kind = self.kinds.chosen, collect.part.id
         return True
 
     def _hopeless(self, now: float) -> errors.JobError | None:
@@ -379,18 +399,23 @@ class Coordinator:
             self._roster.mark(member, Cause.FAILED, now, failure.text)
 
     def _note_pieces(self, member: Member, earlier: Status | None, status: Status, now: float) -> None:
-        if (pieces := dict(status.pieces)).keys() != member.heard.pieces.keys():
-            if (
-                not member.heard.pieces.keys() <= pieces.keys()
-            ):  # it has forgotten the job, and its part in the round too
+        pieces, plan, reduction = dict(status.pieces), member.ordered.round, self.reduction
+        if delivered := self.goals.delivered:
+            pieces = {span: form for span, form in pieces.items() if not ranges.contains(delivered, span)}
+            if status.done != member.heard.done and member.ordered.delivered is not delivered:
+                self._roster.touched.add(member.id)
+        if pieces.keys() != member.heard.pieces.keys():
+            if member.heard.pieces.keys() - pieces.keys():  # it has forgotten the job, and its part in the round too
                 self._roster.changed = True
-                self.reduction.collection_broke(member.ordered.round.id if member.ordered.round else -1, now)
-            self.pieces.note(member, pieces)
-            self.reduction.advanced(now)
-        if member.ordered.round and (
-            status.running or status.failed or not earlier or earlier.traffic != status.traffic
-        ):
-            self.reduction.moved(now)
+                reduction.collection_broke(plan.id if plan else -1, now)
+            self._pieces_changed = True
+            if reduction.goal in self.pieces.note(member, pieces) or not reduction.is_tiled:
+                reduction.advanced(now)
+        if plan:
+            # A whole round's merge may have to wait for any task's memory. A striped round waits for no other goal.
+            is_busy = status.failed or any(not plan.chunk_bytes or plan.concerns(task.span) for task in status.running)
+            if is_busy or not earlier or earlier.traffic != status.traffic:
+                reduction.moved(now)
 
     def _transfer_broke(self, member: Member, broken: Broken, now: float) -> None:
         is_current = broken.round == self.reduction.current

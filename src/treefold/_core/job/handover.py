@@ -108,7 +108,7 @@ class Handover:
         open_items, spans = ranges.subtract(at_risk, ranges.union(leaver.transfers)), []
         for span in sorted(member.heard.pieces, key=length, reverse=True) if open_items else ():
             if ranges.intersect([span], open_items):
-                open_items, above = ranges.subtract(open_items, [span]), parent(span, self._count)
+                open_items, above = ranges.subtract(open_items, [span]), self._roster.goals.parent(span)
                 will_merge = (
                     above and ranges.contains(member.heard.done, above) and not member.heard.pieces[span].joinable
                 )

@@ -25,6 +25,7 @@ class Heard:
     mapping: Ranges = field(default_factory=list)
     done: Ranges = field(default_factory=list)
     pieces: dict[Span, Form] = field(default_factory=dict)
+    """Those two leave out what has been delivered, even if the node has yet to hear of that."""
     work: Work = field(default_factory=Work)
     broken_serial: int = 0
     timings: list[tuple[int, int, float]] = field(default_factory=list)

@@ -1,6 +1,7 @@
 """A job runs on nodes of one kind, so that an item's value does not depend on which node mapped it."""
 
 from collections import Counter
+from math import inf
 from typing import NamedTuple
 
 from ..messages import NodeId
@@ -34,6 +35,9 @@ class Kinds:
         self._lost = lost
         self._failed: set[Kind | None] = set()
         """The kinds on which `fn` returned for no item."""
+        self._missed_since = inf
+        self.is_stranded = False
+        """Part of the result has been delivered, so the job cannot start again, and only other kinds are left."""
 
     def note(self, node: NodeId, kind: Kind | None) -> None:
         """None means that the node has been asked, and has not said yet."""
@@ -51,7 +55,11 @@ class Kinds:
                 return False
             self._choose(answering, now)
         elif any(self._of[member.id] == self._chosen for member in answering):
-            self._answered_at = now
+            self._answered_at, self._missed_since = now, inf
+        elif self._roster.goals.delivered:
+            is_missed = answering and all(self._of[member.id] != self._chosen for member in members)
+            self._missed_since = min(self._missed_since, now) if is_missed else inf
+            self.is_stranded = now >= self._missed_since + NO_NODES_S
         elif now >= self._answered_at + ABSENCE_S or all(self._of[m.id] != self._chosen for m in members):
             self._choose(answering, now)
         if self._chosen is None:

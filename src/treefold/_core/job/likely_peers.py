@@ -54,7 +54,7 @@ class LikelyPeers:
         chunk_bytes = stripe_bytes(dense_bytes)
         period = stripe_period(len(tiling), dense_bytes // chunk_bytes)
         return plan_round(
-            self._count,
+            (0, self._count),
             {span: held[span][0].id for span in tiling},
             functools.partial(Round, 0, chunk_bytes, period, [], 0.0),
             lambda _, source: Peer(source, self._roster.members[source].address),

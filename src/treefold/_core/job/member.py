@@ -10,6 +10,7 @@ from ..ranges import Ranges
 from ..timings import ACKNOWLEDGE_S, BLOCKED_S
 from ..tree import Span
 from .costs import Pace
+from .goals import Goals
 from .heard import Heard
 from .ordered import Ordered
 from .standing import TERMS, Cause, Outcome
@@ -53,6 +54,8 @@ class Member:
     """Spans that it was given although another node had them first."""
     inherited_s: float = 0.0
     """What the pieces that it has inherited took to make."""
+    delivered_s: float = 0.0
+    """Likewise for those that it has released."""
     pace: Pace = field(default_factory=Pace)
     latest_pace: Pace = field(default_factory=Pace)
     reliefs: int = 0
@@ -82,7 +85,7 @@ class Member:
     @property
     def worth_s(self) -> float:
         """The workers' time that would be lost with it."""
-        return self.heard.work.busy_s + self.inherited_s
+        return self.heard.work.busy_s + self.inherited_s - self.delivered_s
 
     @property
     def answers(self) -> bool:
@@ -153,7 +156,7 @@ class Member:
         could_not_begin = self.reliefs > 0 or self.heard.state == "waiting"
         return self.heard.status.own_work_s >= BLOCKED_S or (could_not_begin and self.heard.status.dying_s >= BLOCKED_S)
 
-    def orders(self, job: JobId, now: float) -> Orders:
+    def orders(self, job: JobId, goals: Goals, now: float) -> Orders:
         ordered, status = self.ordered, self.heard.status
         ordered.serial += 1
         orders = Orders(
@@ -174,12 +177,18 @@ class Member:
             may_leave=Cause.LEFT in self.causes,
             stand_ins_heard=(status.maker, status.work.maps_with_stand_ins) if status else ("", 0),
         )
+        if not goals.is_plain:
+            own = ranges.union(ordered.wanted, self.heard.done, (copy.span for copy in ordered.copies))
+            orders.goals = goals.touching(own)
+            orders.delivered = ordered.delivered = goals.delivered
         ordered.in_force.append((orders, now))
         return orders
 
-    def update(self, status: Status, now: float) -> None:
+    def update(self, status: Status, delivered: Ranges, now: float) -> None:
         heard, ordered, earlier = self.heard, self.ordered, self.heard.status
         heard.update(status, now)
+        if delivered:
+            heard.done = ranges.subtract(heard.done, delivered)
         self.was_missing = False
         if earlier and earlier.may_map and not (earlier.unstarted or ordered.round):
             heard.itemless_s += max(self.slots - len(earlier.running), 0) * (status.clock - earlier.clock)
@@ -202,6 +211,11 @@ class Member:
             ranges.subtract(each, items) for each in (self.ordered.wanted, self.ordered.offered, self.unstarted)
         )
 
+    def release(self, goal: Span) -> None:
+        done, self.heard.done = ranges.size(self.heard.done), ranges.subtract(self.heard.done, [goal])
+        self.delivered_s += self.worth_s * (done - ranges.size(self.heard.done)) / max(done, 1)
+        self.take([goal])
+
     def note_activity(self, now: float) -> None:
         doing: Doing = None
         if self.outcome == "lost":
@@ -210,8 +224,10 @@ class Member:
             doing = None
         elif not self.heard.may_map:
             doing = "broadcast"
-        elif self.ordered.round:  # it keeps its part in that while it maps a lost node's items
-            doing = "redo" if self._are_spares([task for task in self.heard.running if task.is_map]) else "reduce"
+        elif plan := self.ordered.round:  # it keeps its part in that while it maps a lost node's items, or later ones
+            maps = [task for task in self.heard.running if task.is_map]
+            maps_on = not all(plan.concerns(task.span) for task in maps)
+            doing = "redo" if self._are_spares(maps) else "map" if maps_on else "reduce"
         elif self.heard.running:
             doing = "redo" if self._are_spares(self.heard.running) else "map"
         if not self.timeline or self.timeline[-1][1] != doing:

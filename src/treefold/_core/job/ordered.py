@@ -23,6 +23,7 @@ class Ordered:
     likely_peers: list[Peer] = field(default_factory=list)
     place: float = 0.0
     nodes: int = 1
+    delivered: Ranges = field(default_factory=list)
     owes_echo: bool = False
     in_force: list[tuple[Orders, float]] = field(default_factory=list)
     """The last orders that it has acknowledged and all since, each with when it was sent."""

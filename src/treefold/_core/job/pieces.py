@@ -5,7 +5,7 @@ Policies such as `handover` and `sending_ahead` choose what to copy. This orders
 
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count
 from typing import Literal
 
@@ -31,13 +31,20 @@ class Transfer:
     on_end: Callable[["Transfer", Ending, float], None]
 
 
+@dataclass
+class _OfGoal:
+    holders: dict[Span, list[Member]] = field(default_factory=dict)
+    items: int = 0
+    """In all its pieces, which may overlap."""
+
+
 class Pieces:
-    def __init__(self, items: int, roster: Roster) -> None:
-        self._count, self._roster = items, roster
-        self._holders: dict[Span, list[Member]] = {}
-        self._held_items = 0
-        self.changed = False
-        """Since the reduction last looked."""
+    def __init__(self, roster: Roster) -> None:
+        self._roster, self._goals = roster, roster.goals
+        self._of: dict[Span, _OfGoal] = defaultdict(_OfGoal)
+        self._tilings: dict[Span, list[Span]] = {}
+        self._changed: set[Span] = set()
+        """The goals whose tilings are out of date."""
         self.preferred: dict[Span, Member] = {}
         """Whose copy of a piece a round should use."""
         self.failures: dict[Member, Counter[Member]] = defaultdict(Counter)
@@ -47,25 +54,56 @@ class Pieces:
 
     # Who has what
 
-    def note(self, member: Member, pieces: dict[Span, Form]) -> None:
-        """These are now all that it has."""
-        earlier, member.heard.pieces, self.changed = member.heard.pieces, pieces, True
-        for span in pieces.keys() - earlier.keys():
-            self._held_items += length(span) * (span not in self._holders)
-            self._holders.setdefault(span, []).append(member)
-        for span in earlier.keys() - pieces.keys():
-            self._holders[span].remove(member)
-            if not self._holders[span]:
-                del self._holders[span]
-                self._held_items -= length(span)
+    def note(self, member: Member, pieces: dict[Span, Form]) -> set[Span]:
+        """These are now all that it has. Gives the goals for which that is news."""
+        earlier, member.heard.pieces, changed = member.heard.pieces, pieces, set()
+        for span in pieces.keys() ^ earlier.keys():
+            changed.add(goal := self._goals.around(span))
+            of = self._of[goal]
+            if span in pieces:
+                of.items += length(span) * (span not in of.holders)
+                of.holders.setdefault(span, []).append(member)
+            elif len(of.holders[span]) > 1:
+                of.holders[span].remove(member)
+            else:
+                of.items -= length(span)
+                del of.holders[span]
+        self._changed |= changed
+        return changed
+
+    def release(self, goal: Span, now: float) -> None:
+        for transfer in self._transfers():
+            if ranges.contains([goal], transfer.copy.span):
+                self.end(transfer, "void", now)
+        for span, members in self._of.pop(goal, _OfGoal()).holders.items():
+            self.preferred.pop(span, None)
+            for member in members:
+                del member.heard.pieces[span]
+        self._tilings.pop(goal, None)
+        self._changed.discard(goal)
 
     def holders(self, span: Span) -> list[Member]:
         """Those whose copies count."""
-        return [member for member in self._holders.get(span, ()) if member.holds]
+        return [member for member in self._of[self._goals.around(span)].holders.get(span, ()) if member.holds]
 
-    def tiling(self) -> list[Span] | None:
-        """The fewest pieces that count and hold each item once, in order, or None if an item is missing."""
-        return tile(filter(self.holders, self._holders), self._count) if self._held_items >= self._count else None
+    def retile(self, *, have_nodes_changed: bool) -> set[Span]:
+        """Brings the tilings up to date, and gives the goals that it had to look at."""
+        changed, self._changed = {*self._of} if have_nodes_changed else self._changed, set()
+        for goal in changed:
+            of = self._of[goal]
+            held = (span for span, members in of.holders.items() if any(member.holds for member in members))
+            if of.items >= length(goal) and (tiling := tile(held, goal[1], goal[0])):
+                self._tilings[goal] = tiling
+            else:
+                self._tilings.pop(goal, None)
+        return changed
+
+    def tiling(self, goal: Span) -> list[Span]:
+        """The fewest pieces that count and hold each of its items once, in order, or none if an item is missing."""
+        return self._tilings.get(goal, [])
+
+    def oldest_tiled(self) -> Span | None:
+        return min(self._tilings, key=self._goals.ages.__getitem__, default=None)
 
     def best_holders(self, spans: list[Span]) -> dict[Span, Member]:
         """A node that is slow or leaving is the last resort."""
@@ -112,12 +150,15 @@ class Pieces:
             self.end(transfer, "broke", now)
 
     def review(self, now: float) -> None:
-        for transfer in [each for transfers in self._inbound.values() for each in transfers]:
+        for transfer in self._transfers():
             copy, source, target = transfer.copy, transfer.source, transfer.target
             if target.live and ranges.contains(target.heard.done, copy.span):
                 self.end(transfer, "arrived", now)
             elif not (source.holds and target.live and source.heard.pieces.get(copy.span) == copy.form):
                 self.end(transfer, "void", now)
+
+    def _transfers(self) -> list[Transfer]:
+        return [each for transfers in self._inbound.values() for each in transfers]
 
     def _order(self, target: Member, transfers: list[Transfer]) -> None:
         # A source may be killed at any moment, so the most work goes first.

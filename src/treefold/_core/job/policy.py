@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from .goals import Agenda
 from .history import History
 
 
@@ -19,6 +20,8 @@ class Policy:
     """Whether the call has an `on_error`."""
     history: History | None = field(default=None, compare=False)
     """Only for a call in stages."""
+    agenda: Agenda | None = None
+    """None for a plain job."""
 
     def __post_init__(self) -> None:
         if type(self.retries) is not int or self.retries < 0:

@@ -1,4 +1,7 @@
-"""When a round starts, and when it has to be planned again."""
+"""When a round starts, and when it has to be planned again.
+
+A job has one round at a time, since each fills the driver's link. It is for the oldest goal whose pieces are all there.
+"""
 
 import functools
 from collections.abc import Sequence
@@ -13,6 +16,7 @@ from ..stand_ins import Makers, in_a_row
 from ..timings import BLIND_OVERDUE_S, MOST_PATIENCE_S, PATIENCE_S, PROOF_OF_CUTS_S, STILL_S
 from ..tree import Span
 from .assignment import OVERDUE_TIMES
+from .goals import Goal
 from .member import Member
 from .pieces import Pieces
 from .roster import Roster
@@ -25,8 +29,9 @@ MOST_RELAYED_ON_TRUST = 96  # flows
 
 @dataclass(frozen=True)
 class CollectRoot:
-    """Stop any earlier collection, and pull the root as `part.inbound` says."""
+    """Stop any earlier collection, and pull a goal's value as `part.inbound` says."""
 
+    goal: Goal
     part: Round
     form: Form
     sizes: dict[Span, int]
@@ -43,12 +48,15 @@ _Making = tuple[Span, NodeId, float]
 
 class Reduction:
     def __init__(self, admit: Admit, roster: Roster, pieces: Pieces) -> None:
-        self._count, self._roster, self._members = admit.count, roster, roster.members
+        self._goals, self._roster, self._members = roster.goals, roster, roster.members
         self._pieces = pieces
+        self.goal: Span | None = None
+        """That of the last round, until it is delivered."""
         self.rounds = 0
         self.current: int | None = None
         """The last round's number, unless that has been called off."""
         self.reducing_since: float | None = None
+        """When the last goal's first round began."""
         self.holders: dict[Span, NodeId] = {}
         """The pieces of the current round."""
         self.why_whole = ""
@@ -69,6 +77,22 @@ class Reduction:
         self._collection: tuple[Round, float] | None = None
         self.root_rate = 0.0
         """The most bytes a second at which a round has brought the root, or 0. A link carries at least that."""
+
+    @property
+    def is_final(self) -> bool:
+        """All that is left of the job is the current round."""
+        return self.is_tiled and self._goals.are_all_known and len(self._goals.open) == 1
+
+    def has_news(self, *, have_nodes_changed: bool) -> bool:
+        """Other goals' pieces are none while a round runs."""
+        goals = self._pieces.retile(have_nodes_changed=have_nodes_changed)
+        return have_nodes_changed or (self.goal in goals if self.is_tiled else bool(goals) or not self.goal)
+
+    def close(self, goal: Span) -> None:
+        """Its value has come."""
+        if goal == self.goal:
+            self.goal, self.current, self.is_tiled, self._round_broken_at = None, None, False, None
+            self._hand_out({})
 
     def collected(self, round_id: int, chunks: Sequence[Span], now: float) -> None:
         """The bytes of each chunk that a round has brought to the driver so far."""
@@ -94,11 +118,11 @@ class Reduction:
         return now - self._moved_at > STILL_S + self._flow_patience_s
 
     def collection_broke(self, round_id: int, now: float) -> None:
-        if round_id == self.rounds and self._round_broken_at is None:
+        if self.goal and round_id == self.rounds and self._round_broken_at is None:
             self._round_broken_at = now
 
     def plan(self, live: list[Member], now: float, *, changed: bool) -> CollectRoot | None:
-        """`live` includes leaving nodes. `changed`: they, or their pieces, are not those of the last call."""
+        """`live` includes leaving nodes. `changed` is what `has_news` has said."""
         broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
         merges_move = self.is_tiled and bool(self.why_whole) and self._pass_over_the_stuck(live, now)
         collect = None
@@ -107,6 +131,11 @@ class Reduction:
         if self.current and not (self.is_tiled or self.why_whole) and (broken or self._is_still(now)):
             self._call_off(now)
         return collect
+
+    def _turn_to(self, goal: Span) -> None:
+        """Nothing is kept of another goal's round."""
+        self.goal, self.holders, self.fruitless_rounds = goal, {}, 0
+        self._collection, self._passed_over = None, set()
 
     def _call_off(self, now: float) -> None:
         """A striped round pins its pieces and buffers, and nodes may need that memory to map the lost items."""
@@ -149,10 +178,13 @@ class Reduction:
     def _reduce_if_tiled(
         self, live: list[Member], now: float, *, broken: bool, merges_move: bool
     ) -> CollectRoot | None:
-        self.is_tiled = False
-        if not (tiling := self._pieces.tiling()):
+        goal = self.goal if self.goal and self._pieces.tiling(self.goal) else self._pieces.oldest_tiled()
+        if goal and goal != self.goal:
+            self._turn_to(goal)
+            broken = False
+        self.is_tiled = goal is not None
+        if not goal:
             return None
-        self.is_tiled = True
         needed = set() if self.current else set(self.holders.values())
         intact = all(
             member.holds for member in self._members.values() if member.ordered.round or member.id in needed
@@ -161,19 +193,19 @@ class Reduction:
             self.fruitless_rounds += 1
             self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
         if broken and intact and self.holders and not self.why_whole:  # other pieces would void the chunks so far
-            return self._start_round(self.holders, live, now)
+            return self._start_round(goal, self.holders, live, now)
         if broken or merges_move or not intact or not self.holders:
-            holders = self._pieces.best_holders(tiling)
-            return self._start_round({span: member.id for span, member in holders.items()}, live, now)
+            holders = self._pieces.best_holders(self._pieces.tiling(goal))
+            return self._start_round(goal, {span: member.id for span, member in holders.items()}, live, now)
         return None
 
-    def _start_round(self, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:
+    def _start_round(self, goal: Span, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:
         self.holders, self._round_broken_at, self._moved_at = holders, None, now
-        self.reducing_since = now if self.reducing_since is None else self.reducing_since
+        self.reducing_since = now if self.reducing_since is None and self.is_final else self.reducing_since
         pieces = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}
         present = {span: form for span, form in pieces.items() if not form.is_absent}
         pieces = present if present and not why_whole(present.values()) else pieces
-        joined = join_pieces(pieces, self._count) if why_whole(pieces.values()) else None
+        joined = join_pieces(pieces, goal) if why_whole(pieces.values()) else None
         forms = [joined] if joined else list(pieces.values())
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
         made_of = {
@@ -201,17 +233,17 @@ class Reduction:
             parts = plan_gathering(holders, new_part, reach)
         else:
             stand_ins = dict.fromkeys(self._passed_over, stand_in) if stand_in else {}
-            parts = plan_round(self._count, holders, new_part, reach, stand_ins, pieces)
+            parts = plan_round(goal, holders, new_part, reach, stand_ins, pieces)
         relayed = sum(flow.peer.via_driver for part in parts.values() for flow in part.inbound)
         if relayed > MOST_RELAYED_ON_TRUST and self._flow_patience_s < PROOF_OF_CUTS_S:
             # So many time-outs at once are likelier a stall than cut links, and relaying them would swamp the driver.
             for member in self._members.values():
                 member.cut_from.clear()
             self._flow_patience_s *= 2
-            return self._start_round(holders, live, now)
+            return self._start_round(goal, holders, live, now)
         self.current = self.rounds = self.rounds + 1
         for node, part in parts.items():
-            part.participant = node
+            part.participant, part.goal = node, None if self._goals.is_plain else goal
             if chunk_bytes and node != DRIVER:
                 part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
         self._hand_out(parts)
@@ -219,7 +251,8 @@ class Reduction:
         with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}
-        return CollectRoot(parts[DRIVER], form, sizes, sides, in_a_row(each.makers for each in made_of.values()))
+        makers = in_a_row(each.makers for each in made_of.values())
+        return CollectRoot(self._goals.open[goal], parts[DRIVER], form, sizes, sides, makers)
 
     def _still_right(self, made_of: dict[_Making, Form]) -> Ranges:
         """What the driver has of the root that these pieces would make too.

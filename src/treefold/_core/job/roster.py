@@ -5,12 +5,14 @@ from ..messages import NodeId
 from ..ranges import Ranges
 from ..timings import BLOCKED_S, RECALL_S
 from ..tree import Span
+from .goals import Goals
 from .member import Member
 from .standing import TERMS, Cause
 
 
 class Roster:
-    def __init__(self) -> None:
+    def __init__(self, goals: Goals) -> None:
+        self.goals = goals
         self.members: dict[NodeId, Member] = {}
         self.touched: set[NodeId] = set()
         """Those whose orders have changed."""
@@ -45,7 +47,7 @@ class Roster:
 
     def done(self) -> Ranges:
         """The items that are mapped, and count."""
-        return ranges.union(*(member.heard.done for member in self.holding))
+        return ranges.union(self.goals.delivered, *(member.heard.done for member in self.holding))
 
     def add(self, member: Member) -> None:
         self.members[member.id] = member
@@ -132,7 +134,8 @@ class Roster:
             self.recall(aside, now)
 
     def give(self, member: Member, span: Span) -> None:
-        member.give(span)
+        for items in ranges.subtract([span], self.goals.delivered):
+            member.give(items)
         self.touched.add(member.id)
 
     def take(self, member: Member, items: Ranges, *, has_other_holder: bool = False) -> None:
@@ -140,3 +143,11 @@ class Roster:
             member.take(items)
             self.touched.add(member.id)
             self.has_loose_items |= not has_other_holder
+
+    def release(self, goal: Span) -> None:
+        """It has been delivered, so no node is to map or keep any of it."""
+        self.goals.deliver(goal)
+        for member in self.members.values():
+            if ranges.touching(member.ordered.wanted, goal) or ranges.touching(member.heard.done, goal):
+                member.release(goal)
+                self.touched.add(member.id)

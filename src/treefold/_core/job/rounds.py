@@ -64,21 +64,21 @@ def plan_gathering(
 
 
 def plan_round(
-    count: int,
+    goal: Span,
     holders: dict[Span, NodeId],
     new_part: Callable[[], Round],
     peer: Callable[[NodeId, NodeId], Peer],
     stand_ins: dict[NodeId, NodeId],
     forms: dict[Span, Form],
 ) -> dict[NodeId, Round]:
-    """Each participant's part, the driver's too. `holders` tiles the items; `peer(a, b)` is how a reaches b.
+    """Each participant's part, the driver's too. `holders` tiles the goal; `peer(a, b)` is how a reaches b.
 
     A merge happens where one of its operands is, so a piece's worth of bytes leaves its node at most once. The chunk's
     phase says which operand. A node in `stand_ins` does no merges: the other operand's node does, or else its stand-in.
     A piece that is not in `forms` is absent.
     """
     planner = _Planner(holders, new_part, peer, stand_ins, forms)
-    root = planner.place((0, count), None)
+    root = planner.place(goal, None)
     for node, phases in root.owners.items():
         planner.send(root, phases, node, DRIVER)
     planner.enlarge_chunks()

@@ -29,8 +29,8 @@ class _PastStop(NamedTuple):
 
 
 class Stalls:
-    def __init__(self, count: int, roster: Roster, history: History) -> None:
-        self._nearly_all, self._roster, self._history = int(NEARLY_DONE * count), roster, history
+    def __init__(self, roster: Roster, history: History) -> None:
+        self._roster, self._history = roster, history
         self._stops: dict[Span | int, list[_PastStop]] = defaultdict(list)
         self._stopped: set[tuple[Member, int]] = set()
         self._look_at = 0.0
@@ -71,7 +71,9 @@ class Stalls:
         """A stage is also judged by its whole call."""
         call, most_done = self._history, max(done, self._history.mapped) + held_up
         is_call_near = call.count > 0 and call.count - call.left + held_up >= int(NEARLY_DONE * call.count)
-        return most_done >= FEWEST_DONE and (is_call_near or done + held_up >= self._nearly_all)
+        return most_done >= FEWEST_DONE and (
+            is_call_near or done + held_up >= int(NEARLY_DONE * self._roster.goals.size)
+        )
 
     def _judge_own_work(self, member: Member, allowance_s: float, now: float) -> None:
         """A thread cannot be stopped, so the only remedy is to map the node's items again."""

@@ -18,9 +18,9 @@ _NEVER_TRIES = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEFT}
 
 
 class Suspects:
-    def __init__(self, count: int, first: int, census: Census, items: dict[Span, WorkRecord]) -> None:
+    def __init__(self, first: int, census: Census, items: dict[Span, WorkRecord]) -> None:
         """`items` are the table's. A suspect leaves them, and goes back if it is tried again."""
-        self._count, self._first, self._items = count, first, items
+        self._first, self._items = first, items
         self._census, self._roster = census, census.roster
         self.waiting: dict[Span, tuple[WorkRecord, Attempt]] = {}
         """Each with its typical failure."""
@@ -49,8 +49,9 @@ class Suspects:
 
     def decide(self, done: Ranges, now: float) -> None:
         self._take_back_spare_tries()
-        may_be_all = self.waiting and not self._items and ranges.size(done) + len(self.waiting) >= self._count
-        if may_be_all and ranges.size(ranges.union(done, self.waiting)) == self._count:
+        count = self._roster.goals.size
+        may_be_all = self.waiting and not self._items and ranges.size(done) + len(self.waiting) >= count
+        if may_be_all and ranges.size(ranges.union(done, self.waiting)) == count:
             self._settle(done, now)
 
     def _settle(self, done: Ranges, now: float) -> None:

@@ -7,7 +7,7 @@ from operator import itemgetter
 from .. import ranges
 from ..messages import FailedAttempt, Orders, RetryPlan
 from ..ranges import Ranges
-from ..tree import Span, children, first_span, length
+from ..tree import Span, children, first_span, length, parent
 
 MOST_UNACKNOWLEDGED = 8  # failures, beyond which a node that fails quickly waits for its driver
 
@@ -16,6 +16,8 @@ class Backlog:
     def __init__(self, count: int) -> None:
         self._count = count
         self.wanted: Ranges = []
+        self.goals: list[Span] = [(0, count)]
+        self.delivered: Ranges = []
         self.retry_plan = RetryPlan()
         self.unstarted: Ranges = []
         self.queue: Ranges = []
@@ -33,7 +35,8 @@ class Backlog:
     def obey(self, orders: Orders) -> None:
         self.changes += bool(ranges.subtract(self.wanted, orders.wanted) or orders.offered or orders.retry_plan.held)
         self.wanted, self._offered, self.retry_plan = orders.wanted, orders.offered, orders.retry_plan
-        self._order = orders.order
+        self._order, self.delivered = orders.order, orders.delivered
+        self.goals = [(0, self._count)] if orders.goals is None else orders.goals
         self.failed = [attempt for attempt in self.failed if attempt.serial > self.retry_plan.acknowledged]
 
     def interrupted(self, span: Span | None, failure: FailedAttempt | None) -> None:
@@ -63,6 +66,8 @@ class Backlog:
 
     def next_span(self, most_items: int) -> Span:
         start, stop = self.queue[0]
+        for _, edge in ranges.touching(self.goals, (start, start + 1)):
+            stop = min(stop, edge)
         span = first_span(start, stop, self._count, 1 if (start, start + 1) in self.retry_plan.retried else most_items)
         while any(span[0] <= start and stop <= span[1] for start, stop in self._interrupted):
             span = children(span)[0]
@@ -72,6 +77,10 @@ class Backlog:
         self._interrupted = {other for other in self._interrupted if not other[0] <= span[0] < other[1]}
         self.unstarted = ranges.subtract(self.unstarted, [span])
         self.queue = ranges.subtract(self.queue[:1], [span]) + self.queue[1:]
+
+    def parent(self, span: Span) -> Span | None:
+        """Nothing is merged above a goal."""
+        return None if span in ranges.touching(self.goals, span) else parent(span, self._count)
 
     def holds_back(self, merge: Span) -> bool:
         return merge in self.retry_plan.held or any(attempt.span == merge for attempt in self.failed)

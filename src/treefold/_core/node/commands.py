@@ -169,6 +169,14 @@ class Publish:
 
 
 @dataclass(frozen=True)
+class Withdraw:
+    """These pieces are no longer to be had."""
+
+    job: JobId
+    spans: list[Span]
+
+
+@dataclass(frozen=True)
 class SetRound:
     """Stop the transfers of any earlier round. If this one is striped, take part in it."""
 
@@ -236,6 +244,7 @@ Command = (
     | PauseWorker
     | Join
     | Publish
+    | Withdraw
     | SetRound
     | Discard
     | Spill

@@ -19,6 +19,8 @@ class Evidence:
         self.unheard: list[StandIns] = []
 
     def obey(self, orders: Orders) -> None:
+        if orders.delivered:  # one of those is a probe's last resort
+            self._work.sound = ranges.subtract(self._work.sound, orders.delivered) or self._work.sound[:1]
         maker, heard = orders.stand_ins_heard
         if maker == self.maker:
             del self.unheard[: max(len(self.unheard) - (self._work.maps_with_stand_ins - heard), 0)]

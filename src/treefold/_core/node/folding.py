@@ -12,7 +12,7 @@ from ..joining import join_siblings
 from ..messages import Admit, Copy, Doubt, FailedAttempt, Opinion, Orders, Work, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandIns
-from ..tree import Span, children, first_span, length, parent
+from ..tree import Span, children, first_span, length
 from .backlog import Backlog
 from .commands import Command, Task, ValueId
 from .copies import Copies
@@ -65,6 +65,7 @@ class Folding:
         if orders.round != self.shelf.round:
             self.shelf.set_round(orders.round)
         self.shelf.sum_wanted = orders.add
+        self.shelf.release()
         for _, partial, stand_ins, mapped in self.doubts.obey(orders.retry_plan):
             self.evidence.count(stand_ins, mapped)
             self._unpaired[partial.span] = (partial,)
@@ -281,6 +282,8 @@ class Folding:
             return not backlog.retry_plan.probe or backlog.retry_plan.probe.item != step.span
         if step.kind == "map":
             return not ranges.contains(backlog.wanted, step.span)
+        if ranges.contains(backlog.delivered, step.span):
+            return True
         return step.span in backlog.retry_plan.held or not (
             step.for_round or ranges.intersect([step.span], backlog.wanted)
         )
@@ -308,6 +311,7 @@ class Folding:
             self._rethink()
 
     def _rethink(self) -> None:
+        self.shelf.discard_released(self.running.values())
         for span in list(self.doubts.held):
             if self.backlog.is_closed or not ranges.contains(self.backlog.wanted, span):
                 self._ledger.discard(self.doubts.held.pop(span).partial.value)
@@ -328,7 +332,7 @@ class Folding:
         self.backlog.refill(begun, self._probe, asked, is_held=self.doubts.are_too_many)
 
     def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
-        above = parent(span, self._count)
+        above = self.backlog.parent(span)
         if above is None or not ranges.contains(self._mergeable, above) or len(partials) >= FAN_IN:
             if len(partials) == 1:
                 self._publish(partials[0])

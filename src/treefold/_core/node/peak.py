@@ -11,7 +11,7 @@ from .ledger import Ledger
 from .pages import Pages
 from .shelf import Shelf
 from .sizing import SMALL_PARTIAL_BYTES, Sizing
-from .steps import Step, Unfinished, side_bytes
+from .steps import Partial, Step, Unfinished, side_bytes
 
 DISK_RATE = 200e6  # bytes a second
 
@@ -75,7 +75,7 @@ class Peak:
         waiting = [operand for step in self._unfinished.merges for operand in step.operands] + self._doubts.partials
         in_use = {operand for step in self._unfinished.running.values() for operand in step.operands}
         # A striped round keeps its pieces in memory, even if they are copied to disk.
-        pieces = () if self._shelf.is_in_striped_round else self._shelf.pieces.values()
+        pieces = self._outside_the_round() if self._shelf.is_in_striped_round else self._shelf.pieces.values()
         everything = (*pieces, *chain(*self._unfinished.unpaired.values()), *self._shelf.borrowed.values(), *waiting)
         pages = [] if self._unfinished.running else self._pages.arrived()
         return [partial.value for partial in everything if partial not in in_use] + pages
@@ -83,9 +83,7 @@ class Peak:
     def long_waiting_values(self, now: float) -> list[ValueId]:
         """The partials that lack a sibling or room to merge, and that have waited for as long as a disk would take."""
         alone = (partials[0] for partials in self._unfinished.unpaired.values() if len(partials) == 1)
-        waiting = sorted(
-            (*alone, *(() if self._shelf.round else self._shelf.pieces.values())), key=lambda each: each.made_at
-        )
+        waiting = sorted((*alone, *self._outside_the_round()), key=lambda each: each.made_at)
         waiting += self._unfinished.waiting_operands() + self._doubts.partials
         return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
 
@@ -99,6 +97,10 @@ class Peak:
     def must_wait_for_merges(self, nbytes: int) -> bool:
         room = self._sizing.most_in_flight_bytes() - nbytes
         return self._ledger.value_bytes > room and self._unfinished.is_merging() and self._in_flight_bytes() > room
+
+    def _outside_the_round(self) -> list[Partial]:
+        plan = self._shelf.round
+        return [piece for span, piece in self._shelf.pieces.items() if not (plan and plan.concerns(span))]
 
     def _in_flight_bytes(self) -> int:
         """The running tasks' results, and what can be merged now, but no partial that waits for a slow item."""

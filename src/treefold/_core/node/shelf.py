@@ -1,10 +1,13 @@
 """A node's finished pieces of one job, and what its driver has it do with them: rounds and sums."""
 
+from collections.abc import Iterable
+
+from .. import ranges
 from ..form import Form
 from ..messages import Flow, JobId, Round
 from ..tree import Span, children, length, tile
 from .backlog import Backlog
-from .commands import Command, FetchPiece, Publish, SetRound, ValueId
+from .commands import Command, FetchPiece, Publish, SetRound, ValueId, Withdraw
 from .ledger import Ledger
 from .steps import Partial, Step, merges_of_pieces
 
@@ -22,17 +25,33 @@ class Shelf:
         self.fetching: dict[ValueId, Span] = {}
         self._unfetched: list[Flow] = []
         self._buffers: list[ValueId] = []
+        self._released: list[ValueId] = []
 
     @property
     def is_in_striped_round(self) -> bool:
         return bool(self.round and self.round.chunk_bytes)
 
     def publish(self, partial: Partial) -> None:
-        if partial.span in self.pieces:
+        if partial.span in self.pieces or self._is_delivered(partial.span):
             self._ledger.discard(partial.value)
         else:
             self.pieces[partial.span] = partial
             self._commands.append(Publish(self._job, partial.span, partial.value, partial.form.makers))
+
+    def release(self) -> None:
+        """Lets go of the pieces of delivered goals."""
+        if spans := [*filter(self._is_delivered, self.pieces)]:
+            self._released += [self.pieces.pop(span).value for span in spans]
+            self._commands.append(Withdraw(self._job, spans))
+            self._backlog.changes += 1
+        self._released += [self.borrowed.pop(span).value for span in [*filter(self._is_delivered, self.borrowed)]]
+
+    def discard_released(self, running: Iterable[Step]) -> None:
+        """Each stays for as long as a task reads it."""
+        if self._released:
+            in_use = {operand.value for step in running for operand in step.operands}
+            self._ledger.discard(*(value for value in self._released if value not in in_use))
+            self._released = [value for value in self._released if value in in_use]
 
     def set_round(self, plan: Round | None) -> None:
         self.round = plan
@@ -55,6 +74,9 @@ class Shelf:
     def next_merge(self) -> Step | None:
         """Only one may run at a time, because finishing one drops its borrowed operands."""
         return self._round_merge() or self._wanted_sum() or self._last_merge()
+
+    def _is_delivered(self, span: Span) -> bool:
+        return bool(self._backlog.delivered) and ranges.contains(self._backlog.delivered, span)
 
     def _fetch_more(self) -> None:
         """The shortest go first. A piece waits only for shorter ones, so no two nodes can wait for each other."""
@@ -81,5 +103,5 @@ class Shelf:
         """A node that is leaving makes its pieces as few as it can."""
         if not self._backlog.is_closed:
             return None
-        merges = merges_of_pieces(self.pieces, self._count)
+        merges = merges_of_pieces(self.pieces, self._backlog.goals, self._count)
         return next((step for step in merges if not self._backlog.holds_back(step.span)), None)

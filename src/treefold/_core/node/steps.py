@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from ..form import Form
-from ..ranges import union
+from ..ranges import intersect, union
 from ..stand_ins import in_a_row
 from ..tree import Span, children, cover, length, tile
 from .commands import ValueId
@@ -85,9 +85,11 @@ def are_numbers(*partials: Partial) -> bool:
     return all(partial.form.is_a_number and not partial.form.signature for partial in partials)
 
 
-def merges_of_pieces(pieces: dict[Span, Partial], count: int) -> Iterator[Step]:
+def merges_of_pieces(pieces: dict[Span, Partial], goals: list[Span], count: int) -> Iterator[Step]:
     """Those that would leave fewer pieces to hand over, the longest first. Joins would save no bytes."""
-    wholes = (span for items in union(pieces) for span in cover(*items, count) if span not in pieces)
+    held = union(pieces)
+    runs = (items for goal in goals for items in intersect([goal], held))
+    wholes = (span for items in runs for span in cover(*items, count) if span not in pieces)
     stack = sorted(wholes, key=length)
     while stack:
         span = stack.pop()

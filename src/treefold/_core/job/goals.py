@@ -1,0 +1,111 @@
+"""What a job is to deliver. A plain job has one goal: the value of all its items, for the caller.
+
+Each goal is a subtree, so no choice of goals changes a bit. Items that lie in no goal yet are not mapped.
+"""
+
+from bisect import bisect_left, insort
+from collections import deque
+from collections.abc import Sequence
+from enum import Enum, auto
+from itertools import count
+from typing import NamedTuple
+
+from .. import ranges
+from ..ranges import Ranges
+from ..tree import Span, first_span, length, parent
+
+
+class Destination(Enum):
+    """Where a goal's value goes. The driver's I/O acts on it."""
+
+    CALLER = auto()
+
+
+class Goal(NamedTuple):
+    span: Span
+    destination: Destination = Destination.CALLER
+
+
+class Agenda(NamedTuple):
+    """What a job in sections starts with. More goals can be added as it runs."""
+
+    goals: Sequence[Goal] = ()
+    done: Sequence[Span] = ()
+    """What an earlier run has delivered."""
+    sound_item: int | None = None
+    """One of those for which `fn` returned. If all other items fail, a probe maps that one."""
+
+
+class Goals:
+    def __init__(self, items: int, agenda: Agenda | None = None) -> None:
+        self.count, self.whole = items, (0, items)
+        goals, done, sound_item = agenda or Agenda([Goal(self.whole)])
+        self.open: dict[Span, Goal] = {}
+        """Those that have yet to be delivered, the oldest first."""
+        self.ages: dict[Span, int] = {}
+        """A lower number is an older goal."""
+        self.delivered = self.dealt = self.scope = ranges.union(done)
+        """Each includes the one before it. The scope has the items of all goals so far."""
+        self.size = ranges.size(self.scope)
+        self.undealt: deque[Span] = deque()
+        """The items of each goal that no node has been given yet."""
+        self.sound: Ranges = [] if sound_item is None else [(sound_item, sound_item + 1)]
+        self.needs_more = False
+        """The job waits for a further goal, however many are open: `fn` has returned for no item of these."""
+        self._in_order: list[Span] = []
+        self._serials = count()
+        for goal in goals:
+            self.add(goal)
+
+    @property
+    def is_plain(self) -> bool:
+        return self.whole in self.open
+
+    @property
+    def are_all_known(self) -> bool:
+        return self.size == self.count
+
+    @property
+    def are_met(self) -> bool:
+        return self.are_all_known and not self.open
+
+    def add(self, goal: Goal) -> None:
+        start, stop = span = goal.span
+        if not 0 <= start < stop <= self.count or first_span(start, stop, self.count, self.count) != span:
+            raise ValueError(f"the goal {span} is not a subtree of {self.count} items")
+        if ranges.intersect([span], self.scope):
+            raise ValueError(f"the goal {span} has items of an earlier one")
+        self.open[span], self.ages[span] = goal, next(self._serials)
+        self.scope, self.size, self.needs_more = ranges.union(self.scope, [span]), self.size + length(span), False
+        self.undealt.append(span)
+        insort(self._in_order, span)
+
+    def deal(self, most: int) -> Span:
+        """The next span, of at most so many items."""
+        start, stop = self.undealt.popleft()
+        span = first_span(start, stop, self.count, most)
+        if span[1] < stop:
+            self.undealt.appendleft((span[1], stop))
+        self.dealt = ranges.union(self.dealt, [span])
+        return span
+
+    def deliver(self, goal: Span) -> None:
+        del self.open[goal], self.ages[goal], self._in_order[bisect_left(self._in_order, goal)]
+        self.delivered = ranges.union(self.delivered, [goal])
+
+    def around(self, span: Span) -> Span:
+        """The open goal that it lies in."""
+        (goal,) = ranges.touching(self._in_order, span)
+        return goal
+
+    def touching(self, items: Ranges) -> list[Span]:
+        """The open goals that have any of them, in the items' order."""
+        return list(dict.fromkeys(goal for each in items for goal in ranges.touching(self._in_order, each)))
+
+    def by_age(self, items: Ranges) -> list[Ranges]:
+        """Those of each goal, the oldest first."""
+        return [ranges.intersect([goal], items) for goal in sorted(self.touching(items), key=self.ages.__getitem__)]
+
+    def parent(self, span: Span) -> Span | None:
+        """Nodes merge nothing above a goal."""
+        return None if span in self.open else parent(span, self.count)
