@@ -4,13 +4,15 @@ import argparse
 import time
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from random import Random
 
 from treefold._core.job.coordinator import Coordinator, Send
 from treefold._core.messages import NodeId, Status
+from treefold._core.tree import cover
 
 from .run import Run
-from .scenario import MB, JobSpec, NodeSpec, Scenario, item_costs
+from .scenario import MB, JobSpec, NodeSpec, Scenario, SectionsSpec, item_costs
 from .world import World
 
 LINK_RATE = 1.25e9
@@ -20,6 +22,13 @@ MEMORY = 1 << 38
 def healthy_job(nodes: int, workers: int, items: int, item_s: float, costs: str, seed: int = 0) -> Scenario:
     job = JobSpec(items, item_costs(Random(seed), items, item_s, costs), [4 * MB], 400 * MB)
     return Scenario(seed, [NodeSpec(workers, MEMORY)] * nodes, [job], LINK_RATE)
+
+
+def in_sections(scenario: Scenario, items: int, **options) -> Scenario:
+    """Of so many items each, or as it is with 0."""
+    job = scenario.jobs[0]
+    sections = SectionsSpec(list(cover(0, job.count, job.count, items)), **options) if items else None
+    return replace(scenario, jobs=[replace(job, sections=sections)])
 
 
 def driver_cost(scenario: Scenario, meter: Callable[[], float] = time.process_time) -> Counter[str]:
@@ -42,6 +51,9 @@ def driver_cost(scenario: Scenario, meter: Callable[[], float] = time.process_ti
             is_heartbeat, last_news[node] = last_news.get(node) == news, news
             totals["heartbeats" if is_heartbeat else "messages"] += 1
             metered("heartbeat cost" if is_heartbeat else "cost", super().heard, node, status, now)
+
+        def accepts(self, *args) -> bool:
+            return metered("cost", super().accepts, *args)
 
         def decide(self, now: float) -> list:
             commands = metered("cost", super().decide, now)
@@ -73,6 +85,7 @@ def main() -> None:
     parser.add_argument("--costs", choices=["even", "noisy", "clustered"], default="even")
     parser.add_argument("--item-s", type=float, default=0.1, help="what an item costs on average")
     parser.add_argument("--items", type=int, default=1_200_000, help="for balance, at 300 nodes of 32 workers")
+    parser.add_argument("--sections", type=int, default=0, help="for driver: at least so many")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     if options.table == "balance":
@@ -84,7 +97,8 @@ def main() -> None:
         return
     print("nodes  job s  messages  CPU s  heartbeats  their CPU s")
     for nodes in (10, 100, 300, 1000):
-        cost = driver_cost(healthy_job(nodes, 2, 100 * nodes, options.item_s, options.costs, options.seed))
+        job = healthy_job(nodes, 2, 100 * nodes, options.item_s, options.costs, options.seed)
+        cost = driver_cost(in_sections(job, options.sections and 100 * nodes // options.sections))
         print(
             f"{nodes:5} {cost['job_s']:6.1f} {cost['messages']:9} {cost['cost']:6.3f}"
             f" {cost['heartbeats']:11} {cost['heartbeat cost']:12.3f}"

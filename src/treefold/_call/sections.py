@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-from treefold._core.tree import Span, length
+from treefold._core.tree import Span
 from treefold._ops.fold import Folder
 from treefold._ops.thread_pools import in_one_thread
 from treefold._ops.trial import Operand, WithTrials

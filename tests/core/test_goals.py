@@ -1,0 +1,119 @@
+"""What sections cost and what they save, in the simulator. Its seeds check their invariants."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from simulator.run import Run
+from simulator.scale import healthy_job, in_sections
+from simulator.scenario import FIRST_WITH_SECTIONS, MB, Fault
+from simulator.seeds import try_seed
+from simulator.world import World
+from treefold import NoNodesLeft
+from treefold._core.job.coordinator import Coordinator
+from treefold._core.job.goals import Agenda, Goal, Goals
+from treefold._core.job.kinds import Kind
+from treefold._core.job.member import Member
+from treefold._core.job.pieces import Pieces
+from treefold._core.node.backlog import Backlog
+from treefold._core.node.shelf import Shelf
+from treefold._core.tree import parent
+
+
+def play(scenario, *faults, **job):
+    world = World(replace(scenario, jobs=[replace(scenario.jobs[0], **job)], faults=list(faults), heal_at=900))
+    world.run_jobs()
+    return world.ended["job0"], world.clock.now
+
+
+def items_mapped(run):
+    return sum(member.heard.work.items for member in run.coordinator.members.values())
+
+
+@pytest.mark.parametrize("first", range(FIRST_WITH_SECTIONS, FIRST_WITH_SECTIONS + 150, 25))
+def test_seeds_with_sections_keep_every_promise(first):
+    assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "bug", "verdict"),
+    [
+        (Backlog, "parent", lambda self, span: parent(span, self._count), "across an edge"),
+        (Shelf, "release", lambda self: None, "not released"),
+        (Shelf, "discard_released", lambda self, running: None, "not released"),
+        (Member, "release", lambda self, goal: None, "mapped again"),
+        (Pieces, "oldest_tiled", lambda self: max(self._tilings, default=None), "out of turn"),
+    ],
+)
+def test_a_planted_bug_is_caught(monkeypatch, owner, name, bug, verdict):
+    monkeypatch.setattr(owner, name, bug)
+    assert any(try_seed(FIRST_WITH_SECTIONS + seed).startswith(f"Violation: {verdict}") for seed in range(150))
+
+
+@pytest.mark.parametrize("span", [(1, 3), (0, 3), (8, 16), (4, 4), (-4, 0), (0, 8), (5, 6), (8, 10)])
+def test_a_goal_must_be_a_subtree_with_items_of_its_own(span):
+    goals = Goals(10, Agenda([Goal((4, 8))], [(9, 10)]))
+    with pytest.raises(ValueError, match="the goal"):
+        goals.add(Goal(span))
+    assert [*goals.open] == [(4, 8)]
+
+
+@pytest.mark.parametrize("costs", ["even", "noisy"])
+@pytest.mark.parametrize("nodes", [6, 8])
+def test_rounds_hide_behind_the_map(nodes, costs):
+    """Each takes 3.2 s, of a job of about 100."""
+    scenario = replace(healthy_job(nodes, 2, 1024, 1.3, costs), link_rate=125 * MB)
+    (_, plain_s), (run, seconds) = play(scenario), play(in_sections(scenario, 128))
+    assert seconds < 1.02 * plain_s
+    assert run.sections.rounds == run.spec.sections.spans and items_mapped(run) == 1024
+    assert min(run.sections.delivered_at.values()) < seconds / 4
+
+
+def test_a_loss_in_a_round_restarts_only_that_one_and_redoes_only_open_sections():
+    scenario = replace(in_sections(healthy_job(4, 2, 512, 1.0, "even"), 64), link_rate=125 * MB)
+    run, _ = play(scenario, Fault("kill", "round", 17, None, (2,), 0))
+    assert Counter(run.sections.rounds) - Counter(run.spec.sections.spans) == {(128, 192): 1}
+    assert 512 + 16 <= items_mapped(run) <= 512 + 32
+
+
+def test_a_loss_leaves_a_round_alone_in_which_the_node_has_no_part():
+    scenario = replace(in_sections(healthy_job(4, 2, 64, 10.0, "even"), 4), link_rate=125 * MB)
+    plays = [play(scenario, Fault("kill", "round", 1, None, (node,), 0))[0].sections.rounds for node in range(4)]
+    assert sorted(rounds.count(rounds[0]) for rounds in plays) == [1, 1, 2, 2]
+
+
+def test_a_job_ends_on_nodes_that_each_live_for_a_tenth_of_it():
+    kills = [Fault("kill", "map", 8 * turn, 0.5, (turn % 4,), 0) for turn in range(1, 110)]
+    _, seconds = play(in_sections(healthy_job(4, 2, 2048, 1.0, "even"), 32), *kills)
+    assert seconds < 800  # when the kills still go on
+
+
+def test_a_slow_node_does_not_hold_a_section_back_until_the_end():
+    scenario = in_sections(healthy_job(4, 2, 4096, 0.25, "even"), 256)
+    world = World(replace(scenario, heal_at=900))
+    world.machines[1].cpu_slowdown = 20
+    world.run_jobs()
+    assert world.sections["job0"].delivered_at[0, 256] < 40  # its share alone would take it 160 s
+
+
+def test_under_on_error_a_first_window_of_bad_items_does_not_end_the_job():
+    bad = dict.fromkeys(range(8), "crashes")
+    run, _ = play(in_sections(healthy_job(2, 2, 32, 0.1, "even"), 4, most_open=1), on_error=bad, partial_bytes=8)
+    assert run.coordinator.goals.are_met and run.bad_items == {*bad}
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_nodes_of_another_kind_do_not_finish_what_is_partly_delivered(monkeypatch, returns):
+    connected, end, errors = Coordinator.node_connected, Run.end, []
+
+    def connect(self, node, address, *facts, **options):
+        connected(self, node, address, *facts, **options, kind=Kind(True, address == "host0", address))
+
+    monkeypatch.setattr(Coordinator, "node_connected", connect)
+    monkeypatch.setattr(Run, "end", lambda run, outcome: errors.append(type(outcome)) or end(run, outcome))
+    monkeypatch.setattr("simulator.checks._is_justified", lambda *_: not returns)
+    kill = Fault("kill", "map", 10, 20 if returns else None, (0,), 0)
+    run, _ = play(in_sections(healthy_job(2, 2, 64, 1.0, "even"), 8), kill)
+    assert errors == [set if returns else NoNodesLeft]
+    assert {member.address for member in run.coordinator.members.values() if member.heard.work.items} == {"host0"}
