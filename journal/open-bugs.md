@@ -4,7 +4,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 
 | Scripts | Cause | Lead |
 |---|---|---|
-| `untraced_import_empties_a_file`, `untraced_import_keeps_its_lock` | Only a tracer sees compiled code and other programs, and the node forbids `ptrace`. | None known. [A trial in a fork](bugs/untraced-import-destroyed-files.md) did more harm than good. |
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
 | `unfilled_output_folder_differs` | [No rule can see it](what-no-rule-can-see.md). | None. |
 | `output_that_is_read_back_goes_astray` | Writing a file and reading it back is just what work space is for. | None. See [the attempts](bugs/cached-unique-name-meant-otherwise.md). |
@@ -43,14 +42,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
-| `new_worker_imports_another_value` | A module that only `fn` imports stays in its worker, whatever variable or file its top level has read. A later worker reads the new one. | [Three cures were tried](bugs/new-worker-imported-another-value.md): a new import in each job, a new worker after each import that reads, and a new worker once what it read has changed. The last gave a running job two imports' values, and was taken out. The old value may be gone from the file, so only a refusal could be right. |
-| `other_jobs_import_fails_a_pure_job` | Every job watches the modules that only workers import. When another job takes them for itself, that looks like a write. | Tried: mark everything anew at each change of jobs. That [took another job's writes silently](bugs/import-in-one-job-failed-another.md), and was taken out. |
-| `third_jobs_error_fails_a_pure_job` | After any job's task has raised, [no new module is trusted](bugs/import-in-one-job-failed-another.md). The last release was right. | None. Any task can have changed any such module. |
-| `caught_import_error_maps_items_twice` | A task in which [a second import has raised](bugs/second-call-had-two-copies-of-a-module.md) goes to a new worker, after it has run to its end. b040fc4 was right. | To keep the task's result was tried, and let `on_error` replace sound items. Not tried: end the worker at the failed import. What the item had done until then would still be repeated. |
-| `next_call_takes_an_unchecked_write` | A task that raises, or has `scratch=True`, is not checked for writes, so the module that it changed stays for later jobs. b040fc4 is wrong too. | Give the job all such modules after such a task. Not tried: they would be imported again, which has the bugs of the next three rows. |
-| `second_import_repeats_its_effects` | A module that only workers import goes with its job if it imports one of the caller's. What its import did to libraries stays. b040fc4 is wrong too. | A new worker for each such job. Not tried. |
-| `first_job_is_denied_a_new_worker` | A failed second import replaces the worker only for a job other than its first. b040fc4 is wrong too. | Replace it for that one as well, with a bound. Not tried. |
-| `jobs_at_once_get_a_worker_an_item` | Each change of job fails a second import, and replaces the worker. At b040fc4 the jobs failed. | Keep such jobs on different workers. Not tried. |
 | `brief_resets_keep_a_whole_result_from_arriving` | `resuming` gives up after a refused dial. The collector then drops what it has of a whole value, and the next round starts at byte 0. | Keep the part across rounds, with a proof that the bytes are the same. Not tried. |
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |
 | `absent_node_still_makes_maps_too_large` | If no node answers, a map is copied unless it [alone exceeds all of `--memory`](bugs/absent-node-made-a-map-too-large.md). A smaller one also marks its device as unshared. While the only node restarts, no memory is known. | Tried: go by the memory of the node that has gone. That [failed calls after a restart with more](bugs/gone-nodes-memory-limited-a-call.md), and was taken out. Not tried: wait for a node before packing a map. |
@@ -64,13 +55,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
-| `op_reaches_its_writer_through_a_field` | Compiled writes have to be foreseen, and the search does not open objects or nested tables. The last release did not try such an `op`. | [Wrappers, defaults and flat tables are followed](bugs/wrapper-hid-the-writes-of-op.md). To follow all that `op` can reach would refuse any that names the job's settings. Not tried. |
-| `unlisted_library_beside_a_file_is_refused` | A library counts as a writer [unless it is listed](bugs/value-that-names-a-file-was-refused.md). | List more. To trust all of them would run a compiled write twice. |
-| `timed_op_is_refused` | As the row above, for a library that a decorated helper uses. | The same. |
-| `settings_with_a_saver_refuse_a_pure_op` | [Any function in a table that `op` names](bugs/wrapper-hid-the-writes-of-op.md) counts as called. The last release was right. | Follow only the entries that its keys could select. Not tried. Without the rule, the trial ran on real files. |
 | `unused_packages_record_fails_the_call` | The caller reads every package's `RECORD` to find a module's owner. | Skip one that cannot be read, as a node does. Not tried. |
 | `kernel_that_adds_zeros_is_refused` | An image that is still zero passes for one that was not added to. | [To trust an `image +=` in the kernel lost shots](bugs/kernel-that-added-zeros-was-refused.md), and was taken out. |
-| `op_whose_class_can_read_hdf5_is_refused` | A compiled library's writes have to be [foreseen](bugs/op-near-files-was-not-tried.md), and `File` in any special method counts. So does pyarrow, if a value names a file. | Read the mode from the call. Not built: a wrong guess runs `op`'s writes twice, while the refusal names `check_op=False`. |
 | `generator_inside_a_cached_value_is_drained_again` | A generator has no pickle, so a mark takes it not to change. | [A cached value that is itself one](bugs/cached-generator-was-drained-again.md) is now refused. Not extended to those inside a value, since a library's object may advance one of its own on a read. Its frame's locals need not show a step. |
 | `cached_value_arrives_altered` | [An entry travels](bugs/cache-travelled-empty.md) by its library's pickle, and nothing shows whether the caller has changed it. b040fc4 computed it again, and was right here. | Tried, for values that are a library's objects: to compute them again mended the script, but lost the caller's change to a cached frame, 1 for 10. To do so and keep the worker's value only if both pickle alike mended it too, but every such loader then ran again: one that counts its loads was refused, and one that saves a random table overwrote the caller's file. Both were taken out. Left: a reducer for each kind, which would mend captured ones too. |
 | `cached_set_up_is_skipped` | [The entry travels](bugs/cache-travelled-empty.md), and the library's state does not. b040fc4 was right. | Tried: run it again in each worker if it drops the result of an installed package's function. That [lost data](bugs/cached-set-up-of-a-library-was-skipped.md), and was taken out. Not tried: run it with writes refused, and keep the caller's value if it fails. |

@@ -6,7 +6,8 @@ import platform
 import struct
 import sys
 
-NO_PTRACE = [sys.executable, "-P", __file__]
+NOT_VOUCHED_FOR = [sys.executable, "-P", __file__]
+NO_PTRACE = [*NOT_VOUCHED_FOR, "env", "TREEFOLD_NO_GUARD=1"]
 
 
 def forbid():

@@ -5,4 +5,4 @@
 - **Cause:** The trial spared only writes to `__pycache__`.
 - **Fix:** It spares those that numba's caching module makes.
 - **Cost:** None known.
-- **Test:** `tests/usercode/test_trial_of_op.py::test_numbas_cache_is_no_write_of_ops`
+- **Test:** `tests/usercode/test_write_guard.py::test_numbas_cache_is_no_write_of_ops`

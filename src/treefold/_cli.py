@@ -18,6 +18,7 @@ from treefold._errors import JobError
 from treefold._launch import supervised
 from treefold._launch.key import find_key
 from treefold._launch.resources import available_cores, available_memory
+from treefold._platform import NO_GUARD
 from treefold._sizes import format_size, parse_size
 from treefold._wire.addresses import port_range
 
@@ -30,6 +31,8 @@ _STATUS_TIMEOUT_S = 5
 def main(argv: Sequence[str] | None = None) -> int:
     argv = sys.argv[1:] if argv is None else list(argv)
     args = _parser(with_demo_options=argv[:1] == ["demo"]).parse_args(argv)
+    if getattr(args, "no_guard", False):
+        os.environ[NO_GUARD] = "1"
     try:
         return int(args.run(args))
     except (JobError, OSError, ValueError) as error:
@@ -67,7 +70,7 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
         "--rack", default="", metavar="NAME", help="the same for all nodes that share an uplink; default: Slurm's"
     )
     node.add_argument("--supervised", action="store_true", help=argparse.SUPPRESS)
-    _add_size_options(node)
+    _add_node_options(node)
     node.set_defaults(run=_node)
 
     status = command("status", "show a cluster's nodes and jobs")
@@ -98,7 +101,7 @@ def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
     where = parser.add_mutually_exclusive_group()
     where.add_argument("--nodes", type=_count, metavar="N", help="start N nodes on this machine, which share it")
     where.add_argument("--hosts", type=Path, metavar="FILE", help="start a node on each host in FILE")
-    _add_size_options(parser)
+    _add_node_options(parser)
     how = parser.add_mutually_exclusive_group()
     how.add_argument("--ssh", type=shlex.split, metavar="COMMAND", help='such as "ssh -i key"; default: ssh')
     how.add_argument(
@@ -108,13 +111,18 @@ def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--python", metavar="PATH", help="Python on the other machines; default: this one's path")
 
 
-def _add_size_options(parser: argparse.ArgumentParser) -> None:
+def _add_node_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--workers", type=_count, metavar="N", help="for each node; default: one for each core")
     parser.add_argument(
         "--memory",
         type=_size,
         metavar="SIZE",
         help="for each node, such as 8GB; default: all that it may use",
+    )
+    parser.add_argument(
+        "--no-guard",
+        action="store_true",
+        help=f"where ptrace is forbidden, vouch that code which workers repeat changes no files; or set {NO_GUARD}=1",
     )
 
 

@@ -1,6 +1,5 @@
 """While `fn` imports a module of the caller's, its other threads keep the job's globals."""
 
-import pytest
 from program_tables import table
 
 import treefold
@@ -75,12 +74,7 @@ def program(top="", bottom="", load="importlib.import_module(name).Step()", name
     }
 )
 def test_a_daemon_thread_never_reads_the_imports_values(check, program):
-    try:
-        check.same(program)
-    except AttributeError as error:
-        if "cfg.get('scales')" in program.text and "partially initialized module 'plugin'" in str(error):
-            pytest.xfail("a known bug: journal/bugs/late-global-needed-a-half-imported-module.md")
-        raise
+    check.same(program)
 
 
 @table(

@@ -25,7 +25,7 @@ from tests.no_ptrace import NO_PTRACE
 from tests.usercode.test_kinds_of_nodes import nodes
 from treefold._core.node.ledger import WORKER_BYTES
 from treefold._environment import VARIABLES_AT_START
-from treefold._worker import import_guard, landlock
+from treefold._worker import import_guard
 
 PRELUDE = """
 import bz2, ctypes, io, logging.handlers, os, pathlib, shutil, sqlite3, subprocess, threading
@@ -187,7 +187,7 @@ def test_any_other_damage_is_refused_by_the_files_name(cluster, module, tmp_path
     assert contents() == before
 
 
-NEED_A_TRACER = ("a program writes in place", "a program gives up its lock", "a program's own file")
+NEED_A_TRACER = ("a program writes in place", "a program gives up its lock")
 
 
 @pytest.fixture(scope="module")
@@ -234,8 +234,6 @@ def test_compiled_code_may_add_to_a_log_and_the_import_leaves_no_thread_traced(o
 
 @pytest.mark.parametrize("start", ["os.system({!r})", "subprocess.run({!r}, shell=True)"])
 def test_a_program_that_the_import_starts_can_remove_and_empty_nothing(cluster, module, start):
-    if landlock.version() < 3:
-        pytest.skip("needs Landlock as Linux 6.2 has it")
     loaded, before = import_and_save(module, start.format("(rm -f a; echo >b) 2>/dev/null"))
     assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
     assert contents() == before
@@ -249,19 +247,11 @@ def test_a_program_that_the_import_starts_keeps_a_lock_file_that_was_there(clust
     assert contents() == {Path("uv.lock"): b"pins"}
 
 
-def test_without_a_tracer_landlock_keeps_a_program_from_removing_and_emptying(tmp_path):
-    if landlock.version() < 3:
-        pytest.skip("needs Landlock as Linux 6.2 has it")
-    (tmp_path / "a").write_text("results")
-    guard = import_guard.Guard("")
-    guard.free_folders = []
-    import_guard._start(guard, subprocess.call, "exec 2>/dev/null; rm -f a; echo >a", shell=True, cwd=tmp_path)
-    assert (tmp_path / "a").read_text() == "results"
-
-
+@pytest.mark.parametrize("journal", ["delete", "wal"])
 @pytest.mark.parametrize("statement", ["create table if not exists picks (shot)", "delete from picks"])
-def test_a_database_is_only_read(cluster, module, statement):
+def test_a_database_is_only_read(cluster, module, statement, journal):
     with closing(sqlite3.connect("picks.db", isolation_level=None)) as database:
+        database.execute(f"pragma journal_mode = {journal}")
         database.execute("create table picks (shot)")
         loaded = module(f"db = sqlite3.connect('picks.db'); db.execute({statement!r}); db.commit(); db.close()")
         database.execute("insert into picks values (7)")
@@ -285,6 +275,17 @@ def test_so_is_a_store_that_pytables_opens_for_updating(cluster, module, step):
             cluster.map_reduce(loaded.shoot, operator.add, range(8))
     else:
         assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+    assert contents() == before
+
+
+@pytest.mark.parametrize("step", ["file['shots'][0]", "file['shots'][0] = 0"])
+def test_h5py_writes_to_any_store_that_it_opens_for_updating(cluster, module, step):
+    with pytest.importorskip("h5py").File("survey.h5", "w") as file:
+        file["shots"] = [7]
+    loaded = module(f"import h5py\nwith h5py.File('survey.h5', 'a') as file: {step}\ndel file")
+    before = contents()
+    with pytest.raises(treefold.JobError, match=r"survey\.h5"):
+        cluster.map_reduce(loaded.shoot, operator.add, range(8))
     assert contents() == before
 
 

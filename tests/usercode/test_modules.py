@@ -290,6 +290,7 @@ def test_a_functools_cache_is_filled_once_in_each_worker_and_job(cluster, write_
 @pytest.mark.parametrize("captured", ["global", "closure"])
 def test_a_library_that_keeps_an_import_error_does_not_cost_a_warm_worker(one_worker, write_module, captured):
     write_module("optional.py", "try:\n    import not_installed\nexcept ImportError as error:\n    REASON = error")
+    importlib.import_module("optional")
     script = {"__name__": "__main__", "model": np.ones(100_000)}
     exec("def fn(i):\n    import optional\n    return model[i]", script)
     model = script["model"]
@@ -370,7 +371,8 @@ def test_each_call_has_one_copy_of_modules_that_only_workers_import(write_module
     write_module(f"{outer.replace('.', '/')}.py", statement)
     speeds = importlib.import_module("speeds")
     with treefold.Cluster.local(nodes=1, workers=1) as cluster:
-        for speeds.P in 1, 2, 3:
+        speeds.P = 1
+        for _ in range(3):
             assert cluster.map_reduce(fn, max, range(2)) == (True, speeds.P)
 
 

@@ -10,16 +10,22 @@ from treefold import _appending
 from treefold._call.builds import CallsBuilds
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
 from treefold._call.late_files import LateFiles
+from treefold._errors import NotSerializable
 from treefold._pack.code import Part, Shipment
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.modules import catalogue
-from treefold._pack.packages import Builds
+from treefold._pack.packages import Builds, is_user_module
 from treefold._pack.packet import Packet, to_message
-from treefold._pack.reach import Reach
+from treefold._pack.pickling import Call
+from treefold._pack.reach import Reach, label
 from treefold._pack.settings import capture_variables, differing_variables
 from treefold._pack.working_folder import find
+from treefold._partials.plain_data import PlainData
 from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
+
+_first_imports: dict[bytes, tuple[tuple[str, bytes], ...]] = {}
+"""For all calls, since a loop's import would have lasted as long as this process."""
 
 
 class LaterPart(NamedTuple):
@@ -55,6 +61,7 @@ class Answers:
         self._shipment, self._first_later_part = shipment, parts
         self._known = len(shipment.reach.modules), len(shipment.reach.strings)
         self._later_parts: list[list[memoryview]] = []
+        self._loaded_modules, self._importing_parts = {*shipment.reach.loaded_modules}, set[int]()
         self.files = LateFiles(first_files)
         self._bundles: dict[str, list[int]] = {}
         self.at_submit: GlobalsAtSubmit | None = None
@@ -97,6 +104,9 @@ class Answers:
         self._shipment.reach.strings.add(name)  # A checkpoint then depends on it.
         return (capture_variables([name]).get(name),)
 
+    def first_import(self, source: bytes, digests: tuple[tuple[str, bytes], ...]) -> str:
+        """For a module that only workers import: a variable to which its first import gave another value, or ""."""
+        return min(dict({*_first_imports.setdefault(source, digests)} ^ {*digests}), default="")
     def other_variables(self, theirs: tuple[tuple[str, bytes], ...]) -> set[str]:
         return differing_variables(dict(theirs))
 
@@ -107,11 +117,23 @@ class Answers:
             reach.add_space(held := reach.spaces.get(space) or globals_of(sys.modules[str(space)]))
             names = [name] if name else list(reach.read(space, held))
             for _, each, value in reach.unsent(space, names):
-                stays_here = not name and _is_large(value) and not _is_picked_by_its_type(value, reach)
+                if type(value) is Call and not name and _asks_for_types(reach):
+                    raise NotSerializable(
+                        f"the job lists a module's globals and uses `type`, but `submit` took no copy of "
+                        f"`{label(space, each)}`, which no code names. Name it in fn."
+                    )
+                stays_here = not name and _is_large(value) and not _asks_for_types(reach)
                 reach.pending.append((space, each, left_out(space, each, value) if stays_here else value))
                 if name and _is_large(value):
                     self._late.names = self._asked = [*self._asked, (space, name)]
         return self.send_news(reopens=bool(name)), names
+
+    def copy_for_an_import(self, space: Space, name: str, part: int) -> list[Any]:
+        """A global's value if it is plain data, and that part may need the module which the worker is importing."""
+        reach = self._shipment.reach
+        if part not in self._importing_parts or (space, name) not in reach.sent:
+            return []
+        return [value] if PlainData(value := reach.value_of(space, name)).is_plain else []
 
     def send_news(self, *, reopens: bool = True) -> int:
         """Make a later part of what has come into reach, if anything has. It gives the number of parts."""
@@ -120,6 +142,9 @@ class Answers:
         if reach.pending or self._known != (len(reach.modules), len(reach.strings)):
             part = self._shipment.add({}, lenient=True, reopens=reopens)
             reach = self._shipment.reach
+            if any(map(is_user_module, reach.loaded_modules - self._loaded_modules)):
+                self._importing_parts.add(self.parts(0))
+            self._loaded_modules = {*reach.loaded_modules}
             self._known = len(reach.modules), len(reach.strings)
             files = self.files.numbers_for(catalogue.bundle(reach.modules))
             extras = files, capture_variables(reach.strings), self.calls_builds.callers(reach.modules)
@@ -140,11 +165,9 @@ class Answers:
         return self._first_later_part + len(self._later_parts)
 
 
-def _is_picked_by_its_type(value: Any, reach: Reach) -> bool:
-    """A stand-in can pass for it with `isinstance`, but not in `type(each) is np.ndarray`."""
-    asking = (mentions(code) for _, code in reach.visited if "type" in mentions(code).globals)
-    listing = (each for each in asking if not each.names.isdisjoint(("vars", "globals", "__dict__", "getmembers")))
-    return any(type(value).__name__ in each.names | each.strings for each in listing)
+def _asks_for_types(reach: Reach) -> bool:
+    """A stand-in can pass for a large global with `isinstance`, but not in `type(each) is np.ndarray`."""
+    return any("type" in mentions(code).globals for _, code in reach.visited)
 
 
 def _is_large(value: Any) -> bool:

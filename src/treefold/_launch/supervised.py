@@ -13,6 +13,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from treefold._launch.slurm_job import Machine, Share, own_machine
+from treefold._platform import NO_GUARD
 
 # A node does no linear algebra, and the pools that numpy would start for it cost start-up time and threads.
 SINGLE_THREADED = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
@@ -47,6 +48,8 @@ class NodeOptions(NamedTuple):
             command += ["--workers", str(workers)]
         if self.memory_bytes is not None:
             command += ["--memory", str(self.memory_bytes)]
+        if os.environ.get(NO_GUARD) == "1":  # ssh passes no variables on.
+            command += ["--no-guard"]
         return command
 
 

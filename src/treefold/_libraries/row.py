@@ -23,18 +23,6 @@ class WorkerFacts(NamedTuple):
     """It puts those of these names that exist into the globals of the user's functions that are running."""
 
 
-class FileGuard(NamedTuple):
-    """It keeps a worker's import of a user's module from damaging files. At other times it does nothing."""
-
-    before_emptying: Callable[[Any], None]
-    must_only_read: Callable[[Any], bool]
-    """These two take a path. The second is for a file that is to be opened for updating."""
-    is_importing: Callable[[], bool]
-    after_the_import: Callable[[Callable[[], None]], object]
-    spare: Callable[..., None]
-    """It takes the paths of files that a library may have to write in order to read them."""
-
-
 class GlobalGenerator(NamedTuple):
     modules: list[Any]
     """Those that offer the function that seeds it."""
@@ -112,8 +100,6 @@ class Library(NamedTuple):
     """Its generators that change nothing and never refill what they have yielded, so their items need no copies."""
     on_import: Callable[[Any, WorkerFacts], None] | None = None
     """It adapts the module to a worker."""
-    guard_files: Callable[[Any, FileGuard], None] | None = None
-    """For one that opens files in compiled code: it makes the module ask first."""
     global_generator: Callable[[Any], Mapping[str, GlobalGenerator]] | None = None
     """Its global generators, by the name of the module that a user draws from."""
     compiled_generators: Callable[[Any], CompiledGenerators] | None = None

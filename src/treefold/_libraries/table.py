@@ -12,14 +12,6 @@ from treefold._libraries import stores
 from treefold._libraries.c_libraries import reopen_function, reopen_library
 from treefold._libraries.cachetools import reduce_cached_method
 from treefold._libraries.cffi import redeclare, reopen_cffi_function, reopen_cffi_library
-from treefold._libraries.compiled_files import (
-    guard_h5py,
-    guard_netcdf,
-    guard_polars,
-    guard_pytables,
-    guard_segyio,
-    guard_sqlite,
-)
 from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array, view_of_cupy_array
 from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
@@ -266,7 +258,7 @@ TABLE = {
     "tarfile": Library(lazy={"TarFile": archive_on_disk}),
     "wave": Library(lazy={"Wave_write": archive_on_disk}),
     "tifffile": Library(lazy={"TiffFile": never_written}),
-    "tables": Library(lazy={"File": never_written}, guard_files=guard_pytables),
+    "tables": Library(lazy={"File": never_written}),
     "astropy": Library(lazy={"HDUList": units_of_a_fits_file}),
     "pint": Library(lazy_fields={"GenericPlainRegistry": ["_units", "_units_casei"]}),  # It adds prefixed units.
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
@@ -379,10 +371,9 @@ TABLE = {
         base_reducers={"ObjectID": refuse_hdf5_identifier},
         handles=dict.fromkeys(("File", "Group", "Dataset"), reopen_hdf5) | {"AttributeManager": reopen_hdf5_attributes},
         on_import=adapt_h5py,
-        guard_files=guard_h5py,
         extensions=hdf5_filters,
     ),
-    "segyio": Library(lazy={"SegyFile": never_written}, on_import=adapt_segyio, guard_files=guard_segyio),
+    "segyio": Library(lazy={"SegyFile": never_written}, on_import=adapt_segyio),
     "_segyio": Library(handles={"segyfd": reopen_segy}),
     "ctypes": Library(handles={"CDLL": reopen_library, "PyDLL": reopen_library, "_FuncPtr": reopen_function}),
     "cffi": Library(
@@ -392,12 +383,7 @@ TABLE = {
     "_cffi_backend": Library(handles={"_CDataBase": reopen_cffi_function}),
     "concurrent": Library(lazy={"Executor": never_written}),
     "logging": Library(fixed_classes=("Logger",)),
-    "polars": Library(
-        reducers={"DataFrame": reduce_polars_frame, "Series": reduce_polars_series}, guard_files=guard_polars
-    ),
-    "sqlite3": Library(guard_files=guard_sqlite),
-    "netCDF4": Library(
-        handles=dict.fromkeys(("Dataset", "Group", "Variable"), reopen_netcdf), guard_files=guard_netcdf
-    ),
+    "polars": Library(reducers={"DataFrame": reduce_polars_frame, "Series": reduce_polars_series}),
+    "netCDF4": Library(handles=dict.fromkeys(("Dataset", "Group", "Variable"), reopen_netcdf)),
 }
 _KERNEL_FINDERS = [row.recipe_of for row in TABLE.values() if row.recipe_of]

@@ -3,32 +3,14 @@
 import sys
 from typing import Any
 
-ONLY_BY_NAME = frozenset(
-    {"numpy", "scipy", "pandas", "polars", "xarray", "torch", "jax", "sklearn", "numba", "numexpr", "treefold"}
-    | {"astropy", "PIL", "pydantic", "pydantic_core", "attr", "attrs", "tqdm", "pint", "uncertainties", "sympy"}
-    | {"mpmath", "networkx", "shapely", "dateutil", "pytz", "cftime", "sortedcontainers", "jaxlib"}
-    | {"awkward", "awkward_cpp", "hist", "boost_histogram"}
-)
-"""These do so only in the functions of `WRITERS`, or as `BY_WRITE` says."""
-BY_WRITE = frozenset({"astropy"})
-"""Their functions that are named for writing can use h5py or pyarrow."""
-READING = "xarray.backends"
-"""The objects of these modules hold files of other libraries, and only the functions of `WRITERS` write to those."""
-CACHING = "numba.core.caching"
-"""It saves what has been compiled, in any folder."""
-WRITERS = frozenset(
-    {"HDFStore", "to_hdf", "to_netcdf", "to_zarr", "to_parquet", "to_feather"}
-    | {f"{verb}_{form}" for verb in ("write", "sink") for form in ("csv", "parquet", "ipc", "ndjson")}
-)
-OPENERS = frozenset({"open", "save", "File", "Dataset"})
-"""What other libraries call the functions that do."""
 TO_OPEN_FILES = frozenset(
     {"write", "writev", "pwrite", "writelines", "writerow", "writerows", "writestr", "write_table"}
     | {"dump", "create_dataset"}
 )
 """These may as well write to a pipe, a socket or memory."""
 SAVERS = (
-    WRITERS
+    frozenset({"HDFStore", "to_hdf", "to_netcdf", "to_zarr", "to_parquet", "to_feather"})
+    | {f"{verb}_{form}" for verb in ("write", "sink") for form in ("csv", "parquet", "ipc", "ndjson")}
     | {"save", "savez", "savez_compressed", "savetxt", "savemat", "savefig", "tofile", "writeto"}
     | {"write_text", "write_bytes", "to_csv", "to_json", "to_pickle"}
 )

@@ -104,6 +104,8 @@ class Damage:
 
     def _written(self, thread: int, call: str, arguments: Sequence[int]) -> str:
         path = path_of(thread, descriptor := descriptor_in(call, arguments))
+        if path.endswith("-wal") and call in WRITES and self._sizes.get(database := path.removesuffix("-wal")):
+            return database  # What is added to SQLite's log changes the database.
         if not (size := self._sizes.get(path)) or path in self._own:
             return ""
         if call == "mmap":  # Processes share memory by /dev/shm.

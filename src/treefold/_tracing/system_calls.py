@@ -118,7 +118,20 @@ def install_filter(machine: Machine) -> None:
         elif name == "recvmsg":
             then = [(load, 0, 0, 16 + 8 * 2), (has_bits, 1, 0, WAIT_FOR_ALL), (give, 0, 0, allow), *then]
         steps += [(equals, 0, len(then), number), *then]
-    steps.append((give, 0, 0, allow))
+    _install(machine, [*steps, (give, 0, 0, allow)])
+
+
+def forbid_removals() -> None:
+    """From now on this process can remove or rename no file. It takes no tracer."""
+    machine, load, equals, give, allow, fail = MACHINES[os.uname().machine], 0x20, 0x15, 0x06, 0x7FFF0000, 0x50000
+    steps = [(load, 0, 0, 0)]
+    for number, name in _numbers(machine, _NAME_FILES).items():
+        if name.startswith(("unlink", "rmdir", "rename", "truncate")):
+            steps += [(equals, 0, 1, number), (give, 0, 0, fail | errno.EACCES)]
+    _install(machine, [*steps, (give, 0, 0, allow)])
+
+
+def _install(machine: Machine, steps: list[tuple[int, int, int, int]]) -> None:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
     _libc.prctl(_PR_SET_NO_NEW_PRIVS, _long(1), _long(0), _long(0), _long(0))

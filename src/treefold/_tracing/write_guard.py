@@ -32,8 +32,8 @@ def refuse_unless_vouched_for(what: str, why: object, remedy: str = "") -> None:
     if os.environ.get(NO_GUARD) != "1":
         raise Unguarded(
             f"{what}, and nothing here can keep that from changing your files ({why}). {remedy}If it changes "
-            f"none, set {NO_GUARD}=1 for a script that starts its own nodes, or start the nodes with --no-guard."
-        )
+            f"none, set {NO_GUARD}=1 before the script starts or, for a cluster, start its nodes with --no-guard."
+        ) from None
 
 
 @around_users_code
@@ -51,9 +51,8 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
         temp_folders = [tempfile.tempdir or "/tmp", os.fsdecode(VARIABLES_AT_START.get(b"TMPDIR") or b"/tmp")]
         outer = [tracing.ask("guard", (key, AnyWrite, variables, temp_folders, _logs()))]
     except OSError as error:
-        why = str(error)
+        refuse_unless_vouched_for(what, error, remedy)
     if not outer:
-        refuse_unless_vouched_for(what, why, remedy)
         yield
         return
     try:

@@ -21,10 +21,9 @@ from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit, callers_globals
 from treefold._python.objects import ATOMS, needs_a_token
-from treefold._worker import generators, import_guard, leftovers
 from treefold._worker.fills import FillLog
-from treefold._worker.namespaces import Namespaces
 from treefold._worker.repeated_calls import RepeatedCalls
+from treefold._worker import generators, import_guard
 
 _FRAMES_OF_A_FILL = 2 if sys.version_info >= (3, 12) else 3
 """Python 3.11 also counts the call of an object."""
@@ -243,8 +242,6 @@ def _read_property(owner: Any, get: Callable[[], Any]) -> Any:
 def _function_filled(cache: Any, value: Any) -> None:
     if CachedValues.current:
         CachedValues.current.function_filled(cache, value)
-    if (job := Namespaces.current) and job.is_in_a_workers_own_module(f"{cache.__module__}."):
-        leftovers.serve_no_other_job()  # The entry lasts one job, and a module may not bear a second import.
 
 
 def install() -> None:

@@ -23,7 +23,8 @@ from treefold._pack.packages import is_library_module, top_of
 from treefold._python import collector
 from treefold._python.finalizers import has_users_finalizer, is_finalized
 from treefold._python.frames import callers
-from treefold._worker import files, import_guard, landlock, leftovers
+from treefold._tracing.system_calls import forbid_removals
+from treefold._worker import files, import_guard, leftovers
 
 _EXIT_S, _MOST_PARTS = 10, 64
 _CODE = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType)
@@ -78,7 +79,8 @@ def run_those_of_compiled_code() -> None:
             try:
                 signal.signal(signal.SIGALRM, signal.SIG_DFL)
                 signal.alarm(_EXIT_S)
-                landlock.restrict_this_thread(())
+                with contextlib.suppress(OSError, KeyError):  # The output must be finished on any system.
+                    forbid_removals()
                 exit_as_c_does()
             finally:
                 os._exit(1)

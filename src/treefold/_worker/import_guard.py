@@ -1,7 +1,7 @@
 """A worker's import of a user's module leaves the files that exist as they are.
 
 Wrappers skip what the caller's import has done already. Python's audit hook sees whatever gets past those, and refuses.
-So does a tracer, for compiled code and other programs. Where the kernel forbids one, some libraries are still asked.
+So does a tracer, for compiled code and other programs. Without one, the import itself is refused.
 """
 
 import contextlib
@@ -24,14 +24,13 @@ from treefold import _appending
 from treefold._errors import JobError
 from treefold._file_stamps import times_at
 from treefold._libc import memfd_create
-from treefold._libraries.row import FileGuard
 from treefold._pack.packages import is_library_module, top_of
 from treefold._python.frames import callers
 from treefold._supervision.tempfolder import devitos_caches
 from treefold._tracing import tracing
 from treefold._tracing.damage import Damage, is_precious
 from treefold._tracing.tracer import Orders
-from treefold._worker import landlock
+from treefold._tracing.write_guard import refuse_unless_vouched_for
 
 _REMEDY = 'Each worker imports it again, so do that in a function, or under `if __name__ == "__main__":`.'
 _PATH_EVENTS = {"os.remove": ((0, 1),), "os.rename": ((0, 2), (1, 3)), "os.truncate": ((0, None),)}
@@ -98,9 +97,8 @@ class Guard:
         self._unwritable: set[int] = set()
         caches = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
         folders = ("/proc", "/sys", caches, tempfile.gettempdir())
-        self.free_folders = [*map(os.path.realpath, folders)]
         self._free_starts = (
-            *(f"{each}/" for each in self.free_folders),
+            *(f"{os.path.realpath(each)}/" for each in folders),
             *devitos_caches(os.path.realpath(nodes_temp_folder)),
         )
         self._made: set[str] = set()
@@ -119,10 +117,11 @@ class Guard:
 
     def start_tracing(self) -> Orders | None:
         """Gives the orders that this thread had."""
+        outer: Orders | None = None
         try:
-            outer: Orders | None = tracing.ask("guard", (self._key, Damage, self._free_starts))
-        except OSError:
-            return None
+            outer = tracing.ask("guard", (self._key, Damage, self._free_starts))
+        except OSError as error:
+            refuse_unless_vouched_for(f"each worker has to import `{self.module}`", error)
         return outer
 
     def stop_tracing(self, outer: Orders | None) -> None:
@@ -214,8 +213,9 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
     before, guard.module, guard.is_callers = (guard.module, guard.is_callers), module, is_callers
     try:
         with contextlib.nullcontext() if guard is outer else _with_private_maps():
-            orders = guard.start_tracing()
+            orders = None
             try:
+                orders = guard.start_tracing()
                 yield
             finally:
                 if guard is outer:
@@ -275,30 +275,6 @@ def _check_is_not_stale(path: str) -> None:
             _unwritten[path] = entry
             raise JobError(f"a worker's import of `{module}` may not write {path} anew. Import it before the call.")
         os.close(written)
-
-
-def _before_emptying(path: Any) -> None:
-    if (guard := current()) and isinstance(path, str | bytes | os.PathLike):
-        guard.note_made(real := os.path.realpath(os.fsdecode(path)))
-        if guard.is_precious(real):
-            guard.refuse(real)
-
-
-def _must_only_read(path: Any) -> bool:
-    if not ((guard := current()) and isinstance(path, str | bytes | os.PathLike)):
-        return False
-    if is_held := guard.is_precious(real := os.path.realpath(os.fsdecode(path))):
-        guard.held.append(real)
-    return is_held
-
-
-FOR_LIBRARIES = FileGuard(
-    _before_emptying,
-    _must_only_read,
-    lambda: under_way() is not None,
-    lambda action: _guards[threading.current_thread()].afterwards.callback(action),
-    lambda *paths: tracing.tell_if_traced("spare", *map(os.path.realpath, paths)),
-)
 
 
 def open_file(guard: Guard, real_open: Callable[..., Any], file: Any, mode: str, *rest: Any, **options: Any) -> Any:
@@ -405,9 +381,7 @@ def _rename(guard: Guard, rename: Callable[..., None], src: Any, dst: Any, **fol
 def _start(guard: Guard, start: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
     guard.held.append("any file through a program that it starts")
     with tracing.starting_a_traced_program():
-        if tracing.is_guarded():  # Landlock would not let it remove even its own files, such as git's lock.
-            return start(*arguments, **options)
-        return landlock.confined(functools.partial(start, *arguments, **options), guard.free_folders)
+        return start(*arguments, **options)
 
 
 _os_open, _mmap = os.open, mmap.mmap

@@ -20,9 +20,8 @@ from treefold._pack.modules import ModuleFile
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._pack.settings import LIBRARIES, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
-from treefold._python.mentions import mentions
 from treefold._tracing import tracing
-from treefold._worker import builds, files, generators, import_guard, leftovers, namespaces, second_imports
+from treefold._worker import builds, files, generators, import_checks, import_guard, leftovers, namespaces
 from treefold._worker.callers_folders import CallersFolders
 
 
@@ -58,8 +57,9 @@ class _SentTextLoader(importlib.abc.SourceLoader):
             else:
                 super().exec_module(module)
         if not (self._file.is_loaded or self._file.is_compiled):
-            code = self.source_to_code(self._file.content, self._path)
-            namespaces.note_workers_own(module, mentions(code, False).absolute_imports(module.__package__))
+            source = os.fsencode(f"{module.__name__} {self._file.path} ") + self._file.content
+            with import_checks.noting_a_refusal():
+                import_checks.compare_with_the_first(module, source, namespaces.note_workers_own(module))
 
 
 @contextlib.contextmanager
@@ -67,6 +67,7 @@ def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
     """An import that another leads to may set things up for that one, so only the outermost is undone."""
     outer = import_guard.of_this_thread()
     with contextlib.ExitStack() as stack:
+        stack.enter_context(import_checks.noting_a_refusal())
         if not (outer and outer.is_callers):
             stack.enter_context(
                 (leftovers.undoing_changes if is_callers else leftovers.noting_changes)(finder.settings)
@@ -77,7 +78,7 @@ def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
             stack.enter_context(namespaces.importing(module))
             stack.enter_context(generators.not_counted())
         else:
-            stack.enter_context(second_imports.noting(module.__name__))
+            leftovers.serve_no_other_job()
         with import_guard.protected(module.__name__, finder.nodes_temp_folder, files.flush_all, is_callers=is_callers):
             yield
 
@@ -165,8 +166,6 @@ class _Finder(importlib.abc.MetaPathFinder):
             row.on_import(
                 sys.modules[name], WorkerFacts(self.nodes_temp_folder, self._is_as_sent, namespaces.fetch_for_callers)
             )
-        if row.guard_files:
-            row.guard_files(sys.modules[name], import_guard.FOR_LIBRARIES)
 
     def _is_as_sent(self, path: str) -> bool:
         sent = [file for file in self._files.values() if file.path == path]
@@ -175,7 +174,7 @@ class _Finder(importlib.abc.MetaPathFinder):
 
 _SET_UP = {
     *LIBRARIES,
-    *(name for name, row in TABLE.items() if row.on_import or row.guard_files),
+    *(name for name, row in TABLE.items() if row.on_import),
     *(name for name, row in TABLE.items() if row.global_generator or row.compiled_generators),
 }
 finder = _Finder()

@@ -54,7 +54,7 @@ from treefold._worker.handles import Handles
 from treefold._worker.importer import finder
 from treefold._worker.inputs import FileRange, Inputs
 from treefold._worker.looks import Looks
-from treefold._worker.namespaces import Namespaces, is_in_an_import
+from treefold._worker.namespaces import ABSENT, Namespaces, is_in_an_import
 from treefold._worker.page_overlaps import shared_among
 from treefold._worker.page_writes import PageWrites
 from treefold._worker.reducers import Reducers
@@ -111,6 +111,7 @@ class LoadedJob(Originals):
         self._parts, self.roots = 0, dict[str, Any]()
         self._own_ids = 0, set[int]()
         self._asked: set[object] = set()
+        self._imports_copies: dict[tuple[Space, str], Any] = {}
         self._bundles: set[int] = set()
         self._pid, self._names = os.getpid(), dict[Space, list[str]]()
         self._page: Sequence[Any] = ()
@@ -362,19 +363,31 @@ class LoadedJob(Originals):
         add_bundles([each for each in numbers if each not in self._bundles], self._ask)
         self._bundles.update(numbers)
 
-    def _fetch_global(self, space: Space, name: str | None) -> None:
+    def _fetch_global(self, space: Space, name: str | None) -> Any:
+        """It goes into its namespace. Only an import that cannot wait for that is given a copy of its own."""
         for each in self._names.get(space, ()) if os.getpid() != self._pid else ():
             if name in (None, each) and each not in self.namespace(space):
                 raise NotSerializable(f"a forked child used `{label(space, each)}`. {_FORKED}")
         parts, names = self._ask_once("globals", space, name) or (0, [])
         while name and is_in_an_import() and self._parts < parts:
+            # Parts load in one order, and one that another worker has asked for may need the half-imported module.
             if name in self.namespace(space):
-                return  # The parts that other workers have asked for since may need the module that is being imported.
-            self._load_later_parts(self._parts + 1)
+                return ABSENT
+            for value in self._ask("copy_for_an_import", space, name, self._parts)[0]:
+                self._asked.discard(("globals", space, name))
+                return self._imports_copies.setdefault((space, name), value)
+            try:
+                self._load_later_parts(self._parts + 1)
+            except AttributeError as error:
+                raise NotSerializable(
+                    f"a module that fn loads by name looks up `{label(space, name)}` at its top level, and that cannot "
+                    "arrive before the module is whole. Name the module in an import statement."
+                ) from error
         self._load_later_parts(parts)
         held = self.namespace(space) if len(names) > 1 else {}
         for each in filter(held.__contains__, names):  # This puts them into the caller's order.
             held[each] = held.pop(each)
+        return ABSENT
 
     def _ask_once(self, *question: Any) -> Any:
         if question not in self._asked:

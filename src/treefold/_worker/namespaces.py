@@ -18,6 +18,7 @@ import numpy as np
 
 from treefold._errors import NotSerializable
 from treefold._libraries.table import TABLE
+from treefold._ops.file_writes import reach_of
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.members import is_users_member
 from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_user_module
@@ -44,8 +45,6 @@ _emptied: dict[str, tuple[types.ModuleType, dict[str, Any]]] = {}
 """The modules that jobs fill, with what each holds between jobs."""
 _workers_own: dict[str, types.ModuleType] = {}
 """The user's modules that the caller has not imported, and so has no values for."""
-_unchecked: set[str] = set()
-"""Those of `_workers_own` that a task may have changed unseen."""
 _lock = threading.RLock()
 
 
@@ -95,7 +94,8 @@ def _missing(module: types.ModuleType, name: str | None) -> Any:
         is_sent = not (name or "").startswith("__") or name in as_imported
         is_the_imports = name in as_imported and _import_keeps_its_own(name, as_imported[name or ""])
         if job and not job.is_loading and is_sent and not is_the_imports:
-            job.fetch(space, name)
+            if (copy := job.fetch(space, name)) is not ABSENT:
+                return copy
             as_imported = {}
         elif job and not _importing and name and name not in held and _is_data(name, as_imported.get(name, _missing)):
             job.read_early[space, name] = as_imported[name]
@@ -205,17 +205,13 @@ def _empty(name: str) -> None:
     held.update(rest)
 
 
-def note_workers_own(module: types.ModuleType, imports: set[str]) -> None:
+def note_workers_own(module: types.ModuleType) -> Variables:
+    """Gives its variables, which are watched from now on."""
     _workers_own[module.__name__] = module
-    _unchecked.discard(module.__name__)
+    variables = [*_variables_of(module.__name__, module), *_members_in([module])]
     if job := Namespaces.current:
-        job.watch(module.__name__, module)
-        if job.has_any_of({*imports, module.__name__.rpartition(".")[0]}) or not imports.isdisjoint(_emptied):
-            job.keep_workers_own_modules()  # It may have read or changed this job's values.
-
-
-def note_unchecked_task() -> None:
-    _unchecked.update(_workers_own)
+        job.on_new_variables(variables)
+    return variables
 
 
 class Namespaces:
@@ -224,7 +220,7 @@ class Namespaces:
     current: ClassVar["Namespaces | None"] = None
 
     def __init__(
-        self, fetch: Callable[[Space, str | None], None], on_new_variables: Callable[[Variables], None]
+        self, fetch: Callable[[Space, str | None], Any], on_new_variables: Callable[[Variables], None]
     ) -> None:
         self.fetch, self.on_new_variables = fetch, on_new_variables
         self.is_loading = self.has_loaded = False
@@ -235,8 +231,6 @@ class Namespaces:
         self._members: dict[int, tuple[Any, dict[str, Any]]] = {}
         """The job's while it is out, and those that they replaced while it is in."""
         self._own_modules: dict[str, types.ModuleType] = {}
-        self._watched: dict[str, types.ModuleType] = {}
-        """Those of `_workers_own` whose variables it has been told of."""
         self._quick: list[dict[str, Any]] = []
         self._any_name: set[int] = set()
         self.listed: set[Space] = set()
@@ -258,9 +252,6 @@ class Namespaces:
             sys.modules.update(self._own_modules)
             self._swap_members()
             Namespaces.current = self
-            for name, module in [*_workers_own.items()]:
-                if self._watched.get(name) is not module and name not in _unchecked:  # Another job has imported it.
-                    self.watch(name, module)
 
     def leave(self) -> None:
         if Namespaces.current is self:
@@ -359,22 +350,6 @@ class Namespaces:
     def put_module(self, name: str, replacement: Any) -> None:
         sys.modules[name] = self._own_modules[name] = replacement
 
-    def watch(self, name: str, module: types.ModuleType) -> None:
-        self._watched[name] = module
-        self.on_new_variables([*_variables_of(name, module), *_members_in([module])])
-
-    def has_any_of(self, modules: set[str]) -> bool:
-        """As its own, which other jobs import anew."""
-        return not modules.isdisjoint(self._own_modules)
-
-    def keep_workers_own_modules(self) -> None:
-        """This job has changed one of them, so other jobs must import their own."""
-        self._own_modules |= _workers_own
-        _workers_own.clear()
-
-    def is_in_a_workers_own_module(self, variable: str) -> bool:
-        return variable.startswith(tuple(f"{name}." for name in _workers_own))
-
     def variables(self) -> Variables:
         modules: dict[Any, Any] = {name: module for name, (module, _) in _emptied.items() if type(module) is _Module}
         for space, module in (modules | _workers_own | self._own_modules | self._unnamed).items():
@@ -401,8 +376,11 @@ def _has_read_the_imports(name: str, value: Any, held: dict[str, Any]) -> bool:
         return (whole if type(whole) is dict else attributes(whole)).get(part[1:], ABSENT)
 
     hooks = (getattr(type(each), "__setstate__", None) for each in walk([value], most=_MOST_LOOKED_AT))
-    codes = {each.__code__ for each in hooks if type(each) is types.FunctionType and each.__globals__ is held}
-    parts = {part for code in codes for part in parts_read(code, name) or ()}
+    own = {each for each in hooks if type(each) is types.FunctionType and each.__globals__ is held}
+    reads = [parts_read(each.__code__, name) for each in own if name in reach_of(each)[0]]
+    if None in reads:  # It may have read any.
+        return not are_same(held.get(name), value)
+    parts = {part for each in reads for part in each or ()}
     return not all(are_same(part_of(held.get(name), part), part_of(value, part)) for part in parts)
 
 

@@ -23,7 +23,6 @@ from treefold._worker.cached_values import CachedValues
 from treefold._worker.environ import reads
 from treefold._worker.left_variables import LeftVariables
 from treefold._worker.loaded import SHARED_MEMORY, LoadedJob
-from treefold._worker.namespaces import note_unchecked_task
 from treefold._worker.patches import refusing_patches
 from treefold._worker.precision import check_precision
 from treefold._worker.repeated_calls import RepeatedCalls
@@ -88,9 +87,6 @@ class Guard:
                 may_be_listed = any(_can_be_listed(*each) for each in writes)
                 raise _refusal(writes, may_be_listed and self._repeats(values, page))
             return values
-        except BaseException:
-            note_unchecked_task()
-            raise
         finally:
             CachedValues.current = None
 
@@ -109,8 +105,6 @@ class Guard:
             self.job.with_items(span, page, run)
             if writes := self._look(generators.unseeded_draws()):
                 raise _refusal(writes, offers_scratch=False)
-        except BaseException:
-            note_unchecked_task()
             raise
         finally:
             CachedValues.current = None
@@ -125,9 +119,6 @@ class Guard:
             if not is_plain_sum and (writes := self._look([])):
                 raise _refusal(writes, offers_scratch=False)
             return value
-        except BaseException:
-            note_unchecked_task()
-            raise
         finally:
             CachedValues.current = None
 
@@ -141,8 +132,6 @@ class Guard:
 
     def _look(self, draws: list[str]) -> list[tuple[str, Write]]:
         began = time.perf_counter()
-        if not self.job.manifest.check_fn:
-            note_unchecked_task()
         writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws if self.job.manifest.check_fn)]
         self._check_s += time.perf_counter() - began
         return writes

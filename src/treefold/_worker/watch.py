@@ -85,10 +85,8 @@ class Watch:
             return {}
         job.inputs.scan()
         now = self._take(job.variables(), self._exempt(), is_first=False)
-        names = [*changes(self._marks, now), *sorted(cached := self.cached.changes())]
+        names = [*changes(self._marks, now), *sorted(self.cached.changes())]
         self.look_s = time.thread_time() - used_s
-        if cached or any(map(job.namespaces.is_in_a_workers_own_module, names)):
-            job.namespaces.keep_workers_own_modules()
         self._refuse_writes_to_files(names)
         names += [SHARED_MEMORY] * (self._digests(job.page_overlaps) != self._page[1])
         return self._sorted_by_kind(names) if names else {}
