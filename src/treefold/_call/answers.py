@@ -107,6 +107,7 @@ class Answers:
     def first_import(self, source: bytes, digests: tuple[tuple[str, bytes], ...]) -> str:
         """For a module that only workers import: a variable to which its first import gave another value, or ""."""
         return min(dict({*_first_imports.setdefault(source, digests)} ^ {*digests}), default="")
+
     def other_variables(self, theirs: tuple[tuple[str, bytes], ...]) -> set[str]:
         return differing_variables(dict(theirs))
 

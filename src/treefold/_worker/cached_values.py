@@ -21,9 +21,9 @@ from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit, callers_globals
 from treefold._python.objects import ATOMS, needs_a_token
+from treefold._worker import generators, import_guard
 from treefold._worker.fills import FillLog
 from treefold._worker.repeated_calls import RepeatedCalls
-from treefold._worker import generators, import_guard
 
 _FRAMES_OF_A_FILL = 2 if sys.version_info >= (3, 12) else 3
 """Python 3.11 also counts the call of an object."""

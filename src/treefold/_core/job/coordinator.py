@@ -325,8 +325,8 @@ class Coordinator:
             mapped = f"{ranges.size(done)} of {self.admit.count} items mapped"
             return errors.JobTimeout(f"the job timed out with {mapped}{waiting}")
         if self.kinds.is_stranded:
-            lost = f"the job has lost all its nodes ({self.kinds.chosen})"
-            return errors.NoNodesLeft(f"{lost}, and others cannot go on from the part that those have delivered")
+            gone = f"the job has lost all its nodes ({self.kinds.chosen})"
+            return errors.NoNodesLeft(f"{gone}, and others cannot go on from the part that those have delivered")
         awake_now = now - self._health.paused_s
         left = self._roster.live or [member for member in self._fit() if Cause.GONE not in member.causes]
         if left:
