@@ -49,7 +49,7 @@ kernels = Extension(
     # A call from outside the limited API would otherwise be only a warning.
     extra_compile_args=["-O3", "-fvisibility=hidden", "-Werror=implicit-function-declaration"],
 )
-if runpy.run_path("src/treefold/_platform.py")["IS_SUPPORTED"]:
+if runpy.run_path("src/treefold/_system/platform.py")["IS_SUPPORTED"]:
     # Not cp311 on a newer Python, whose headers make calls that fail on an older one.
     options = {"bdist_wheel": {"py_limited_api": f"cp3{sys.version_info.minor}"}} if IS_ABI3 else {}
     setup(ext_modules=[kernels], cmdclass={"build": Build, "build_ext": BuildKernels}, options=options)

@@ -48,7 +48,7 @@ interpreter failed at once, because it has no `sys.abiflags`.
 
 ## Other systems
 
-`_platform` decides once, for `setup.py` and for the package. The serial call needs two native functions, both for `Window`, and
+`_system/platform` decides once, for `setup.py` and for the package. The serial call needs two native functions, both for `Window`, and
 `_native/kernels.py` has them in numpy. Python imports that file only when there is no compiled module. On Linux it raises, so a broken build is never just slow.
 
 | Choice | Why |

@@ -82,7 +82,7 @@ class Node(NodeState):
 
     def _carry_out(self, command: do.Command) -> None:
         match command:
-            case do.Report(driver, status):
+            case do.SendStatus(driver, status):
                 if job_here := self.jobs.get(status.job):
                     status.joined_round = job_here.joined_round
                 if control := self.clients.get(driver):
@@ -163,7 +163,7 @@ class Node(NodeState):
             case do.Publish() | do.FetchPiece() if sections := all_sections.get(command.job):
                 sections.check_within_a_goal(self.id, command.span)
                 self.jobs[command.job].spans[command.value] = command.span
-            case do.Report(_, status) if (sections := all_sections.get(status.job)) and status.state == "admitted":
+            case do.SendStatus(_, status) if (sections := all_sections.get(status.job)) and status.state == "admitted":
                 job, steps = self.jobs[status.job], self.scheduler.jobs[status.job].folding.running.values()
                 read = {*self.scheduler.ledger.with_parts(each.value for step in steps for each in step.operands)}
                 stored = (job.spans[value] for value in self.values.keys() - read if value in job.spans)

@@ -16,9 +16,11 @@ VALUES = {"_core", "_native", "_values", *PYTHON}
 USERS_CODE = {"_ops", "_pack", "_partials", *VALUES}
 MAY_IMPORT = {
     "_core": set(),
+    "_system": {"_core"},
+    "_evidence": {"_pack", "_tracing", *PYTHON},
     "_native": set(),
     "_libraries": set(),
-    "_report": set(),
+    "_report": {"_pack"},
     "_python": {"_libraries"},
     "_values": VALUES,
     "_partials": VALUES,
@@ -27,12 +29,12 @@ MAY_IMPORT = {
     "_wire": {"_core", "_native"},
     "_supervision": {"_core", "_wire"},
     "_tracing": {"_supervision", *PYTHON},
-    "_node": {"_core", "_libraries", "_partials", "_supervision", "_values", "_wire"},
+    "_node": {"_core", "_evidence", "_libraries", "_partials", "_supervision", "_values", "_wire"},
     "_call": USERS_CODE,
-    "_checkpoint": {"_call", "_report", *USERS_CODE},
-    "_worker": {"_report", "_supervision", "_tracing", "_wire", *USERS_CODE},
+    "_checkpoint": {"_call", "_evidence", "_report", *USERS_CODE},
+    "_worker": {"_evidence", "_report", "_supervision", "_tracing", "_wire", *USERS_CODE},
     "_launch": {"_core", "_report", "_wire"},
-    "_driver": {"_call", "_checkpoint", "_launch", "_report", "_wire", "_worker", *USERS_CODE},
+    "_driver": {"_call", "_checkpoint", "_evidence", "_launch", "_report", "_wire", "_worker", *USERS_CODE},
     "_demo": {"_values"},
 }
 PURE = {"bisect", "collections", "dataclasses", "enum", "functools", "heapq", "itertools", "math", "msgspec"}
@@ -80,7 +82,7 @@ def test_each_folder_imports_only_what_lies_below_it():
         (module, imported)
         for module in filter(folder_of, MODULES)
         for imported in IMPORTS[module]
-        if folder_of(imported) not in {None, folder_of(module), *MAY_IMPORT[folder_of(module)]}
+        if folder_of(imported) not in {None, "_system", folder_of(module), *MAY_IMPORT[folder_of(module)]}
     }
     assert forbidden == set()
 

@@ -3,7 +3,6 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from . import _environment, _platform  # noqa: F401  # they must come before what the program changes
 from ._errors import (
     AuthenticationFailed,
     ClusterUnreachable,
@@ -22,6 +21,8 @@ from ._errors import (
     RemoteError,
     WorkerCrashed,
 )
+from ._system import environment as _environment  # noqa: F401  # before the program changes it
+from ._system import platform as _platform
 
 if TYPE_CHECKING:
     from ._api import accumulate, last_report, map_reduce
@@ -93,7 +94,7 @@ if not TYPE_CHECKING:
         if _platform.IS_SUPPORTED or _HOMES[name].startswith(("._ops.", "._values.")):
             globals()[name] = getattr(importlib.import_module(_HOMES[name], __name__), name)
         else:
-            globals()[name] = _platform.Unavailable(name, (), {"__doc__": _platform.REFUSAL})
+            globals()[name] = _platform.Unsupported(name, (), {"__doc__": _platform.REFUSAL})
         return globals()[name]
 
     def __dir__():

@@ -2,15 +2,16 @@
 
 import sys
 
-from treefold._platform import IS_SUPPORTED, REFUSAL
+from treefold._system.platform import IS_SUPPORTED, REFUSAL
 
 
 def main() -> int | str:
     if not IS_SUPPORTED:
         return REFUSAL
-    from treefold import _cli, _signals
+    from treefold import _cli
+    from treefold._system import signals
 
-    _signals.reset_inherited()
+    signals.reset_inherited()
     return _cli.main()
 
 

@@ -14,8 +14,8 @@ from ._errors import JobTimeout
 from ._ops.accumulate import add_block, block_length, count_in_items, replace_block, with_scalars, zeros
 from ._options import CallOptions, run_serially, shows_options, with_defaults
 from ._report.report import Report
+from ._system.waiting import seconds_until
 from ._values.add import add
-from ._waiting import seconds_until
 from ._wire.pool import in_background
 
 _defaults: dict[tuple[int, str], Outcome[Cluster]] = {}

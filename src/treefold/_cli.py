@@ -13,13 +13,13 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from treefold._cores import BINDING_VARIABLES, use_own_cores
 from treefold._errors import JobError
 from treefold._launch import supervised
 from treefold._launch.key import find_key
 from treefold._launch.resources import available_cores, available_memory
-from treefold._platform import NO_GUARD
 from treefold._sizes import format_size, parse_size
+from treefold._system.cores import BINDING_VARIABLES, use_own_cores
+from treefold._system.platform import NO_GUARD
 from treefold._wire.addresses import port_range
 
 if TYPE_CHECKING:

@@ -21,7 +21,7 @@ import pytest
 
 import treefold
 from treefold._checkpoint.folder import MOST_FINISHED
-from treefold._checkpoint.reports import Reports
+from treefold._checkpoint.reports import StageReports
 from treefold._values.compare import digest
 
 
@@ -452,7 +452,7 @@ def test_a_node_that_sits_out_a_later_stage_is_not_reported_as_lost():
     with treefold.Cluster.local(nodes=1, workers=1) as cluster:
         assert cluster.map_reduce(abs, operator.add, range(4)) == 6
         first = cluster.last_report
-    reports = Reports(dataclasses.replace(first, nodes=()))
+    reports = StageReports(dataclasses.replace(first, nodes=()))
     for stage in (first, dataclasses.replace(first, nodes=(dataclasses.replace(first.nodes[0], outcome="sat out"),))):
         reports.add(reporter := Future())
         reporter.set_result(lambda stage=stage: stage)

@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 
 from treefold._checkpoint.data_files import DataFiles
-from treefold._evidence import Use, state_of
-from treefold._ignored_files import IgnoredFiles
+from treefold._evidence.states import Use, state_of
 from treefold._pack.code import Shipment
 from treefold._pack.digests import Digester
+from treefold._pack.ignored_files import IgnoredFiles
 
 Pair = collections.namedtuple("Pair", "x y")
 

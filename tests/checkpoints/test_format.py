@@ -22,7 +22,7 @@ from blake3 import blake3
 import treefold
 from treefold._checkpoint import files
 from treefold._checkpoint.durable import Encoded, decode, loaded_class
-from treefold._checkpoint.folder import Folder, Index, Part
+from treefold._checkpoint.folder import CheckpointFolder, Index, Part
 
 SAMPLE = pathlib.Path(__file__).parent / "format_1"
 Shot = collections.namedtuple("Shot", "x y")
@@ -138,7 +138,7 @@ def new_forms():
 
 
 def write_second_sample(folder):
-    entry, encoded = Folder(folder).new_entry(), Encoded(new_forms(), loaded_class)
+    entry, encoded = CheckpointFolder(folder).new_entry(), Encoded(new_forms(), loaded_class)
     part = Part((0, 1), entry.store(files.Content(encoded.tree, encoded.arrays, encoded.version), "value"))
     entry.commit(Index(1.8e9, 1, [part], part, {}, [], [], "", 0, []))
     entry.release()

@@ -16,8 +16,8 @@ import pytest
 import treefold
 from treefold._checkpoint.data_files import DataFiles
 from treefold._checkpoint.left_files import left_files
-from treefold._evidence import ADDED, LEFT, Addition, Use, state_of
-from treefold._ignored_files import IgnoredFiles
+from treefold._evidence.states import ADDED, LEFT, Addition, Use, state_of
+from treefold._pack.ignored_files import IgnoredFiles
 
 COUNT = 16
 

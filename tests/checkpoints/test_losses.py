@@ -18,7 +18,7 @@ import pytest
 import treefold
 from treefold._checkpoint.folder import Entry
 from treefold._checkpoint.script import script
-from treefold._checkpoint.work import Work
+from treefold._checkpoint.work import FinishedWork
 from treefold._driver.saver import Saver
 from treefold._launch.local import LocalNodes
 from treefold._libraries.arithmetic import processor
@@ -123,14 +123,14 @@ def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monke
     def kernel(_):
         return {processor()}
 
-    def save(work, real=Work.save):
+    def save(work, real=FinishedWork.save):
         real(work)
         if work.done == [(0, 16)] and kills:
             kills.pop()()
 
     (usual, kill), (older, _), kills = start_node(), start_node(**OLDER), []
     kills.append(kill)
-    monkeypatch.setattr(Work, "save", save)
+    monkeypatch.setattr(FinishedWork, "save", save)
     with treefold.Cluster([usual, older], min_nodes=2, key=start_node.key) as cluster:
         if len({link.facts.processor for link in cluster._session.links.by_node.values()}) < 2:
             pytest.skip("numpy's BLAS has one kernel here")
@@ -139,7 +139,7 @@ def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monke
 
 
 def test_a_stage_waits_for_the_only_fit_node_to_come_back(tmp_path, start_node, monkeypatch):
-    def save(work, real=Work.save):
+    def save(work, real=FinishedWork.save):
         real(work)
         if work.done == [(0, 16)] and kills:
             kills.pop()()
@@ -155,7 +155,7 @@ def test_a_stage_waits_for_the_only_fit_node_to_come_back(tmp_path, start_node, 
     (fit, kill), (unfit, _) = start_node(CUDA_VISIBLE_DEVICES="0"), start_node(CUDA_VISIBLE_DEVICES="")
     kills, started = [kill], []
     monkeypatch.setenv("TREEFOLD_KEY", start_node.key)
-    monkeypatch.setattr(Work, "save", save)
+    monkeypatch.setattr(FinishedWork, "save", save)
     try:
         with treefold.Cluster([fit, unfit], min_nodes=2) as cluster:
             job = cluster.submit(str, lambda a, b: "".join([a, b]), range(16), checkpoint=tmp_path, gpus_per_worker=0.5)

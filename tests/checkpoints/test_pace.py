@@ -9,7 +9,7 @@ import pytest
 
 import treefold
 from treefold._checkpoint import overruns, pace, sizing
-from treefold._checkpoint.folder import Folder
+from treefold._checkpoint.folder import CheckpointFolder
 from treefold._core import ranges
 from treefold._core.job.costs import Costs
 from treefold._core.tree import length
@@ -86,7 +86,7 @@ def test_items_behind_one_long_item_are_left_to_idle_workers(slots):
 def test_a_stage_of_quick_items_among_long_ones_does_not_make_the_next_one_long(monkeypatch):
     monkeypatch.setattr(pace, "running_maps", lambda job: [SimpleNamespace(item_s=29.0)] * 4)
     monkeypatch.setattr(overruns.Overrun, "is_too_late", lambda *_: False)
-    learnt, sizes = pace.Pace(Costs(4096, None)), []
+    learnt, sizes = pace.SavePace(Costs(4096, None)), []
     for now, item_s in enumerate([15, 15, 2, 15]):
         stage = learnt.next_stage((1024 * now, 4096), 4, 0, is_hurried=False)
         sizes.append(count := length(stage.span))
@@ -103,7 +103,7 @@ def test_stages_are_saved_while_a_merge_waits_for_a_core(cluster, tmp_path, monk
         return SimpleNamespace(job=job, id="", coordinator=None, paced=None)  # It never gets one.
 
     def saved():
-        indexes = (index for entry in Folder(tmp_path).entries() for _, index in entry.indexes([]))
+        indexes = (index for entry in CheckpointFolder(tmp_path).entries() for _, index in entry.indexes([]))
         return max((ranges.size(part.span for part in index.parts) for index in indexes), default=0)
 
     merges, deadline = [], time.monotonic() + 100

@@ -15,16 +15,16 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold import _file_stamps
 from treefold._checkpoint import work as work_module
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.files import Content
-from treefold._checkpoint.folder import MOST_FINISHED, MOST_UNFINISHED, Folder
+from treefold._checkpoint.folder import MOST_FINISHED, MOST_UNFINISHED, CheckpointFolder
 from treefold._checkpoint.script import script
 from treefold._checkpoint.sizing import next_stage
-from treefold._checkpoint.work import Work
+from treefold._checkpoint.work import FinishedWork
 from treefold._core import ranges
 from treefold._core.tree import children, length
+from treefold._system import file_stamps
 
 
 def tree(span, name="job"):
@@ -77,8 +77,8 @@ class Call:
 
 class Driver:
     def __init__(self, path, count=100, name="job", processor="x"):
-        self.said, self.call, self.processor, folder = [], Call(name, count), processor, Folder(path)
-        self.work = Work(folder, folder.new_entry(), self.call, self.said.append)
+        self.said, self.call, self.processor, folder = [], Call(name, count), processor, CheckpointFolder(path)
+        self.work = FinishedWork(folder, folder.new_entry(), self.call, self.said.append)
         self.work.resume({processor})
         self.resumed = self.work.done
 
@@ -199,7 +199,7 @@ DAMAGE = {
 def test_a_damaged_file_is_never_used(tmp_path, how):
     sound, folder = tmp_path / "sound", tmp_path / "saved"
     Driver(sound).finish((0, 32), (64, 72), (32, 48), (48, 56), (56, 64)).die()
-    (entry,) = Folder(sound).entries()
+    (entry,) = CheckpointFolder(sound).entries()
     (newest_name, newest), _ = entry.indexes([])
     for name in sorted({*os.listdir(entry.path)} - {"lock"}):
         shutil.rmtree(folder, ignore_errors=True)
@@ -269,7 +269,7 @@ def test_a_twin_resumes_from_a_running_job_and_leaves_it_alone(tmp_path, monkeyp
     for number in range(2 * MOST_UNFINISHED):
         Driver(tmp_path, name=str(number)).finish((0, 8)).die()
     assert {path: path.read_bytes() for path in first.work._entry.path.iterdir()} == before
-    assert len(Folder(tmp_path).entries()) == MOST_UNFINISHED + 2
+    assert len(CheckpointFolder(tmp_path).entries()) == MOST_UNFINISHED + 2
     first.finish_the_rest()
 
 
@@ -288,7 +288,7 @@ def test_a_file_system_without_locks(tmp_path, monkeypatch):
         driver.work.close()
         script.finished.add(driver.work.path)
     script.end()
-    assert len(Folder(tmp_path).entries()) < MOST_UNFINISHED
+    assert len(CheckpointFolder(tmp_path).entries()) < MOST_UNFINISHED
 
 
 @pytest.mark.parametrize(
@@ -307,7 +307,7 @@ def test_a_lock_that_other_machines_do_not_see_proves_nothing_there(tmp_path, mo
         return Driver(tmp_path)
 
     device = f"{os.major(tmp_path.stat().st_dev)}:{os.minor(tmp_path.stat().st_dev)}"
-    monkeypatch.setattr(_file_stamps, "_mounts", lambda: [(["1", "0", device], mount.split())])
+    monkeypatch.setattr(file_stamps, "_mounts", lambda: [(["1", "0", device], mount.split())])
     monkeypatch.setattr(fcntl, "flock", lambda *_: None)  # Where it is not local, that means that its holder has died.
     first = on("a").finish((0, 32))
     second = on("b").finish((32, 64))
@@ -399,7 +399,7 @@ def test_what_cannot_be_read_now_is_there_later(tmp_path, monkeypatch, name, suf
     with monkeypatch.context() as patches:
         refusing(patches, suffix)
         driver = Driver(tmp_path, name=name)
-        Folder(tmp_path).prune()
+        CheckpointFolder(tmp_path).prune()
     driver.finish((32, 40), (40, 44), (44, 46)).die()
     assert Driver(tmp_path).resumed == [(0, 32), (64, 96)]
 
@@ -498,7 +498,7 @@ def test_finished_calls_stay_until_their_script_has_ended(tmp_path):
     assert values[:-MOST_FINISHED] == [1] * (9 - MOST_FINISHED)
     assert [*run(12)] == [100] * 9 + [0] * 3
     script.end()
-    assert len(Folder(tmp_path).entries()) == MOST_FINISHED
+    assert len(CheckpointFolder(tmp_path).entries()) == MOST_FINISHED
     assert [*run(12)] == [0] * 8 + [100] * 4
 
 
@@ -516,7 +516,7 @@ def test_a_short_run_leaves_the_calls_of_a_longer_one_that_was_interrupted(tmp_p
     script.end()
     assert [*run(10)] == [8] * 9 + [0]
     script.end()
-    assert len(Folder(tmp_path).entries()) == MOST_FINISHED
+    assert len(CheckpointFolder(tmp_path).entries()) == MOST_FINISHED
 
 
 def test_a_writer_whose_lock_was_purged_leaves_the_entry_to_its_next_holder(tmp_path):

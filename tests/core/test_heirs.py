@@ -4,7 +4,7 @@ import pytest
 
 from treefold._core.form import Form
 from treefold._core.messages import Admit, Copy, Flow, Orders, Peer, RetryPlan, Round
-from treefold._core.node.commands import FetchPiece, Report, StartTask
+from treefold._core.node.commands import FetchPiece, SendStatus, StartTask
 from treefold._core.node.scheduler import Scheduler
 
 LEAVER, FORM = Peer("leaver", "127.0.0.1:1"), Form(1000)
@@ -36,4 +36,4 @@ def test_an_heir_maps_nothing_while_a_round_merges_the_piece_that_it_inherits(fi
     commands = node.decide(0) + obey(3, **inheritance) + node.decide(1)
 
     assert [start.task.kind for start in only(StartTask, commands)] == ["merge"]
-    assert only(Report, commands)[-1].status.done == [(0, 1)]  # or the leaving node would be let go too soon
+    assert only(SendStatus, commands)[-1].status.done == [(0, 1)]  # or the leaving node would be let go too soon

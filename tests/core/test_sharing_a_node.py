@@ -10,7 +10,7 @@ from simulator.world import World
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.form import Form
 from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan, Stage
-from treefold._core.node.commands import EndWorker, Log, PauseWorker, Report, Spill, StartTask
+from treefold._core.node.commands import EndWorker, Log, PauseWorker, SendStatus, Spill, StartTask
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.timings import ABSENCE_S, NO_NODES_S, RECONNECT_S
 
@@ -42,7 +42,7 @@ class Node:
                 match command:
                     case StartTask():
                         self.runs.append(command)
-                    case Report(_, status):
+                    case SendStatus(_, status):
                         self.statuses[status.job] = status
                     case EndWorker(worker):
                         self.runs = [run for run in self.runs if run.worker != worker]

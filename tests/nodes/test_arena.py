@@ -3,7 +3,7 @@
 import os
 
 from treefold._node.arena import Arena
-from treefold._threads import Threads
+from treefold._system.threads import Threads
 
 KB = 1 << 10
 

@@ -18,8 +18,8 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
-from treefold import _gpus
 from treefold._launch.local import LocalNodes, NodeGroup, local_launches
+from treefold._system import gpus
 
 UUID = "GPU-8932f937-d72c-4106-c12f-20bd9faed9f"
 
@@ -56,15 +56,15 @@ def what_workers_see(cluster, folder, workers, **options):
 )
 def test_a_node_has_the_devices_that_it_was_given(monkeypatch, listed, names):
     monkeypatch.setenv("CUDA_VISIBLE_DEVICES", listed)
-    assert _gpus.visible_gpus() == names
+    assert gpus.visible_gpus() == names
 
 
 def test_a_node_that_was_given_no_list_has_those_that_it_may_open(monkeypatch, tmp_path):
     for name in ("nvidia3", "nvidia7"):
         (tmp_path / name).touch()
     monkeypatch.delenv("CUDA_VISIBLE_DEVICES", raising=False)
-    monkeypatch.setattr(_gpus.glob, "glob", lambda _: [tmp_path / f"nvidia{number}" for number in (3, 5, 7)])
-    assert _gpus.visible_gpus() == ["0", "1"]
+    monkeypatch.setattr(gpus.glob, "glob", lambda _: [tmp_path / f"nvidia{number}" for number in (3, 5, 7)])
+    assert gpus.visible_gpus() == ["0", "1"]
 
 
 @pytest.mark.parametrize(

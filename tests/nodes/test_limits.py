@@ -19,13 +19,13 @@ from tests.memory.gauge import MB, WatchedNode, wait_until
 from tests.memory.workloads import dense_job, distinct_model
 from tests.sharing.gates import Gates
 from tests.sharing.test_sharing import other_driver, states
-from treefold import _file_stamps
 from treefold._core.messages import Peer
-from treefold._file_stamps import stamp_at
 from treefold._launch.group import NodeGroup
 from treefold._launch.launch import Launch
 from treefold._launch.supervised import NodeOptions
 from treefold._node.arena import Gaps
+from treefold._system import file_stamps
+from treefold._system.file_stamps import stamp_at
 from treefold._wire.handshake import credentials
 from treefold._wire.pool import dial_node
 
@@ -112,7 +112,7 @@ def test_a_node_with_no_descriptor_left_still_has_its_folder(monkeypatch, tmp_pa
 
     stamp = stamp_at(bytes(tmp_path))
     with monkeypatch.context() as patch:
-        patch.setattr(_file_stamps, "opened", refuse)
+        patch.setattr(file_stamps, "opened", refuse)
         assert (stamp_at(bytes(tmp_path)), stamp_at(bytes(tmp_path / "missing"))) == (stamp, "")
 
 

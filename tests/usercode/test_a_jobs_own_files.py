@@ -150,7 +150,7 @@ def test_a_default_does_not_stand_for_an_input_that_the_copy_lacks(on_a_copy, co
 )
 def test_outputs_are_the_jobs_own_even_where_births_do_not_show_it(on_a_copy, copy, command):
     def step():
-        vars(sys.modules["treefold._worker.looks"].Looks._in_force)["_began_at"] = math.inf
+        vars(sys.modules["treefold._worker.checks.looks"].Looks._in_force)["_began_at"] = math.inf
         return by_shell(command)
 
     make_stale(copy)

@@ -187,7 +187,7 @@ def test_a_fresh_result_is_neither_copied_nor_kept(kind):
 
 ASKING_AGAIN = """
 import operator, os, pickle
-from treefold._libc import memfd_create
+from treefold._system.libc import memfd_create
 from treefold._pack.identity import Originals
 from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults

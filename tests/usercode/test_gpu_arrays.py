@@ -14,9 +14,9 @@ import psutil
 import pytest
 
 import treefold
-from treefold._gpus import visible_gpus
 from treefold._libraries import gpu_arrays
 from treefold._libraries.torch import words_of
+from treefold._system.gpus import visible_gpus
 from treefold._values.compare import digest
 
 needs_a_gpu = pytest.mark.skipif(not os.path.exists("/dev/nvidiactl") or not visible_gpus(), reason="there is no GPU")

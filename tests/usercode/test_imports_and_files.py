@@ -24,8 +24,8 @@ from tests.memory.gauge import MB, WatchedNode, wait_until
 from tests.no_ptrace import NO_PTRACE
 from tests.usercode.test_kinds_of_nodes import nodes
 from treefold._core.node.ledger import WORKER_BYTES
-from treefold._environment import VARIABLES_AT_START
-from treefold._worker import import_guard
+from treefold._system.environment import VARIABLES_AT_START
+from treefold._worker.checks import import_guard
 
 PRELUDE = """
 import bz2, ctypes, io, logging.handlers, os, pathlib, shutil, sqlite3, subprocess, threading
@@ -154,7 +154,7 @@ def test_an_import_hears_of_a_link_that_it_has_not_removed(cluster, module):
 def test_an_import_owns_its_link_though_another_worker_has_just_had_that_name(tmp_path, monkeypatch):
     monkeypatch.setattr(import_guard, "is_precious", lambda path, _: os.path.lexists(path))
     monkeypatch.setattr(import_guard, "_is_a_librarys_call", lambda: False)
-    guard, link = import_guard.Guard(str(tmp_path)), tmp_path / "latest.tmp"
+    guard, link = import_guard.ImportGuard(str(tmp_path)), tmp_path / "latest.tmp"
     guard.is_callers = True
     link.symlink_to("theirs")
 

@@ -14,11 +14,11 @@ import scipy.sparse
 from treefold._call.packed_job import PackedJob
 from treefold._call.pages import PAGE_BYTES
 from treefold._errors import InputChanged, NotSerializable
-from treefold._libc import memfd_create
 from treefold._options import with_defaults
 from treefold._pack.buffers import memory_of
-from treefold._worker import inputs
-from treefold._worker.inputs import Mapping
+from treefold._system.libc import memfd_create
+from treefold._worker.loading import inputs
+from treefold._worker.loading.inputs import Mapping
 
 
 class Tagged(np.ndarray):

@@ -15,10 +15,10 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold import _file_stamps
 from treefold._call import iterators
-from treefold._machine import build_of
 from treefold._pack import packages, settings
+from treefold._system import file_stamps
+from treefold._system.machine import build_of
 
 
 def edited_now_and_then(model, count):
@@ -110,12 +110,12 @@ def test_a_release_that_the_table_does_not_fit_fails_only_where_it_is_used(clust
 
 def test_a_files_stamp_outlasts_other_mounts_of_its_export(tmp_path, monkeypatch):
     (file := tmp_path / "model").touch()
-    monkeypatch.setattr(_file_stamps, "_MOUNTS", mounts := tmp_path / "mounts")
+    monkeypatch.setattr(file_stamps, "_MOUNTS", mounts := tmp_path / "mounts")
     stamps = set()
     device = f"{os.major(file.stat().st_dev)}:{os.minor(file.stat().st_dev)}"
     for users in (["aaron", "me"], ["me"]):
         mounts.write_text("".join(f"9 1 {device} / /home/{each} rw - nfs4 filer:/home/{each} rw\n" for each in users))
-        stamps.add(_file_stamps.stamp_at(bytes(file)))
+        stamps.add(file_stamps.stamp_at(bytes(file)))
     assert len(stamps) == 1
     assert stamps.pop().startswith("nfs4 filer ")
 

@@ -17,11 +17,11 @@ import pytest
 
 import treefold
 from tests.memory.gauge import WatchedNode, wait_until
-from treefold import _file_stamps
 from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults
 from treefold._pack.mapped_files import map_again
-from treefold._pack.pickling import Call, Loader
+from treefold._pack.pickling import DeferredCall, Loader
+from treefold._system import file_stamps
 
 SHAPE = (5000, 1000)
 
@@ -169,7 +169,7 @@ def test_a_submitted_job_keeps_what_the_file_held(cluster, path):
 
 
 def test_it_is_sent_if_any_node_has_another_file(path):
-    survey, stamp = np.load(path, mmap_mode="r"), _file_stamps.stamp_at(bytes(path))
+    survey, stamp = np.load(path, mmap_mode="r"), file_stamps.stamp_at(bytes(path))
     for stamps, is_sent in (({stamp}, False), ({stamp, ""}, True), ({"other"}, True), (set(), True)):
         options = {"is_submitted": False, "workers": 1, "stamps_on_nodes": lambda path, stamps=stamps: stamps}
         job = PackedJob(lambda i: survey[i], max, range(5), with_defaults({}), **options)
@@ -181,13 +181,13 @@ def test_another_machine_has_the_same_file_only_on_a_networks_file_system(path, 
         device = path.stat().st_dev
         (tmp_path / "boot").write_text(machine)
         (tmp_path / "mounts").write_text(f"9 1 {os.major(device)}:{os.minor(device)} / /data rw - {kind} a:/b rw\n")
-        return _file_stamps.stamp_at(bytes(path))
+        return file_stamps.stamp_at(bytes(path))
 
-    monkeypatch.setattr(_file_stamps, "_BOOT_ID", tmp_path / "boot")
-    monkeypatch.setattr(_file_stamps, "_MOUNTS", tmp_path / "mounts")
+    monkeypatch.setattr(file_stamps, "_BOOT_ID", tmp_path / "boot")
+    monkeypatch.setattr(file_stamps, "_MOUNTS", tmp_path / "mounts")
     assert stamp_on("one", "nfs4") == stamp_on("two", "nfs4")
     stamp = stamp_on("one", "ext4")
     assert stamp != stamp_on("two", "ext4")
     driver = types.SimpleNamespace(ask=lambda *question: (False, []))  # another node has the file
     with pytest.raises(OSError, match="not the file"):
-        Loader([pickle.dumps(Call(map_again, bytes(path), stamp, 0, 100, 0))], [], driver).load()
+        Loader([pickle.dumps(DeferredCall(map_again, bytes(path), stamp, 0, 100, 0))], [], driver).load()

@@ -82,7 +82,7 @@ def other_shell():
 @pytest.fixture
 def from_the_shell(monkeypatch):
     monkeypatch.setenv("SHELL_ONLY", "the caller's")
-    monkeypatch.setitem(treefold._environment.VARIABLES_AT_START, b"SHELL_ONLY", b"the caller's")
+    monkeypatch.setitem(treefold._system.environment.VARIABLES_AT_START, b"SHELL_ONLY", b"the caller's")
 
 
 @pytest.mark.parametrize("read", READS.values(), ids=READS)

@@ -15,7 +15,7 @@ from treefold._node import relayed
 from treefold._node.block_store import BlockStore
 from treefold._node.broadcast import Broadcast
 from treefold._node.lacking import Lacking
-from treefold._threads import Threads
+from treefold._system.threads import Threads
 from treefold._wire.channel import Channel
 from treefold._wire.chunks import frame_of, send_frame
 from treefold._wire.codec import Encoder

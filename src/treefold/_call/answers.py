@@ -6,23 +6,23 @@ import threading
 import time
 from typing import Any, NamedTuple
 
-from treefold import _appending
 from treefold._call.builds import CallsBuilds
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
 from treefold._call.late_files import LateFiles
 from treefold._errors import NotSerializable
-from treefold._pack.code import Part, Shipment
+from treefold._pack.code import CodePart, Shipment
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import Builds, is_user_module
 from treefold._pack.packet import Packet, to_message
-from treefold._pack.pickling import Call
+from treefold._pack.pickling import DeferredCall
 from treefold._pack.reach import Reach, label
 from treefold._pack.settings import capture_variables, differing_variables
 from treefold._pack.working_folder import find
 from treefold._partials.plain_data import PlainData
 from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
+from treefold._system import appending
 
 _first_imports: dict[bytes, tuple[tuple[str, bytes], ...]] = {}
 """For all calls, since a loop's import would have lasted as long as this process."""
@@ -43,7 +43,7 @@ class LateGlobals:
         self.packages: set[str] = set()
         """Those that its workers have imported, whether or not any code names them."""
 
-    def send_ahead(self, shipment: Shipment, memory: int) -> list[Part]:
+    def send_ahead(self, shipment: Shipment, memory: int) -> list[CodePart]:
         """This call may need none of them, so they get only a share of a node."""
         reach, names = shipment.reach, self.names
         for space, name in names:
@@ -84,7 +84,7 @@ class Answers:
         return time.monotonic() - self._called_at
 
     def appended(self, path: str) -> None:
-        _appending.append_to(path)
+        appending.append_to(path)
 
     def builds(self, workers: Builds, imported: list[str], has_failed: bool, is_shared: bool) -> str:
         # Replacing a worker for what it may not use would cost its other job the build that it began with.
@@ -118,7 +118,7 @@ class Answers:
             reach.add_space(held := reach.spaces.get(space) or globals_of(sys.modules[str(space)]))
             names = [name] if name else list(reach.read(space, held))
             for _, each, value in reach.unsent(space, names):
-                if type(value) is Call and not name and _asks_for_types(reach):
+                if type(value) is DeferredCall and not name and _asks_for_types(reach):
                     raise NotSerializable(
                         f"the job lists a module's globals and uses `type`, but `submit` took no copy of "
                         f"`{label(space, each)}`, which no code names. Name it in fn."

@@ -37,7 +37,7 @@ def _new_memory(nbytes: int) -> Array:
     return np.frombuffer(memory, np.uint8)
 
 
-class Copies:
+class InputCopies:
     def __init__(self, hashers: Hashers) -> None:
         self._hashers = hashers
         self._kept: weakref.WeakValueDictionary[bytes, Array] = weakref.WeakValueDictionary()

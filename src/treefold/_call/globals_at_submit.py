@@ -19,7 +19,7 @@ from treefold._pack.identity import Space, globals_of
 from treefold._pack.left_behind import stand_in
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
-from treefold._pack.pickling import Call
+from treefold._pack.pickling import DeferredCall
 from treefold._pack.reach import Owner, Reach, label
 from treefold._pack.snapshot import Frozen, Snapshot
 from treefold._pack.variables import is_plain_user_class
@@ -47,9 +47,9 @@ class GlobalsAtSubmit:
         """`of_op` gives those that `op` and the job's classes name, which have a digest however large they are."""
         self._scratch, self._sent, self._of_op = scratch, set(reach.sent), functools.cache(of_op)
         self._bound: dict[Owner, dict[str, Any]] = {}
-        self._copies: dict[tuple[Owner, str], Frozen | Call] = {}
+        self._copies: dict[tuple[Owner, str], Frozen | DeferredCall] = {}
         self._digests: dict[tuple[Owner, str], bytes] = {}
-        self._entries: dict[Any, Frozen | Call] = {}
+        self._entries: dict[Any, Frozen | DeferredCall] = {}
         self._part_digests: dict[tuple[Owner, str], dict[str, bytes]] = {}
         self._lent: dict[tuple[Owner, str], Frozen] = {}
         """Unchanged ones that have been given as themselves, so that they are still what other objects hold."""
@@ -269,7 +269,7 @@ def _is_descriptor(value: Any) -> bool:
     return hasattr(type(value), "__get__")
 
 
-def left_out(owner: Owner, name: str, value: Any, *, is_large: bool = True) -> Call:
+def left_out(owner: Owner, name: str, value: Any, *, is_large: bool = True) -> DeferredCall:
     """What a worker gets in the place of a global, and raises if it is used."""
     why = "is large and no code that fn reaches names it" if is_large else "is named by no code that fn reaches"
     return stand_in(f"`{label(owner, name)}` {why}, so it did not travel. Name it in fn.", value)

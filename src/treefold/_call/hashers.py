@@ -4,10 +4,10 @@ import queue
 from collections.abc import Callable, Generator, Sequence
 from typing import TypeVar
 
-from treefold._cores import use_own_cores
 from treefold._pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
-from treefold._threads import Threads
-from treefold._waiting import Readers
+from treefold._system.cores import use_own_cores
+from treefold._system.threads import Threads
+from treefold._system.waiting import Readers
 
 HASH_THREADS = 8
 _SMALL_BLOCK_BYTES, _SMALL_BLOCKS_THREADS = 1 << 20, 4  # More threads would only queue for the GIL.

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 from treefold._errors import EnvironmentMismatch
-from treefold._machine import canonical
+from treefold._system.machine import canonical
 
 Node = tuple[str, Mapping[str, str]]
 """Its processor for this job, and its `dispatch`."""

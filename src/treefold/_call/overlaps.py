@@ -16,7 +16,7 @@ def few_uses(of: int) -> float:
     return min(max(of / 4, 1.5), 4.5)
 
 
-class Uses(NamedTuple):
+class PageArrays(NamedTuple):
     """The caller's arrays that one page holds."""
 
     arrays: list[Array]
@@ -27,7 +27,7 @@ class Uses(NamedTuple):
 class Overlaps:
     """The pages' arrays, in groups whose extents overlap."""
 
-    def __init__(self, pages: Mapping[int, Uses]) -> None:
+    def __init__(self, pages: Mapping[int, PageArrays]) -> None:
         counts = [len(each.arrays) for each in pages.values()]
         self._first_rows = dict(zip(pages, itertools.accumulate(counts, initial=0), strict=False))
         self._arrays = [*itertools.chain.from_iterable(each.arrays for each in pages.values())]
@@ -72,7 +72,7 @@ class Overlaps:
         return shared if sum(each.nbytes for each in shared) <= room else []
 
     def page_that_shares(self, written: Mapping[int, Collection[int]]) -> int | None:
-        """One whose `written` arrays, by their places in its `Uses`, lie in memory that another page has too."""
+        """One whose `written` arrays, by their places in its `PageArrays`, lie in memory that another page has too."""
         rows = np.array([self._first_rows[page] + at for page, places in written.items() for at in places], int)
         rows = rows[self._crosses[self._groups[rows]]]
         groups, firsts = np.unique(self._groups[rows], return_index=True)

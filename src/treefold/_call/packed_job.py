@@ -15,7 +15,7 @@ import numpy as np
 
 from treefold._call.answers import Answers, LateGlobals
 from treefold._call.common import shared_objects
-from treefold._call.copies import Copies, cut_into_blocks
+from treefold._call.copies import InputCopies, cut_into_blocks
 from treefold._call.findings import SharedContainers, holds_a_generator
 from treefold._call.globals_at_submit import GlobalsAtSubmit
 from treefold._call.instructions import LateInstructions
@@ -27,8 +27,6 @@ from treefold._call.sections import merge_sections
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
 from treefold._errors import JobError, JobTimeout, WorkerCrashed
-from treefold._gpus import GPU
-from treefold._ignored_files import IgnoredFiles
 from treefold._libraries.arithmetic import dispatch, for_a_job, processor
 from treefold._ops import joins
 from treefold._ops.bad_items import BadItems, warning_for
@@ -44,6 +42,7 @@ from treefold._pack.code import Shipment
 from treefold._pack.exceptions import call_here, rebuild
 from treefold._pack.fills import FirstFills, most_told_by_each
 from treefold._pack.identity import Originals
+from treefold._pack.ignored_files import IgnoredFiles
 from treefold._pack.manifest import Imports, Manifest
 from treefold._pack.mapped_files import MappedFiles
 from treefold._pack.modules import catalogue
@@ -65,11 +64,12 @@ from treefold._pack.variables import leaves
 from treefold._pack.working_folder import standpoint
 from treefold._python.frames import callers
 from treefold._python.notes import show_item
+from treefold._system.gpus import GPU
+from treefold._system.waiting import Readers
 from treefold._values.arrays import copying_arrays
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
-from treefold._waiting import Readers
 
 _LARGEST_UNTRIED_INITIAL_BYTES = 4096
 
@@ -204,7 +204,7 @@ class PackedJob:
     def _callers_builds(self) -> Builds:
         return self._answers.calls_builds.callers([*self._shipment.reach.modules, *self.imported.copy()])
 
-    def detach(self, copies: Copies) -> None:
+    def detach(self, copies: InputCopies) -> None:
         """Copy what could change while the job runs, and map the items to verify. Call it once the job fits."""
         if not self._needs_copies:
             return

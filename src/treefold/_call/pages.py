@@ -12,14 +12,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._call.copies import Copies
-from treefold._call.overlaps import Overlaps, Uses, few_uses
+from treefold._call.copies import InputCopies
+from treefold._call.overlaps import Overlaps, PageArrays, few_uses
 from treefold._core.tree import floor_power_of_two
 from treefold._errors import ImpureFunction, InputChanged, InputTooLarge, NotSerializable
 from treefold._libraries.data_frames import pandas_managers
 from treefold._libraries.torch import is_tensor
 from treefold._pack.arrays import ArrayLayout, SentMemory
-from treefold._pack.code import InputPickler, Part, Shipment, noted_by
+from treefold._pack.code import CodePart, InputPickler, Shipment, noted_by
 from treefold._pack.contents import Containers
 from treefold._pack.held_items import items_at, places_of_items
 from treefold._pack.left_behind import Culprit, culprits, refusal
@@ -57,7 +57,7 @@ _MOST_PAGE_OBJECTS = 4096
 
 
 class _PickledPage(NamedTuple):
-    part: Part
+    part: CodePart
     is_callers: Array
     """For each array, whether it travels here and is the caller's memory, and not a copy that pickling has made."""
     objects: int
@@ -72,9 +72,9 @@ class _PickledPage(NamedTuple):
         table = np.array([self.part.layout.rows[name] for name in names]).T
         return table if self.is_callers.all() else table[self.is_callers]
 
-    def uses(self) -> Uses:
+    def uses(self) -> PageArrays:
         arrays = itertools.compress(self.part.layout.arrays, self.is_callers.tolist())
-        return Uses([*arrays], self.columns("low", "high", "cost", "is_writable"))
+        return PageArrays([*arrays], self.columns("low", "high", "cost", "is_writable"))
 
 
 class _Sent(NamedTuple):
@@ -103,7 +103,7 @@ class ItemPages:
     ) -> None:
         self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
         self._memory, self._workers = memory, max(workers, 1)
-        self.parts: list[Part] = []
+        self.parts: list[CodePart] = []
         """What the job's own pickle must be followed by, for the items' sake."""
         known = [*common, *shipment.captured]
         if isinstance(items, list | tuple) and (
@@ -114,7 +114,7 @@ class ItemPages:
         self._primed = Pickler(known)
         self._are_aliases = self._may_overlap = True
         self._seen: dict[int, _Seen] = {}
-        self._uses: dict[int, Uses] = {}
+        self._uses: dict[int, PageArrays] = {}
         self._written: dict[int, set[int]] = defaultdict(set)
         self._kept: dict[int, _PickledPage | list[memoryview]] = {}
         self._sent, self._shared = self._sent_by_now(), list[Array]()
@@ -147,7 +147,7 @@ class ItemPages:
             if self._has_copies(self._sent):
                 self._cut()
 
-    def detach(self, copies: Copies) -> None:
+    def detach(self, copies: InputCopies) -> None:
         """Copy what the pages still share with the caller."""
         for number, page in self._kept.items():
             if isinstance(page, _PickledPage):
@@ -231,7 +231,7 @@ class ItemPages:
     def _lay_out(self, sent: _Sent, frames: list[Any], arrays: list[Any], *facts: Any) -> _PickledPage:
         is_held = _are_held_elsewhere(arrays)
         layout = ArrayLayout(arrays, *sent.memory)
-        return _PickledPage(Part(frames, layout), is_held & (layout.rows["number"] >= 0), *facts)
+        return _PickledPage(CodePart(frames, layout), is_held & (layout.rows["number"] >= 0), *facts)
 
     def _dump(self, start: int, stop: int, before: _Sent) -> tuple[list[Any], list[Any], int, dict[int, int]]:
         items, reach = self._items[start:stop], copy.copy(self._shipment.reach)

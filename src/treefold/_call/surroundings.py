@@ -15,7 +15,6 @@ from typing import Any
 from treefold._call.reading import NamesInUse
 from treefold._call.small_containers import SmallContainers
 from treefold._errors import InputChanged
-from treefold._file_stamps import opened, times_at
 from treefold._pack.code import Shipment
 from treefold._pack.mapped_files import place_in_its_file, watch_writes
 from treefold._pack.packages import is_library_module
@@ -24,6 +23,7 @@ from treefold._pack.settings import capture_settings, capture_variables
 from treefold._pack.variables import Variables, changes, leaves, take_marks
 from treefold._python.mentions import mentions, overwritten_in
 from treefold._python.objects import ATOMS, HEAP_TYPE
+from treefold._system.file_stamps import opened, times_at
 
 PICKLING_COST = 32
 """Pickling takes about so many times as long as hashing does."""

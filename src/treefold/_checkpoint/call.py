@@ -16,7 +16,7 @@ from typing import Any, Self, cast
 import numpy as np
 from blake3 import blake3
 
-from treefold._call.copies import Copies
+from treefold._call.copies import InputCopies
 from treefold._call.instructions import split_facts
 from treefold._call.packed_job import PackedJob
 from treefold._checkpoint.contents import StatesOnNodes
@@ -25,7 +25,7 @@ from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import TIMES, Identity, types_in
 from treefold._core.messages import Stage
 from treefold._core.tree import Span, floor_power_of_two, length
-from treefold._evidence import REMOTE, Use
+from treefold._evidence.states import REMOTE, Use
 from treefold._libraries.arithmetic import processor
 from treefold._ops import joins
 from treefold._ops.fold import Folder
@@ -83,7 +83,7 @@ class CheckpointedJob(PackedJob):
         """Those of stages that are shorter than a trial of `op`, until a worker has merged its whole run."""
         self._earlier_bad_items: dict[int, str] = {}
 
-    def detach(self, copies: Copies) -> None:
+    def detach(self, copies: InputCopies) -> None:
         with self._answers.lock:
             self.identity = Identity(self._shipment, self._roots, self._manifest.settings, self._common)
             if self._needs_copies and not isinstance(self.items, range):

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from treefold._evidence import CONTENT_OF, LISTINGS, Use, content_of, is_of_a_file, size_in, state_of
+from treefold._evidence.states import CONTENT_OF, LISTINGS, Use, content_of, is_of_a_file, size_in, state_of
 
 CALLERS = "caller's "
 """Before a way of use: the caller's state, where a worker found another."""

@@ -13,9 +13,9 @@ from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 from treefold._errors import NoNodesLeft
-from treefold._evidence import BYTES, CONTENT, DATE, PENDING, Use, size_in
-from treefold._file_stamps import LATER_BYTES_PER_S
-from treefold._waiting import Latch
+from treefold._evidence.states import BYTES, CONTENT, DATE, PENDING, Use, size_in
+from treefold._system.file_stamps import LATER_BYTES_PER_S
+from treefold._system.waiting import Latch
 
 _FIRST_BYTES, _LEAST_BYTES = 4 << 30, 64 << 10
 """How much a call may have read at once, and what it costs to open a file."""
@@ -29,7 +29,7 @@ class StatesOnNodes(Protocol):
         """For each way and name, the states on the nodes that answer."""
 
 
-class Contents:
+class FileContents:
     """A *version* is a `Use` whose `how` is the kind of content, `BYTES`, `DATE` or `PARTS`."""
 
     def __init__(self, states_on_nodes: StatesOnNodes) -> None:

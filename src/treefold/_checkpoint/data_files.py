@@ -1,4 +1,4 @@
-"""What a job's workers have used outside the job, and whether it is all as it was. See `_evidence`."""
+"""What a job's workers have used outside the job, and whether it is all as it was. See `_evidence/states`."""
 
 import os
 import queue
@@ -9,12 +9,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, flush_maps, has_the_same_content
-from treefold._checkpoint.contents import Contents, StatesOnNodes, contents_among
+from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among
 from treefold._checkpoint.left_files import LeftFiles
 from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
-from treefold._evidence import (
+from treefold._evidence.states import (
     ATTRIBUTES,
     BLANK,
     BYTES,
@@ -43,9 +43,9 @@ from treefold._evidence import (
     size_in,
     state_of,
 )
-from treefold._file_stamps import with_any_ctime
-from treefold._ignored_files import IgnoredFiles
+from treefold._pack.ignored_files import IgnoredFiles
 from treefold._report.words import first_few
+from treefold._system.file_stamps import with_any_ctime
 
 FileList = dict[str, list[list[str]]]
 """Pairs of a name and its state, by how it was used."""
@@ -89,7 +89,7 @@ class DataFiles:
         self._known = {Use("read", working_folder, FOLDER)}  # Every worker looks for it, and few jobs need it.
         self._sealed: list[FileList] = []
         self._open = _empty()
-        self._contents = Contents(states_on_nodes)
+        self._contents = FileContents(states_on_nodes)
         self._callers_copies = CallersCopies(working_folder)
         self.skipped_writes = SkippedWrites(states_on_nodes, ignored)
         self._ignored, self._left_files = ignored, LeftFiles(states_on_nodes, self._contents, ignored)

@@ -17,7 +17,7 @@ from treefold._checkpoint import files
 from treefold._checkpoint.durable import FindClass, decode
 from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
 from treefold._core.tree import Span
-from treefold._file_stamps import boot_id, locks_reach_all_users
+from treefold._system.file_stamps import boot_id, locks_reach_all_users
 from treefold._values.arrays import copying_arrays
 
 MOST_FINISHED, MOST_UNFINISHED = 4, 16
@@ -265,7 +265,7 @@ class Entry:
                         os.unlink(name, dir_fd=self._claim[0])
 
 
-class Folder:
+class CheckpointFolder:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         """It changes nothing, and raises if a newer release has written there."""
         self.path = Path(os.fsdecode(path)).absolute()

@@ -13,7 +13,6 @@ import sys
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from treefold._machine import ALWAYS_COMPARED, build_of, core_versions
 from treefold._pack.code import Shipment
 from treefold._pack.digests import DIGEST_BYTES, Digester
 from treefold._pack.identity import globals_of
@@ -24,6 +23,7 @@ from treefold._pack.settings import LIBRARIES, Settings, capture_variables
 from treefold._pack.variables import leaves
 from treefold._python.containers import children_of, container_kind
 from treefold._report.output import logging_levels
+from treefold._system.machine import ALWAYS_COMPARED, build_of, core_versions
 
 _ABSENT = "absent"
 _READS_ARGUMENTS = frozenset({"argv", "parse_args", "parse_known_args"})

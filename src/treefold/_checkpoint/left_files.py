@@ -5,8 +5,8 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
-from treefold._checkpoint.contents import Contents, StatesOnNodes, contents_among
-from treefold._evidence import (
+from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among
+from treefold._evidence.states import (
     ADDED,
     APPENDED,
     BYTES,
@@ -23,8 +23,8 @@ from treefold._evidence import (
     size_in,
     state_of,
 )
-from treefold._file_stamps import times_at, with_any_ctime
-from treefold._ignored_files import IgnoredFiles
+from treefold._pack.ignored_files import IgnoredFiles
+from treefold._system.file_stamps import times_at, with_any_ctime
 
 _FILES_AT_ONCE, _PARTS_A_CLAIM = 2000, 64
 
@@ -80,7 +80,7 @@ def _fewest_that_cover(additions: list[Addition]) -> list[Addition]:
 
 
 class LeftFiles:
-    def __init__(self, states_on_nodes: StatesOnNodes, contents: Contents, ignored: IgnoredFiles) -> None:
+    def __init__(self, states_on_nodes: StatesOnNodes, contents: FileContents, ignored: IgnoredFiles) -> None:
         self._states_on_nodes, self._contents, self._ignored = states_on_nodes, contents, ignored
 
     def some_changed(self, uses: Collection[Use]) -> list[str]:

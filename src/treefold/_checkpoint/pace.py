@@ -36,7 +36,7 @@ class _Slowdown(NamedTuple):
     """Fewer than it had, so that no stage is given up twice."""
 
 
-class Pace:
+class SavePace:
     def __init__(self, costs: Costs) -> None:
         self._costs, self._unit_s, self._last_unit_s = costs, 0.0, 0.0
         self._rounds_s = deque([0.0], maxlen=2)

@@ -8,7 +8,7 @@ from typing import Any
 
 from treefold._checkpoint.durable import loaded_class
 from treefold._checkpoint.files import Damaged
-from treefold._checkpoint.folder import Entry, Folder, Index
+from treefold._checkpoint.folder import CheckpointFolder, Entry, Index
 from treefold._values.collect import with_lists
 from treefold._values.window import densify
 
@@ -31,7 +31,7 @@ def read_checkpoint(folder: str | os.PathLike[str]) -> Checkpoint:
 
     It raises `FileNotFoundError` if nothing has been saved yet, and never runs code from the folder.
     """
-    place, seen = Folder(folder), None
+    place, seen = CheckpointFolder(folder), None
     while True:
         damage: list[Damaged] = []
         saves = [(entry, index) for entry in place.entries() for _, index in entry.indexes(damage)]

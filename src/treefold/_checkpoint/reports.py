@@ -16,7 +16,7 @@ _AT_THE_ENDS: tuple[IdleCause, ...] = ("no items left", "late inputs")
 """Between stages, those workers have another stage's items."""
 
 
-class Reports:
+class StageReports:
     def __init__(self, empty: Report) -> None:
         self._so_far, self._waiting = empty, list[tuple[Future[Callable[[], Report]], bool]]()
         self._lock = threading.Lock()

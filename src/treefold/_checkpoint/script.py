@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
-from treefold._checkpoint.folder import ENDED, EXITED, Entry, Folder
+from treefold._checkpoint.folder import ENDED, EXITED, CheckpointFolder, Entry
 from treefold._python.main_frame import MainFrame
 
 
@@ -54,7 +54,7 @@ class _Script:
         has_exited = self._main and not self._main.has_returned()
         for path in {path.parent for path in self.finished}:
             with contextlib.suppress(ValueError, OSError):
-                needed = (folder := Folder(path)).still_needed(self.finished, self._began)
+                needed = (folder := CheckpointFolder(path)).still_needed(self.finished, self._began)
                 for entry in folder.entries():
                     if entry.path in self.finished:
                         self._mark(entry, EXITED if has_exited or entry.path in needed else ENDED)

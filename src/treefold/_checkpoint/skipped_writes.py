@@ -10,9 +10,9 @@ from treefold._checkpoint.contents import StatesOnNodes
 from treefold._checkpoint.left_files import left_files
 from treefold._checkpoint.script import SkippedWrite, script
 from treefold._errors import InputChanged
-from treefold._evidence import ADDED, LEFT, Use, is_of_a_file, real_path_of, size_in
-from treefold._file_stamps import with_any_ctime
-from treefold._ignored_files import IgnoredFiles
+from treefold._evidence.states import ADDED, LEFT, Use, is_of_a_file, real_path_of, size_in
+from treefold._pack.ignored_files import IgnoredFiles
+from treefold._system.file_stamps import with_any_ctime
 
 
 class SkippedWrites:

@@ -10,7 +10,7 @@ from typing import Any, Protocol
 from treefold._checkpoint.data_files import FileList, Obstacle
 from treefold._checkpoint.durable import Encoded
 from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
-from treefold._checkpoint.folder import Entry, Folder, Index, Part
+from treefold._checkpoint.folder import CheckpointFolder, Entry, Index, Part
 from treefold._checkpoint.script import script
 from treefold._core import ranges
 from treefold._core.tree import Span, children, first_span, length, parent
@@ -25,7 +25,7 @@ _MOST_READINGS = 4
 """Of an entry whose writer keeps replacing its saves."""
 
 
-class Job(Protocol):
+class CallHooks(Protocol):
     """What only the call knows."""
 
     count: int
@@ -86,8 +86,8 @@ class _Match:
         return next(self.entry.indexes([]), None) != self.saves[0]
 
 
-class Work:
-    def __init__(self, folder: Folder, entry: Entry, job: Job, say: Callable[[str], None]) -> None:
+class FinishedWork:
+    def __init__(self, folder: CheckpointFolder, entry: Entry, job: CallHooks, say: Callable[[str], None]) -> None:
         """`entry` is a new one. `say` is for what the user should know."""
         self._folder, self._entry, self._job, self._say = folder, entry, job, say
         self._parts: dict[Span, _Held] = {}
@@ -318,7 +318,11 @@ class Work:
         try:
             if not self._entry.is_in_place():  # It has been closed, or somebody has removed it or its lock.
                 self._entry.release()
-                self._entry, self._has_entry, self._inherited = Folder(self._folder.path).new_entry(), False, None
+                self._entry, self._has_entry, self._inherited = (
+                    CheckpointFolder(self._folder.path).new_entry(),
+                    False,
+                    None,
+                )
             self._entry.commit(self._store())
         except (OSError, NewerFormat) as error:
             self._entry.make_room()

@@ -14,8 +14,8 @@ from types import FrameType
 from typing import Any
 
 from .._checkpoint.script import script
-from .._under_run import REPORT_FILE, is_under_run, next_call_number
-from .._waiting import Latch
+from .._system.under_run import REPORT_FILE, is_under_run, next_call_number
+from .._system.waiting import Latch
 from .._wire.pool import in_background
 from .job import Reporter
 from .session import Session

@@ -5,9 +5,9 @@ import os
 
 from .._core.messages import NodeId
 from .._core.timings import HANDSHAKE_S, QUESTION_S
-from .._machine import core_versions
 from .._pack.packages import differences
-from .._waiting import seconds_until
+from .._system.machine import core_versions
+from .._system.waiting import seconds_until
 from .._wire.protocol import AskVersions, Versions, Welcome, checksum_of
 from .links import Link
 

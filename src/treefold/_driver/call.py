@@ -13,7 +13,7 @@ from .._pack.moment import InThread
 from .._python.collector import resuming_collections
 from .._python.frames import without_our_frames
 from .._report.report import Report
-from .._waiting import Readers
+from .._system.waiting import Readers
 from .batch import next_report_file, save_report
 from .job import Job, Reporter, describe_error
 from .reporting import Tally, empty_report

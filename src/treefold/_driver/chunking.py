@@ -6,7 +6,7 @@ from concurrent.futures import Executor
 
 from .._core.blocks import Place, chunk_size
 from .._pack.buffers import Buffer, memory_of
-from .._waiting import Readers
+from .._system.waiting import Readers
 from .._wire.channel import Channel
 from .._wire.chunks import Frame, asked_for, frame_of, plain_bytes, send_frame
 from .._wire.codec import Encoder, expected_ratio

@@ -14,11 +14,11 @@ from typing import Any, NoReturn, Self, TypeVar, Unpack
 
 from .. import _worker
 from .._call.answers import LateGlobals
-from .._call.copies import Copies
+from .._call.copies import InputCopies
 from .._call.hashers import Hashers
 from .._call.packed_job import PackedJob
 from .._checkpoint.call import CheckpointedJob
-from .._checkpoint.folder import Folder
+from .._checkpoint.folder import CheckpointFolder
 from .._core.blocks import digest
 from .._core.job.coordinator import ASSUMED_LINK_RATE, Coordinator
 from .._core.job.costs import ItemTimes
@@ -32,7 +32,6 @@ from .._errors import NotSerializable
 from .._launch.hosted import checked_request
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
-from .._machine import raise_descriptor_limit
 from .._ops.initial import empty_result
 from .._options import CallOptions, ProgressOption, name_of_job, run_serially, shows_options, with_defaults
 from .._pack.packages import added_folders
@@ -42,7 +41,8 @@ from .._report.progress import Sink, progress_sink
 from .._report.report import Report
 from .._report.status import format_status
 from .._report.words import count, first_few
-from .._waiting import seconds_until
+from .._system.machine import raise_descriptor_limit
+from .._system.waiting import seconds_until
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .admission import admit_for
@@ -94,7 +94,7 @@ class Cluster:
         self._jobs: set[Job[Any]] = set()
         self._late_globals = functools.lru_cache(lambda kind: LateGlobals())
         self._hashers = Hashers()
-        self._copies = Copies(self._hashers)
+        self._copies = InputCopies(self._hashers)
         self._known_costs = KnownCosts()
         self._last_report, self._threads = LastReport(), UsersThreads()
         self._resources = contextlib.ExitStack()
@@ -306,7 +306,7 @@ class Cluster:
         if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
             _finish_here(call, run_serially(fn, op, items, given), updates)
             return
-        folder = None if given["checkpoint"] is None else Folder(given["checkpoint"])
+        folder = None if given["checkpoint"] is None else CheckpointFolder(given["checkpoint"])
         if folder:
             folder.check_writable()  # before a generator is drawn or an item verified
         self._session.links.folders = added_folders()

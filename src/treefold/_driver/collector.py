@@ -16,10 +16,10 @@ from .._core.stand_ins import Makers
 from .._core.tree import Span
 from .._errors import OutOfMemory
 from .._launch.resources import available_memory
-from .._libc import zeros_outside_the_heap
 from .._partials.joined import lay_out
 from .._partials.layout import add_flags
 from .._sizes import format_size
+from .._system.libc import zeros_outside_the_heap
 from .._values.arrays import aligned
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame

@@ -14,7 +14,7 @@ from .._report.lines import describe
 from .._report.model import Progress
 from .._report.notebook import bar_html, text_html
 from .._report.report import Report
-from .._waiting import Latch
+from .._system.waiting import Latch
 from .outcome import Outcome
 
 Result = TypeVar("Result")

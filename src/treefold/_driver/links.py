@@ -22,7 +22,7 @@ from .._core.messages import Goodbye, Message, NodeId, Status
 from .._core.timings import CLOSING_S, DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, NO_NODES_S, REDIAL_S, SETTLE_S, patience_under
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
 from .._libraries.arithmetic import for_a_job
-from .._under_run import note_caller
+from .._system.under_run import note_caller
 from .._wire.addresses import join_address
 from .._wire.control import Control
 from .._wire.handshake import Connection, Credentials, OtherVersion

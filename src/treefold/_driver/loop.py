@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from .._cores import use_own_cores
+from .._system.cores import use_own_cores
 from .._wire.pool import in_background
 from .outcome import Outcome
 

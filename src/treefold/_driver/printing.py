@@ -15,7 +15,7 @@ from collections.abc import Callable
 
 from .._errors import JobError, JobTimeout
 from .._report.output import OutputPrinter
-from .._waiting import Latch, seconds_until
+from .._system.waiting import Latch, seconds_until
 from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output, size_of
 

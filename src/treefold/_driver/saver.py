@@ -10,13 +10,13 @@ from concurrent.futures import CancelledError
 from typing import Any, NamedTuple, Self
 
 from .._checkpoint.call import CheckpointedJob
-from .._checkpoint.folder import Entry, Folder
+from .._checkpoint.folder import CheckpointFolder, Entry
 from .._checkpoint.script import script
-from .._checkpoint.work import Work
+from .._checkpoint.work import FinishedWork
 from .._core import ranges
 from .._core.tree import Span
 from .._errors import EnvironmentMismatch, ImpureFunction, NotAssociative
-from .._evidence import REMOTE, Use
+from .._evidence.states import REMOTE, Use
 
 
 class Finished(NamedTuple):
@@ -37,11 +37,11 @@ MergeOnAWorker = Callable[[Callable[[], None], dict[Span, Any], Span], list[Any]
 
 
 class Saver:
-    def __init__(self, folder: Folder, entry: Entry, packed: CheckpointedJob) -> None:
+    def __init__(self, folder: CheckpointFolder, entry: Entry, packed: CheckpointedJob) -> None:
         self._path, self._packed = folder.path, packed
         self.is_over: Callable[[], bool] = lambda: False
         """Whether the caller has been told that the job has ended."""
-        self.work = Work(folder, entry, packed, self.say)
+        self.work = FinishedWork(folder, entry, packed, self.say)
         self.notes: list[str] = []
         packed.on_unwatched = self._warn_of_no_evidence
         self._inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
@@ -58,7 +58,7 @@ class Saver:
         """What the last merges and save took."""
 
     @classmethod
-    def resuming(cls, folder: Folder, packed: CheckpointedJob, processors: set[str]) -> Self:
+    def resuming(cls, folder: CheckpointFolder, packed: CheckpointedJob, processors: set[str]) -> Self:
         script.begin_call()
         saver = cls(folder, folder.new_entry(), packed)
         try:

@@ -13,7 +13,7 @@ from .._core.messages import Admit, JobId, Names, NodeId, Peer, Ping, Status
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, IDLE_PING_S, PEER_UNUSED_S, PING_S, QUESTION_S
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
 from .._pack.tables import forget_tables
-from .._threads import Threads
+from .._system.threads import Threads
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.handshake import Credentials

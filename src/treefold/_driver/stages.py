@@ -19,8 +19,8 @@ from typing import Any
 import msgspec
 
 from .._checkpoint.call import CheckpointedJob
-from .._checkpoint.pace import Pace, Paced
-from .._checkpoint.reports import Reports
+from .._checkpoint.pace import Paced, SavePace
+from .._checkpoint.reports import StageReports
 from .._checkpoint.sizing import second_half
 from .._core import ranges
 from .._core.job.coordinator import TICK_S, Coordinator
@@ -92,10 +92,10 @@ class Stages:
         self._merging: _Running | None = None
         self._merged: Job[memoryview] | None = None
         """What the saver waits for. It gets the merge's value only if that is of the call's kind."""
-        self._pace = Pace(Costs(admit.count, policy.costs))
+        self._pace = SavePace(Costs(admit.count, policy.costs))
         self._given_up: list[_Running] = []
         """Until the nodes have stopped their items, or have not answered."""
-        self._reports = Reports(reporting.empty_report())
+        self._reports = StageReports(reporting.empty_report())
         self._lost: set[NodeId] = set()
         self._last_update = Progress("broadcast", 0, admit.count, -PROGRESS_S, None, 0, 0)
         self._mapping_since: float | None = None

@@ -7,7 +7,7 @@ from typing import Any
 from .._errors import JobTimeout
 from .._report.model import Progress
 from .._report.progress import Sink
-from .._waiting import longest_nap_s
+from .._system.waiting import longest_nap_s
 from .job import Job
 from .outcome import Outcome
 

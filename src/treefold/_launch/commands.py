@@ -16,7 +16,7 @@ from treefold._launch.launch import Launch
 from treefold._launch.program import program_command
 from treefold._launch.script import report_variables, run_script
 from treefold._report.words import count
-from treefold._signals import ignore_batch_warnings
+from treefold._system.signals import ignore_batch_warnings
 
 
 def up(args: argparse.Namespace) -> int:

@@ -18,17 +18,17 @@ from distributed import Client, Status, get_worker
 from distributed.comm import get_address_host
 
 from treefold._core.timings import LAUNCH_S, QUESTION_S, STOP_S
-from treefold._cores import own_cores
-from treefold._launch.hosted import STILL_BUSY, NodeRequest, Outcome, started_addresses
+from treefold._launch.hosted import STILL_BUSY, NodeRequest, StartOutcome, started_addresses
 from treefold._launch.supervised import LOOPBACK
+from treefold._system.cores import own_cores
 
 _POLL_S, _FIRST_TRY_S = 0.05, 1.0
 _RANDOM = random.SystemRandom()  # The global one is the user's, and two callers may have seeded it alike.
 _PREFIX = "treefold-"
 _PRIORITY = 10**9  # ahead of the tasks that are waiting already
-_STOPPED = Outcome(failure="it has stopped")
+_STOPPED = StartOutcome(failure="it has stopped")
 
-_holding: dict[str, Outcome | None] = {}
+_holding: dict[str, StartOutcome | None] = {}
 """In a Dask worker, by task. It is None while the node starts."""
 
 
@@ -54,9 +54,9 @@ class _Machine:
         self._patience_s, self._due_at = _FIRST_TRY_S, 0.0
         self.outcome = STILL_BUSY
 
-    def advance(self, holding: dict[str, Outcome | None], busy: Callable[[], dict[str, Any]]) -> None:
+    def advance(self, holding: dict[str, StartOutcome | None], busy: Callable[[], dict[str, Any]]) -> None:
         if errors := [task.exception() for task in self._tasks if task.status == "error"]:
-            self.outcome = Outcome(failure=repr(errors[0]))
+            self.outcome = StartOutcome(failure=repr(errors[0]))
         elif self._tasks and all(task.key in holding for task in self._tasks):
             self.outcome = holding[self._tasks[0].key] or STILL_BUSY
         elif (now := time.monotonic()) >= self._due_at and self._tasks:
@@ -130,8 +130,12 @@ def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterat
         for machine in machines:
             if not machine.outcome.address:
                 machine.release()
-        left_out = {address: Outcome(failure="it does not answer") for address in everyone if address not in answers}
-        left_out |= {address: Outcome(failure=repr(each)) for address, each in answers.items() if address not in sizes}
+        left_out = {
+            address: StartOutcome(failure="it does not answer") for address in everyone if address not in answers
+        }
+        left_out |= {
+            address: StartOutcome(failure=repr(each)) for address, each in answers.items() if address not in sizes
+        }
         left_out |= {address: _STOPPED for address in sizes if not any(address in each.workers for each in machines)}
         outcomes = {next(iter(machine.workers), machine.name): machine.outcome for machine in machines}
         yield started_addresses("Dask", left_out | outcomes)
@@ -152,13 +156,13 @@ def _by_machine(sizes: dict[str, Any]) -> list[dict[str, _Worker]]:
 
 def _polls(
     client: Client, workers: list[str], prefix: str, timeout_s: float, start_s: float = 0.0
-) -> Iterator[dict[str, Outcome | None]]:
+) -> Iterator[dict[str, StartOutcome | None]]:
     """The tasks that hold a thread, until the time is up. A node that is starting by then gets `start_s` more."""
     began, answers = time.monotonic(), dict[str, Any]()
     while True:
         patience_s = max(QUESTION_S, (time.monotonic() - began) / 2)  # Another task may hold a worker's GIL for long.
         answers |= _ask_each(client, workers, patience_s, _held, prefix)
-        holding = {key: each and Outcome(*each) for answer in answers.values() for key, each in answer.items()}
+        holding = {key: each and StartOutcome(*each) for answer in answers.values() for key, each in answer.items()}
         yield holding
         limit_s = timeout_s + (start_s if None in holding.values() else 0)
         if (waited_s := time.monotonic() - began) > limit_s:
@@ -202,7 +206,7 @@ def _hold(node: NodeRequest | None) -> None:
     task = worker.state.tasks[worker.get_current_task()]
     group = _holding[task.key] = None
     try:
-        group, _holding[task.key] = node.start() if node else (None, Outcome())
+        group, _holding[task.key] = node.start() if node else (None, StartOutcome())
         # Dask cannot interrupt a task that it cancels, and only marks it.
         while task.state == "executing" and worker.status in (Status.running, Status.paused):
             time.sleep(_POLL_S)

@@ -17,12 +17,14 @@ from treefold._wire.addresses import port_range
 _log = logging.getLogger("treefold")
 
 
-class Outcome(NamedTuple):
+class StartOutcome(NamedTuple):
     address: str = ""
     failure: str = ""
 
 
-STILL_BUSY = Outcome(failure="its cores did not come free in time: ask for fewer workers, or a longer connect_timeout")
+STILL_BUSY = StartOutcome(
+    failure="its cores did not come free in time: ask for fewer workers, or a longer connect_timeout"
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -40,12 +42,12 @@ class NodeRequest:
         memory = self.memory_bytes or memory_bytes * workers // cores or None
         return dataclasses.replace(self, host=host, workers=workers, memory_bytes=memory)
 
-    def start(self) -> tuple[NodeGroup, Outcome]:
+    def start(self) -> tuple[NodeGroup, StartOutcome]:
         """On that machine. The node stops with the group, or when this process dies."""
         memory = self.memory_bytes and min(self.memory_bytes, available_memory())
         command = NodeOptions(sys.executable, self.workers, memory, self.ports).command(self.host)
         group = NodeGroup([Launch("its node", command)], self.key)
-        return group, Outcome(group.address, "\n".join(group.failures))
+        return group, StartOutcome(group.address, "\n".join(group.failures))
 
 
 def checked_request(key: str, workers: int | None, memory: int | str | None, ports: str | None) -> NodeRequest:
@@ -55,7 +57,7 @@ def checked_request(key: str, workers: int | None, memory: int | str | None, por
     return NodeRequest(key, workers, None if memory is None else memory_in_bytes(memory), ports or "0")
 
 
-def started_addresses(system: str, outcomes: Mapping[str, Outcome]) -> list[str]:
+def started_addresses(system: str, outcomes: Mapping[str, StartOutcome]) -> list[str]:
     """Goes on with the nodes that have started, and names the rest."""
     addresses = [outcome.address for outcome in outcomes.values() if outcome.address]
     failures = "".join(f"\n  {name}: {outcome.failure}" for name, outcome in outcomes.items() if not outcome.address)

@@ -17,8 +17,8 @@ from math import inf
 
 from treefold._core.timings import STOP_S
 from treefold._launch.process_tree import descendants, is_alive, is_in_our_group, is_in_our_session, to_signal
-from treefold._signals import BATCH_WARNINGS
-from treefold._under_run import UNDER_RUN, Callers
+from treefold._system.signals import BATCH_WARNINGS
+from treefold._system.under_run import UNDER_RUN, Callers
 
 FORWARDED = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, *BATCH_WARNINGS)
 RELAYS = {number: signal.SIGRTMIN + index for index, number in enumerate(FORWARDED, 1)}
@@ -29,7 +29,7 @@ AWAITED = {signal.SIGCHLD, *FORWARDED, *RELAYS.values(), _ORPHANED := signal.SIG
 _SAME_SENDING_S = 0.25  # systemd and Slurm signal one process after another
 _POLL_S = 0.05
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
-_prctl = ctypes.CDLL(None).prctl  # `_libc` would load numpy.
+_prctl = ctypes.CDLL(None).prctl  # `_system/libc` would load numpy.
 
 
 def exit_status(code: int) -> int:

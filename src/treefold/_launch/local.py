@@ -4,12 +4,12 @@ import operator
 import sys
 
 from treefold._errors import ClusterUnreachable
-from treefold._gpus import NODES_GPUS, visible_gpus
 from treefold._launch.group import NodeGroup
 from treefold._launch.launch import Launch
 from treefold._launch.resources import available_cores, available_memory
 from treefold._launch.supervised import LOOPBACK, NodeOptions
 from treefold._sizes import parse_size
+from treefold._system.gpus import NODES_GPUS, visible_gpus
 
 
 class LocalNodes(NodeGroup):

@@ -11,9 +11,9 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Mapping
 
-from treefold._cores import use_own_cores
 from treefold._launch import supervised
 from treefold._launch.launch import LOGGED_IN, Launch
+from treefold._system.cores import use_own_cores
 
 _LAST_WORDS_LINES = 10
 _KEPT_LINES_PER_NODE = 50

@@ -11,8 +11,8 @@ from ray.exceptions import RayError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from treefold._core.timings import STOP_S
-from treefold._gpus import VISIBLE_GPUS
-from treefold._launch.hosted import STILL_BUSY, NodeRequest, Outcome, started_addresses
+from treefold._launch.hosted import STILL_BUSY, NodeRequest, StartOutcome, started_addresses
+from treefold._system.gpus import VISIBLE_GPUS
 
 _POLL_S, _TURN_S = 0.1, 5.0
 
@@ -73,17 +73,17 @@ def _wait(calls: list[Any], timeout_s: float) -> set[Any]:
     return set(ray.wait(calls, num_returns=len(calls), timeout=max(timeout_s, 0))[0]) if calls else set()
 
 
-def _outcome(start: Any) -> Outcome:
+def _outcome(start: Any) -> StartOutcome:
     try:
-        return Outcome(*ray.get(start))
+        return StartOutcome(*ray.get(start))
     except RayError as error:
-        return Outcome(failure=str(error))
+        return StartOutcome(failure=str(error))
 
 
 class TreefoldNode:
     """Ray shows this name in its dashboard and its list of processes."""
 
-    def start(self, node: NodeRequest) -> Outcome:
+    def start(self, node: NodeRequest) -> StartOutcome:
         os.environ[VISIBLE_GPUS] = ",".join(map(str, ray.get_gpu_ids()))  # If there are none, Ray leaves all in sight.
         self._group, outcome = node.start()
         return outcome

@@ -6,8 +6,8 @@ import re
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
 
-from treefold._cores import own_cores
 from treefold._launch.slurm_job import Share, own_share
+from treefold._system.cores import own_cores
 
 _OWN_PROC = Path("/proc/self")
 

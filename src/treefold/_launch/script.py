@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from treefold._launch import keeper
-from treefold._under_run import REPORT_FILE
+from treefold._system.under_run import REPORT_FILE
 
 _POLL_S = 0.02
 # If `pkill -f treefold` reached the keeper, that would take the script to be signalled too.

@@ -13,7 +13,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from treefold._launch.slurm_job import Machine, Share, own_machine
-from treefold._platform import NO_GUARD
+from treefold._system.platform import NO_GUARD
 
 # A node does no linear algebra, and the pools that numpy would start for it cost start-up time and threads.
 SINGLE_THREADED = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}

@@ -12,9 +12,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from blake3 import blake3
 
-from treefold._file_stamps import times_at
 from treefold._libraries.open_files import mappings
 from treefold._libraries.row import InstancesOf, Recipe
+from treefold._system.file_stamps import times_at
 
 _RTLD_DI_LINKMAP, _PT_LOAD, _PT_GNU_RELRO, _PF_W = 2, 1, 0x6474E552, 2
 _PYTHONS_OWN = re.compile(r"(.*/lib[cm][.-][^/]*)?")

@@ -14,8 +14,8 @@ from typing import Any
 
 import numpy as np
 
-from treefold._file_stamps import stamp_of
 from treefold._libraries.row import InstancesOf, OpenFile
+from treefold._system.file_stamps import stamp_of
 
 _WRITABLE = (
     "it is open for writing, and a worker's writes would not reach it. Open it read-only, and return the values."

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from treefold._platform import IS_SUPPORTED, refuse
+from treefold._system.platform import IS_SUPPORTED, refuse
 
 if IS_SUPPORTED:
     raise ImportError("treefold's C module has not been built for this Python: install treefold with pip")

@@ -20,11 +20,11 @@ import numpy as np
 
 from .._core.node.commands import ValueId
 from .._core.tree import floor_power_of_two
-from .._libc import HUGE_PAGE_BYTES, map_file, memfd_create, punch_hole, whole_pages
-from .._machine import free_address_space, limit
 from .._sizes import format_size
 from .._supervision.protocol import INLINE_BYTES, MOST_FILES, Extent
-from .._threads import Threads
+from .._system.libc import HUGE_PAGE_BYTES, map_file, memfd_create, punch_hole, whole_pages
+from .._system.machine import free_address_space, limit
+from .._system.threads import Threads
 from .._values.arrays import Array
 from .disk import NoRoom, OnDisk, SpillFile, temporary_file
 

@@ -57,7 +57,7 @@ class Block:
             waiter.release()
 
 
-class Listener(Protocol):
+class BlockObserver(Protocol):
     def block_checked(self, block: Block) -> None:
         """Called with the store's lock held."""
 
@@ -69,7 +69,7 @@ class BlockStore:
         self.read_only_fds = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY) for fd in self._storage.fds]
         self.changed = threading.Condition()
         """Guards every block, `relayed`, and the fetches' own state."""
-        self.listeners: set[Listener] = set()
+        self.listeners: set[BlockObserver] = set()
         self.relayed = Relayed()
         self.recent = RecentBuffers()
         self.spare_cores = SpareCores()

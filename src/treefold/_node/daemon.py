@@ -15,13 +15,13 @@ import msgspec
 
 from .._core.messages import Peer
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, PEER_UNUSED_S
-from .._evidence import state_of
-from .._file_stamps import stamp_at
-from .._gpus import GPU, gpu_models, visible_gpus
+from .._evidence.states import state_of
 from .._libraries.arithmetic import dispatch, processor
-from .._machine import installed_versions, raise_descriptor_limit
-from .._signals import BATCH_WARNINGS
-from .._threads import Threads
+from .._system.file_stamps import stamp_at
+from .._system.gpus import GPU, gpu_models, visible_gpus
+from .._system.machine import installed_versions, raise_descriptor_limit
+from .._system.signals import BATCH_WARNINGS
+from .._system.threads import Threads
 from .._wire.addresses import (
     DEFAULT_PORT,
     is_loopback,

@@ -24,7 +24,7 @@ class NoRoom(Exception):
     """The system has refused. It is no `OSError`, which a transfer would take for the network's."""
 
 
-class Damaged(Exception):
+class BadReadBack(Exception):
     """A disk has not given back what it had accepted."""
 
 
@@ -100,7 +100,7 @@ class OnDisk:
         if not self._is_synced:
             self._sync()
         if self._read(on_headway) != self._digest:
-            raise Damaged(f"the disk of {_FOLDER} gave back other bytes than were written to it")
+            raise BadReadBack(f"the disk of {_FOLDER} gave back other bytes than were written to it")
         now = time.monotonic()
         self._trusted_until = now + TRUST_TIMES * (now - began)
 
@@ -117,6 +117,6 @@ class OnDisk:
             try:
                 hasher.update(os.pread(self._file.file.fileno(), min(READ_BYTES, stop - start), start))
             except OSError as error:
-                raise Damaged(f"the disk of {_FOLDER} cannot be read: {error}") from None
+                raise BadReadBack(f"the disk of {_FOLDER} cannot be read: {error}") from None
             on_headway()
         return hasher.digest(DIGEST_BYTES)

@@ -14,11 +14,11 @@ from concurrent.futures import Executor
 import msgspec
 
 from .._core.node.commands import WorkerId
-from .._libc import adopt_orphans
-from .._machine import THREAD_VARIABLES
 from .._supervision.orphans import UNMARKED, end_all_children, worker_of
 from .._supervision.protocol import Exited, Fork, Forked, Kill, NotForked
 from .._supervision.tempfolder import new_parent, sweep, sweep_all
+from .._system.libc import adopt_orphans
+from .._system.machine import THREAD_VARIABLES
 from .footprint import children_of, own_bytes, parent_of
 from .processes import EXIT_S, WorkerProcess
 

@@ -15,7 +15,7 @@ from .._core.messages import Failure, JobId
 from .._core.node.commands import WorkerId
 from .._core.node.scheduler import Scheduler
 from .._wire.pool import Cancelled, in_background
-from .disk import Damaged, NoRoom
+from .disk import BadReadBack, NoRoom
 
 TRY_AGAIN_S, GIVE_UP_S = 0.2, 2.0  # idle workers and threads have ended by the second
 _Answer = TypeVar("_Answer")
@@ -94,7 +94,7 @@ class Owners:
     def blame(self, job: JobId, error: Exception) -> None:
         if isinstance(error, NoRoom | MemoryError):
             self.fail(job, Failure("memory", str(error) or "its own process ran out of memory"))
-        elif isinstance(error, Damaged):
+        elif isinstance(error, BadReadBack):
             self.fail(job, Failure("broken", str(error)))
         elif not isinstance(error, Cancelled):
             _log.warning("job %s failed here", job, exc_info=error)

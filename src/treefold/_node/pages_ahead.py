@@ -7,7 +7,7 @@ import threading
 from collections import defaultdict, deque
 from concurrent.futures import Executor
 
-from .._libc import HUGE_PAGE_BYTES, prefault
+from .._system.libc import HUGE_PAGE_BYTES, prefault
 from .arena import Arena, Segment, Storage
 
 STRETCH_BYTES = 16 << 20

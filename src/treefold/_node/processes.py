@@ -18,8 +18,7 @@ from .._core.node.budget import NOISE_BYTES
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
 from .._core.position import POSITION_BYTES, WORD_BYTES, item_at
-from .._evidence import Use, uses_left_in
-from .._libc import memfd_create
+from .._evidence.states import Use, uses_left_in
 from .._supervision.protocol import (
     INLINE_BYTES,
     LENGTH,
@@ -39,6 +38,7 @@ from .._supervision.protocol import (
     Written,
     framed,
 )
+from .._system.libc import memfd_create
 from .._wire.protocol import Logged, Output
 from .arena import Segment
 from .client import Client

@@ -15,10 +15,10 @@ from .._core.node import commands as do
 from .._core.node.commands import ValueId
 from .._core.node.scheduler import Scheduler
 from .._core.stand_ins import Makers
-from .._gpus import visible_gpus
-from .._libc import return_freed_memory, share_one_heap
 from .._partials.joined import head
-from .._threads import Threads
+from .._system.gpus import visible_gpus
+from .._system.libc import return_freed_memory, share_one_heap
+from .._system.threads import Threads
 from .._values.float_state import reset_float_state
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
@@ -223,7 +223,7 @@ class Runtime:
 
     def _carry_out(self, command: do.Command) -> None:
         match command:
-            case do.Report(driver, status):
+            case do.SendStatus(driver, status):
                 if job_here := self._jobs.get(status.job):
                     status.root, status.joined_round = job_here.tiny_root(), job_here.joined_round
                     job_here.fills.send(job_here.client.control)
@@ -292,7 +292,7 @@ def _owner_of(command: do.Command) -> JobId | None:
     match command:
         case do.Discard() | do.EndWorker() | do.PauseWorker() | do.ForgetDriver() | do.Exit():
             return None
-        case do.Report():
+        case do.SendStatus():
             return command.status.job
         case do.Open():
             return command.admit.job

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 
-from .._threads import Threads
+from .._system.threads import Threads
 from .._wire.chunks import HAND_OVER_BYTES
 
 MOST_THREADS = 8  # they decode and hash about 14 GB/s

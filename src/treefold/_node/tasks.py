@@ -19,8 +19,8 @@ from .._supervision.protocol import (
     Compute,
     Computed,
     FromWorker,
+    ImportEarly,
     Need,
-    Prepare,
     Prepared,
     Raised,
     Spent,
@@ -31,7 +31,7 @@ from .._supervision.protocol import (
     Unloaded,
     Written,
 )
-from .._threads import Threads
+from .._system.threads import Threads
 from .arena import Segment, check_on_disk, parts_of
 from .client import Client
 from .disk import NoRoom
@@ -70,7 +70,7 @@ class Tasks:
             self._scheduler.retire(worker)
         else:
             self._processes[worker].preparing = job
-            self._processes[worker].send(Prepare(job, self._jobs[job].admit.stage))
+            self._processes[worker].send(ImportEarly(job, self._jobs[job].admit.stage))
 
     def run(self, task: Task, worker: WorkerId) -> None:
         job = self._jobs[task.job]

@@ -13,14 +13,14 @@ from .._core.node.commands import Spill, Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._core.stand_ins import StandIns
 from .._core.tree import Span
-from .._libc import prefault
 from .._partials.fused import SLICE_BYTES, FusedValue, stored_flat
-from .._threads import Threads
+from .._system.libc import prefault
+from .._system.threads import Threads
 from .._wire.channel import Channel
 from .._wire.pool import Scope
 from .arena import Segment, Storage, check_on_disk
 from .block_store import Block, BlockStore
-from .disk import Damaged, NoRoom
+from .disk import BadReadBack, NoRoom
 from .job_transfers import JobTransfers
 from .owners import TRY_AGAIN_S, Owners
 
@@ -151,7 +151,7 @@ class Values:
                 spill.blocks.pop()
         except Exception as error:
             # Whatever the disk did, the original is still in memory.
-            if spill.command.is_last_resort or not isinstance(error, NoRoom | Damaged | OSError):
+            if spill.command.is_last_resort or not isinstance(error, NoRoom | BadReadBack | OSError):
                 # It comes before `_settle`, or the spill would be tried again.
                 self._owners.blame(spill.command.job, error)
         self._owners.post(None, lambda: self._end(spill))

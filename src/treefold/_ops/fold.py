@@ -14,7 +14,6 @@ import numpy as np
 from treefold._core.position import NO_ITEM, new_position
 from treefold._core.tree import Span, children, cover
 from treefold._errors import NotAssociative
-from treefold._libc import return_freed_memory
 from treefold._ops.bad_items import BadItems
 from treefold._ops.gathering import only_gathers
 from treefold._ops.held_twice import SHARING_REMEDY, HeldTwice
@@ -46,6 +45,7 @@ from treefold._partials.float_flags import errors_that_raise
 from treefold._python.last_use import FOLDS
 from treefold._python.notes import add_note, merge_place, note_item, note_place
 from treefold._python.objects import ATOMS, first_large_array, is_larger
+from treefold._system.libc import return_freed_memory
 from treefold._values.arrays import owner_of
 from treefold._values.collect import with_lists
 from treefold._values.elementwise import elementwise, sample

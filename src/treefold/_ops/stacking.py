@@ -10,7 +10,7 @@ import numpy as np
 
 from treefold._ops.proof.tracers import Tracer
 from treefold._python.closed_code import names_in_a_simple_body
-from treefold._threads import Threads
+from treefold._system.threads import Threads
 
 _FUNCTIONS = {name: getattr(np, name) for name in ("concatenate", "vstack", "hstack")}
 _THREAD_BYTES, _MOST_THREADS = 32 << 20, 8

@@ -11,7 +11,7 @@ from threadpoolctl import ThreadpoolController
 
 from treefold._libraries.table import imported
 from treefold._python.import_hooks import call_after_import, find_elsewhere
-from treefold._waiting import renew_after_fork
+from treefold._system.waiting import renew_after_fork
 
 _T = TypeVar("_T")
 _Sizes = dict[str, tuple[Any, int | None]]

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._pack.arrays import runs_of
-from treefold._pack.pickling import NEXT_BUFFER, Call
+from treefold._pack.pickling import NEXT_BUFFER, DeferredCall
 from treefold._values.arrays import Array, Index
 
 LEAST_ARRAYS = 16
@@ -39,21 +39,21 @@ class Bundles:
 
     def __init__(self, beside: list[tuple[Array, Any]]) -> None:
         self._beside = beside
-        self._containers: dict[int, tuple[Any, Call | None]] = {}
-        self._homes: dict[int, tuple[Call, dict[int, int]] | None] = {}
+        self._containers: dict[int, tuple[Any, DeferredCall | None]] = {}
+        self._homes: dict[int, tuple[DeferredCall, dict[int, int]] | None] = {}
         """The bundle of each array that has been met. One that the pickle holds itself has none."""
 
-    def reference_to_array(self, array: Array) -> Call | None:
+    def reference_to_array(self, array: Array) -> DeferredCall | None:
         home = self._homes.setdefault(id(array), None)
-        return home and Call(getitem, home[0], home[1][id(array)])
+        return home and DeferredCall(getitem, home[0], home[1][id(array)])
 
-    def reference_to(self, container: Any) -> Call | None:
+    def reference_to(self, container: Any) -> DeferredCall | None:
         """If it is one."""
         if (key := id(container)) not in self._containers:
             self._containers[key] = container, self._bundle(container)
         return self._containers[key][1]
 
-    def _bundle(self, container: Any) -> Call | None:
+    def _bundle(self, container: Any) -> DeferredCall | None:
         if not (found := arrays_in(container)):
             return None
         keys, arrays, forms = found
@@ -61,10 +61,10 @@ class Bundles:
         is_usual = all(is_writable and all(shape) for _, shape, _, is_writable, _ in forms)
         if not is_usual or len(homes) < len(arrays) or not self._homes.keys().isdisjoint(homes.keys()):
             return None
-        bundle = Call(_load, [NEXT_BUFFER] * len(arrays), pickle.dumps(forms))
+        bundle = DeferredCall(_load, [NEXT_BUFFER] * len(arrays), pickle.dumps(forms))
         self._beside += zip(arrays, itertools.repeat(()))
         self._homes |= dict.fromkeys(homes, (bundle, homes))
-        return Call(dict, Call(zip, keys, bundle)) if keys else Call(type(container), bundle)
+        return DeferredCall(dict, DeferredCall(zip, keys, bundle)) if keys else DeferredCall(type(container), bundle)
 
 
 def _load(buffers: list[Any], forms: bytes) -> list[Array]:

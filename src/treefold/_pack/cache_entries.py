@@ -16,7 +16,7 @@ _HOMES_OF_CONTAINERS = {"builtins", "collections", "types", "functools", "argpar
 _HOLD_NOTHING = (CACHE, types.FrameType, *(kind for kind in CONSTANTS if kind is not types.FunctionType))
 
 
-class Entry(NamedTuple):
+class CacheEntry(NamedTuple):
     arguments: tuple[Any, ...]
     keywords: dict[str, Any]
     value: Any
@@ -50,12 +50,12 @@ def pairs_in(cache: Any) -> list[tuple[Any, Any]]:
     return [*zip(links[::3], links[1::3], strict=False)]
 
 
-def entries_of(cache: Any) -> list[Entry]:
+def entries_of(cache: Any) -> list[CacheEntry]:
     mark, is_typed = (
         next(each for each in reversed(referents(cache)) if type(each) is object),
         cache.cache_parameters()["typed"],
     )
-    return [Entry(*_call_of(key, mark, is_typed), value) for key, value in pairs_in(cache)]
+    return [CacheEntry(*_call_of(key, mark, is_typed), value) for key, value in pairs_in(cache)]
 
 
 def _call_of(key: Any, mark: object, is_typed: bool) -> tuple[tuple[Any, ...], dict[str, Any]]:

@@ -9,7 +9,7 @@ from typing import Any
 from treefold._libraries.row import Recipe
 from treefold._libraries.table import recipe_of_kernel
 from treefold._pack.cache_entries import CACHE as CACHE
-from treefold._pack.cache_entries import Entry, pairs_in
+from treefold._pack.cache_entries import CacheEntry, pairs_in
 from treefold._python.frames import add_to_recursion_limit
 
 ONE_COPY_ONLY = ""
@@ -27,11 +27,11 @@ _tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 
 
 def compute(cache: Any, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
-    """The value of a new entry. A worker replaces it: see `_worker/cached_values`."""
+    """The value of a new entry. A worker replaces it: see `_worker/checks/cached_values`."""
     return function(*arguments, **keywords)
 
 
-def fill(cache: Any, entries: list[Entry]) -> None:
+def fill(cache: Any, entries: list[CacheEntry]) -> None:
     """A cache takes an entry only from what it calls."""
     try:
         for arguments, keywords, _given[id(cache)] in entries:

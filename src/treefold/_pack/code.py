@@ -38,7 +38,7 @@ from treefold._pack.moment import is_callers_thread
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, requirements
 from treefold._pack.pickling import (
     NEXT_BUFFER,
-    Call,
+    DeferredCall,
     Pickler,
     by_name,
     dump,
@@ -142,9 +142,9 @@ class InputPickler(Pickler):
         if not (is_a_librarys or id(function) in self.reach.originals) and (
             stale := stale_signatures(function, traces)
         ):
-            refuse = Call(receive, "unavailable", stale_trace(function))
-            token_of = Call(receive, "__getattribute__", "token_of")
-            self.reach.pending.append((None, "", Call(refuse_to_trace, function, stale, refuse, token_of)))
+            refuse = DeferredCall(receive, "unavailable", stale_trace(function))
+            token_of = DeferredCall(receive, "__getattribute__", "token_of")
+            self.reach.pending.append((None, "", DeferredCall(refuse_to_trace, function, stale, refuse, token_of)))
 
     def _note_hooks(self, kind: type) -> None:
         self._looked_at.add(kind)
@@ -185,11 +185,11 @@ class InputPickler(Pickler):
         needs = None
         if self._shipment and settings and not is_user_module(space):
             # A script has no import to rely on while it loads, so its globals come with the function that names them.
-            needs = Call(receive, "assign", settings)
+            needs = DeferredCall(receive, "assign", settings)
         else:
             self.reach.pending += settings
         # A function whose closure holds itself is reduced twice, and pickle keeps only the second state.
-        return Call(receive, "namespace", space), self._needs.setdefault(function, needs)
+        return DeferredCall(receive, "namespace", space), self._needs.setdefault(function, needs)
 
     def _leaves_for_later(self, function: types.FunctionType, space: Any, name: str, value: Any) -> bool:
         """A word in an expression may be a column's name. If it is the global's after all, a worker asks for that."""
@@ -248,7 +248,7 @@ class InputPickler(Pickler):
         self._caches_begun.add(id(cache))
         values = ((space, name, reach.value_of(space, name)) for space, name in places if not is_nested)
         settings = [setting for setting in values if setting[2] is not cache]
-        return receive, ("cache", Call(receive, "assign", settings), caches.token_of(cache), stamp, *recipe)
+        return receive, ("cache", DeferredCall(receive, "assign", settings), caches.token_of(cache), stamp, *recipe)
 
     def reduce_object(self, obj: Any) -> Any:
         if issubclass(type(obj), types.ModuleType):
@@ -320,7 +320,7 @@ def _dump_table(containers: list[Any]) -> bytes:
     )
 
 
-class Part(NamedTuple):
+class CodePart(NamedTuple):
     frames: list[Any]
     layout: ArrayLayout
 
@@ -341,18 +341,18 @@ class Shipment:
         self._kept: list[int] = []
         self._stamps: dict[int, tuple[str, Reach]] = {}
 
-    def add(self, roots: dict[str, Any], *, lenient: bool = False, reopens: bool = True) -> Part:
+    def add(self, roots: dict[str, Any], *, lenient: bool = False, reopens: bool = True) -> CodePart:
         """Pickle `roots`, and all that is in reach and unsent. If `lenient`, what cannot travel raises when used.
 
         `reopens` is False for globals that may never be used, since a node may lack a handle's file.
         """
-        first: tuple[Call, ...] = ()
+        first: tuple[DeferredCall, ...] = ()
         while True:
             pickler, settings = InputPickler(self.reach.copy(), shipment=self), list[Setting]()
             batch: list[Setting] = [(None, name, value) for name, value in roots.items()]
             try:
                 with no_collections():
-                    pickler.dump(Call(operator.getitem, (*first, roots), -1) if first else roots)
+                    pickler.dump(DeferredCall(operator.getitem, (*first, roots), -1) if first else roots)
                     while batch := pickler.reach.take_pending() or self._new_reducers(pickler.reach):
                         settings += batch
                         pickler.dump(batch)
@@ -377,13 +377,13 @@ class Shipment:
         layout = ArrayLayout(arrays, *self.sent, kept=self._kept)
         self.sent = [*self.sent, SentMemory(layout, self._region_count)] if arrays else self.sent
         self._region_count += len(layout.sizes)
-        return Part(frames, layout)
+        return CodePart(frames, layout)
 
     def _new_reducers(self, reach: Reach) -> list[Setting]:
         """The job may never need one, so those that cannot travel are left out."""
         new = [] if self.is_stamp else [each for each in reducers_in_reach(reach) if each[0] not in reach.with_reducers]
         reach.with_reducers.update(kind for kind, _ in new)
-        return [(None, "", Call(receive, "add_reducer", *each)) for each in new if self._can_send(each)]
+        return [(None, "", DeferredCall(receive, "add_reducer", *each)) for each in new if self._can_send(each)]
 
     def _can_send(self, value: Any) -> bool:
         """With all that it reaches."""
@@ -411,11 +411,14 @@ class Shipment:
             self._stamps[id(cache)] = stamp, inner.reach
         return self._stamps[id(cache)]
 
-    def calls_that_fill(self, cache: Any) -> list[Call]:
+    def calls_that_fill(self, cache: Any) -> list[DeferredCall]:
         """Entries that are data go into a worker's cache. It computes the others again, and compares them."""
         entries = self.reach.read(cache, None)
-        if not (entries := cache_entries.entries_of(cache) if entries is None else entries) or type(entries) is Call:
-            return [Call(receive, "add_entries", cache, entries, [])] if entries else []
+        if (
+            not (entries := cache_entries.entries_of(cache) if entries is None else entries)
+            or type(entries) is DeferredCall
+        ):
+            return [DeferredCall(receive, "add_entries", cache, entries, [])] if entries else []
         data, others, can_all_travel = [], [], not self.failure(entries)
         for each in entries:
             can_travel = can_all_travel or not self.failure(each)
@@ -423,7 +426,7 @@ class Shipment:
                 data.append(each)
             elif can_travel or not self.failure(each[:2]):
                 others.append(each._replace(value=expect(each.value, can_travel=can_travel)))
-        return [Call(receive, "add_entries", cache, data, others)]
+        return [DeferredCall(receive, "add_entries", cache, data, others)]
 
     def failure(self, value: Any, *, as_item: bool = False) -> str:
         """Why `value` cannot be pickled, or "" if it can."""
@@ -469,7 +472,7 @@ class Shipment:
 def noted_by(pickler: InputPickler) -> Any:
     """What loads as its objects by token, and tells pandas which frames share their memory."""
     blocks = shared_blocks(pandas_managers(pickler.noted.values()))
-    return Call(with_shared_blocks, pickler.noted.copy(), blocks) if blocks else pickler.noted.copy()
+    return DeferredCall(with_shared_blocks, pickler.noted.copy(), blocks) if blocks else pickler.noted.copy()
 
 
 def _add_captured(pickler: InputPickler, roots: dict[str, Any]) -> list[Any]:
@@ -483,7 +486,7 @@ def _add_captured(pickler: InputPickler, roots: dict[str, Any]) -> list[Any]:
         and not (id(each) in listed or needs_a_token(each) or issubclass(type(each), CONSTANTS))
     ]
     if captured:
-        pickler.dump([(None, "", Call(list.append, roots["captured"], each)) for each in captured])
+        pickler.dump([(None, "", DeferredCall(list.append, roots["captured"], each)) for each in captured])
     return captured
 
 

@@ -23,7 +23,6 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
-from treefold._file_stamps import times_at
 from treefold._libraries.row import OpenFile
 from treefold._libraries.table import essence_for
 from treefold._pack import hints
@@ -39,6 +38,7 @@ from treefold._pack.reach import Reach
 from treefold._pack.variables import is_plain_user_class
 from treefold._python.mentions import mentions, parts_of_code
 from treefold._python.objects import HEAP_TYPE, shows_all_its_state, walk
+from treefold._system.file_stamps import times_at
 from treefold._values.arrays import Array, memory_order
 
 DIGEST_BYTES = 16

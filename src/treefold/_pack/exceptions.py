@@ -13,7 +13,7 @@ from tblib import pickling_support
 
 from treefold._errors import RemoteError
 from treefold._pack.identity import Originals, ResultPickler
-from treefold._pack.pickling import Call, dump
+from treefold._pack.pickling import DeferredCall, dump
 from treefold._pack.settings import explain_missing_folder
 from treefold._python.frames import without_our_frames
 from treefold._python.notes import add_note, show_place, take_place
@@ -47,10 +47,17 @@ def _reduce(obj: Any) -> Any:
         chain = {name: getattr(obj, name) for name in _CHAIN}
         if _has_its_own_way(type(obj)):
             make, arguments, *state = tuple(obj.__reduce__())
-            return _with_fields, (Call(make, *arguments), chain), *state
+            return _with_fields, (DeferredCall(make, *arguments), chain), *state
         arguments = (obj.message, obj.exceptions) if isinstance(obj, BaseExceptionGroup) else ()
         fields = {"args": obj.args, **_fields_of(obj), **chain}
-        return _with_fields, (Call(_blank, type(obj), *arguments), fields), vars(obj), None, None, set_attributes
+        return (
+            _with_fields,
+            (DeferredCall(_blank, type(obj), *arguments), fields),
+            vars(obj),
+            None,
+            None,
+            set_attributes,
+        )
     if isinstance(obj, types.TracebackType):
         return pickling_support.pickle_traceback(obj)
     if type(obj) is np.ndarray and not obj.dtype.hasobject:

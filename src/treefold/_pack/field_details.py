@@ -12,12 +12,12 @@ from typing import Any
 
 import numpy as np
 
-from treefold._environment import STARTED_AT_NS
 from treefold._libraries.pydantic import VALIDATORS
 from treefold._pack.model_defaults import is_plain
 from treefold._pack.packages import top_of
 from treefold._python.containers import attributes
 from treefold._python.objects import ATOMS
+from treefold._system.environment import STARTED_AT_NS
 
 _Details = dict[str, tuple[list[Any], dict[Any, Any]]]
 """By field: its default in a list, if that travels, and the entries of its metadata that do."""

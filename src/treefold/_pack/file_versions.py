@@ -10,9 +10,9 @@ import os
 import time
 import weakref
 
-from treefold._file_stamps import LATER_BYTES_PER_S, digest_at, stamp_at, stamp_of, with_any_ctime
-from treefold._threads import Threads
-from treefold._waiting import Latch
+from treefold._system.file_stamps import LATER_BYTES_PER_S, digest_at, stamp_at, stamp_of, with_any_ctime
+from treefold._system.threads import Threads
+from treefold._system.waiting import Latch
 
 AT_ONCE_BYTES = 256 << 20
 """A call digests so much as it starts. The rest may be terabytes, and is read slowly while the job runs."""

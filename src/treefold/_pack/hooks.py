@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from treefold._pack.packages import is_importable, is_library_module, top_of
-from treefold._pack.pickling import Call, receive
+from treefold._pack.pickling import DeferredCall, receive
 from treefold._pack.reach import Reach, Setting
 from treefold._pack.variables import named_parts
 from treefold._python.objects import HEAP_TYPE, referents, walk
@@ -46,7 +46,7 @@ def _is_written_by_the_user(hook: Any) -> bool:
     return not (is_generated or home.startswith("namedtuple_") or is_library_module(home))
 
 
-def in_order(settings: list[Setting], reach: Reach) -> tuple[Call, ...]:
+def in_order(settings: list[Setting], reach: Reach) -> tuple[DeferredCall, ...]:
     """Calls that assign them. Those that run a hook come last, one by one, in the order in which they were defined."""
     is_hooked, plain, hooked = functools.cache(has_hooks), list[Setting](), list[Setting]()
     for setting in (each for each in settings if each[0] is not None):
@@ -64,7 +64,9 @@ def in_order(settings: list[Setting], reach: Reach) -> tuple[Call, ...]:
         names = list(reach.spaces.get(owner, ()))
         return modules.get(owner, len(modules)) if owner != "__main__" else len(modules), [*names, name].index(name)
 
-    return tuple(Call(receive, "assign", each) for each in (plain, *([each] for each in sorted(hooked, key=place))))
+    return tuple(
+        DeferredCall(receive, "assign", each) for each in (plain, *([each] for each in sorted(hooked, key=place)))
+    )
 
 
 def _parts_of(value: Any) -> Iterable[Any]:

@@ -19,10 +19,19 @@ import numpy as np
 from treefold._errors import ImpureFunction
 from treefold._libraries.row import Reducer
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
-from treefold._pack.pickling import NEXT_BUFFER, Call, Loader, Pickler, complete_classes, copy_of_globals, dump, receive
+from treefold._pack.pickling import (
+    NEXT_BUFFER,
+    DeferredCall,
+    Loader,
+    Pickler,
+    complete_classes,
+    copy_of_globals,
+    dump,
+    receive,
+)
 from treefold._python.finalizers import has_users_finalizer, never_finalize
 from treefold._python.objects import needs_a_token
-from treefold._python.reductions import Reduction, fill, name_of_its_dict
+from treefold._python.reductions import Reduced, fill, name_of_its_dict
 from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
 from treefold._values.ownership import Ownership, Token
 from treefold._values.sameness import are_same, have_same_parts
@@ -88,7 +97,7 @@ class Originals:
         if type(value) in (int, float) and value == value:  # A tiny job would feel the making of a pickler.
             return [pickle.dumps(value)], []
         if self.ownership and self.ownership.leaves_have_sharing and Sharing(value).parts():
-            value = Call(receive, "with_sharing", value)
+            value = DeferredCall(receive, "with_sharing", value)
         pickler = dump(lambda: ResultPickler(self), value)
         if views := Views(pickler.met_arrays):
             pickler = dump(lambda: ResultPickler(self, views=views), value)
@@ -162,7 +171,7 @@ class _Arrivals:
         self._new: dict[int, Any] = {}
         """By token, those that this process did not have."""
         self._begun: dict[int, tuple[Any, int, _Role]] = {}
-        self._sent: dict[int, Reduction] = {}
+        self._sent: dict[int, Reduced] = {}
         """Of each for which this process's own object stands in."""
 
     def __getattr__(self, name: str) -> Any:
@@ -175,7 +184,7 @@ class _Arrivals:
     def begin(self, number: int, token: int, role: int, make: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         is_a_copy = number in self._changed or (role == _Role.COPY and self._originals.ownership is not None)
         if not is_a_copy and (obj := self._known(token)) is not None:
-            self._sent[number] = Reduction(make, arguments)
+            self._sent[number] = Reduced(make, arguments)
         else:
             obj = make(*arguments)
             self._new |= {} if is_a_copy else {token: obj}
@@ -184,7 +193,7 @@ class _Arrivals:
 
     def end(self, obj: Any, number: int, *rest: Any) -> None:
         if number in self._sent:
-            self._sent[number] = Reduction(*self._sent[number][:2], *rest)
+            self._sent[number] = Reduced(*self._sent[number][:2], *rest)
         else:
             fill(obj, *rest)
 
@@ -221,7 +230,7 @@ class _Arrivals:
         return next((table[token] for table in tables if token in table), None)
 
 
-def _has_only_cached(pickler: Any, known: Any, sent: Reduction) -> bool:
+def _has_only_cached(pickler: Any, known: Any, sent: Reduced) -> bool:
     """Whether all that a key has gained is values of a `cached_property`, which the caller's object will work out."""
     if not (own := pickler.reduction(known)):
         return False
@@ -235,7 +244,7 @@ def _has_only_cached(pickler: Any, known: Any, sent: Reduction) -> bool:
     return have_same_parts(own, sent._replace(state=state or None))
 
 
-def _with_one_dict(reduction: Reduction) -> Reduction:
+def _with_one_dict(reduction: Reduced) -> Reduced:
     """A state may be a pair: the object's dict, and its slots."""
     state = reduction.state
     if type(state) is tuple and len(state) == 2 and all(each is None or type(each) is dict for each in state):
@@ -270,7 +279,7 @@ class ResultPickler(Pickler):
             never_finalize(obj)
         originals, ownership = self._originals, self._originals.ownership
         origin = ownership.origins.of(obj) if ownership else obj
-        if not needs_a_token(obj) or type(obj) is Call:
+        if not needs_a_token(obj) or type(obj) is DeferredCall:
             return self._reduce_without_a_token(obj, origin)
         if (token := origin.number if type(origin) is Token else originals.token_of(origin)) is None:
             return self._reduce_without_a_token(obj, origin)
@@ -289,11 +298,11 @@ class ResultPickler(Pickler):
             return *parts[:2], (name, parts[2], parts[5]), *parts[3:5], _share_its_dict
         return parts
 
-    def reduction(self, obj: Any) -> Reduction | None:
+    def reduction(self, obj: Any) -> Reduced | None:
         """None for an object that travels by its name."""
         if (parts := super().reducer_override(obj)) is NotImplemented and type(obj) is not types.FunctionType:
             parts = self.dispatch_table[type(obj)](obj) if type(obj) in self.dispatch_table else obj.__reduce_ex__(4)
-        return Reduction.of(parts) if type(parts) is tuple else None
+        return Reduced.of(parts) if type(parts) is tuple else None
 
     def reduce_array(self, array: Array) -> Any:
         if self._views and (place := self._views.place_of(array)):
@@ -312,7 +321,7 @@ class ResultPickler(Pickler):
         spaces = (space for space, known in self._originals.spaces.items() if known is function.__globals__)
         if (space := module_space(function.__globals__) or next(spaces, None)) is None:
             return copy_of_globals(function, {})
-        return Call(receive, "namespace", space), None
+        return DeferredCall(receive, "namespace", space), None
 
     def nan_token(self, nan: float) -> int | None:
         return self._originals.token_of(nan)

@@ -15,7 +15,7 @@ from treefold._libraries.row import Reducer
 from treefold._libraries.table import row_of
 from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, is_users_extension, top_of
-from treefold._pack.pickling import Call, by_name, receive
+from treefold._pack.pickling import DeferredCall, by_name, receive
 from treefold._pack.variables import extend_name, named_parts
 from treefold._python.collector import instances_of
 from treefold._python.frames import callers
@@ -124,9 +124,11 @@ def global_holding(value: Any, is_wanted: Callable[[str], bool]) -> tuple[str, s
     return None
 
 
-def stand_in(message: str, value: Any) -> Call:
+def stand_in(message: str, value: Any) -> DeferredCall:
     """It loads as an `Unavailable`."""
-    return Call(_of_class, Call(receive, "unavailable", message), type(value).__module__, type(value).__qualname__)
+    return DeferredCall(
+        _of_class, DeferredCall(receive, "unavailable", message), type(value).__module__, type(value).__qualname__
+    )
 
 
 def _of_class(unavailable: "Unavailable", module: str, qualname: str) -> "Unavailable":

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from treefold._ignored_files import IgnoredFiles
+from treefold._pack.ignored_files import IgnoredFiles
 from treefold._pack.packages import Builds
 from treefold._pack.packet import Packet, Payload
 from treefold._pack.patches import Patch

@@ -14,10 +14,10 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._errors import InputChanged
-from treefold._file_stamps import is_in_memory, opened, stamp_of, with_any_ctime
 from treefold._pack.arrays import extent_of, large_read_only_map
 from treefold._pack.file_versions import FileVersions
-from treefold._pack.pickling import Call, receive
+from treefold._pack.pickling import DeferredCall, receive
+from treefold._system.file_stamps import is_in_memory, opened, stamp_of, with_any_ctime
 from treefold._values.arrays import Array
 
 _SHARED_READ_ONLY = re.compile(rb"^(\w+)-(\w+) r--s (\w+) (\S+) (\d+) +(.*)", re.MULTILINE)
@@ -42,14 +42,14 @@ class MappedFiles:
         self._memory = memory
         self._least_bytes = memory // 2 if is_submitted else 0
         """A submitted job's caller may rewrite the file, so the job takes a copy if that fits."""
-        self._maps: dict[mmap.mmap, tuple[Call, int] | None] = {}
+        self._maps: dict[mmap.mmap, tuple[DeferredCall, int] | None] = {}
         self._versions = FileVersions()
         self._unshared_devices: set[bytes] = set()
         self._by_address: dict[int, tuple[mmap.mmap, bytes]] = {}
         self._watches: dict[int, Callable[[], bool]] = {}
         self._most_sent_bytes = memory // 4  # The node holds it once, and each worker has a copy.
 
-    def locate(self, array: Array) -> tuple[Call, int] | None:
+    def locate(self, array: Array) -> tuple[DeferredCall, int] | None:
         """What loads as the map that holds the array, and the array's offset there. None if it has to be sent."""
         if (whole := large_read_only_map(array)) is None or len(whole) < self._least_bytes:
             return None
@@ -82,7 +82,7 @@ class MappedFiles:
     def content(self, address: int) -> mmap.mmap:
         return self._by_address[address][0]
 
-    def _prove(self, whole: mmap.mmap, *, is_too_large: bool) -> tuple[Call, int] | None:
+    def _prove(self, whole: mmap.mmap, *, is_too_large: bool) -> tuple[DeferredCall, int] | None:
         line = _line_of(whole)
         # A submitted job's caller goes on, and a write through another map need not change the stamp.
         if line.device in self._unshared_devices or (self._is_submitted and line.is_also_writable):
@@ -103,7 +103,7 @@ class MappedFiles:
             self._versions.add(line.path, stamp, status.st_size)
         self._by_address[address := _address(whole)] = whole, line.path
         self._watches[address] = is_written
-        return Call(map_again, line.path, stamp, line.offset, len(whole), address), address
+        return DeferredCall(map_again, line.path, stamp, line.offset, len(whole), address), address
 
 
 def watch_writes(descriptor: int, whole: mmap.mmap) -> Callable[[], bool]:

@@ -19,7 +19,7 @@ from typing import NamedTuple
 from treefold._libraries.open_files import mappings
 from treefold._pack.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
 from treefold._python.mentions import all_code, mentions
-from treefold._waiting import renew_after_fork
+from treefold._system.waiting import renew_after_fork
 
 
 class ModuleFile(NamedTuple):

@@ -18,8 +18,16 @@ from typing import Any
 
 import cloudpickle
 
-from treefold._environment import STARTED_AT_NS
-from treefold._machine import ALWAYS_COMPARED, Installs, build_of, canonical, core_versions, installs, is_same_build
+from treefold._system.environment import STARTED_AT_NS
+from treefold._system.machine import (
+    ALWAYS_COMPARED,
+    Installs,
+    build_of,
+    canonical,
+    core_versions,
+    installs,
+    is_same_build,
+)
 
 Builds = dict[str, dict[str, str]]
 """By top-level module: the distributions that provide it, and their builds."""

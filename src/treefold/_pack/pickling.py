@@ -61,7 +61,7 @@ def receive(method: str, *arguments: Any) -> Any:
     return getattr(_receiver.get(), method)(*arguments)
 
 
-class Call:
+class DeferredCall:
     """It loads as the result of a call."""
 
     def __init__(self, function: Any, *arguments: Any) -> None:
@@ -101,7 +101,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is np.ndarray:
             is_raw = obj.nbytes and obj.dtype.kind in "biufcmMSUV" and not obj.dtype.hasobject
             return self.reduce_array(obj) if is_raw else NotImplemented
-        if kind is Call:
+        if kind is DeferredCall:
             return obj.reduction
         if kind is types.FunctionType:
             return self.reduce_function(obj)
@@ -261,7 +261,7 @@ def copy_of_globals(function: types.FunctionType, copy: dict[str, Any]) -> tuple
     """For `Pickler.globals_of`: an empty dict loads as the namespace, and then gets what the function names."""
     namespace = function.__globals__
     named = {name: namespace[name] for name in ("__name__", *mentions(function.__code__).globals) if name in namespace}
-    return copy, Call(dict.update, copy, named)
+    return copy, DeferredCall(dict.update, copy, named)
 
 
 def new_function(code: types.CodeType, namespace: dict[str, Any], closure: Any) -> types.FunctionType:

@@ -19,7 +19,7 @@ from treefold._pack.members import check_shape, is_users_member, order_subclasse
 from treefold._pack.model_defaults import classes_in_schema, plain_defaults, set_defaults
 from treefold._pack.modules import catalogue
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
-from treefold._pack.pickling import Call, receive
+from treefold._pack.pickling import DeferredCall, receive
 from treefold._pack.variables import Variables, leaves
 from treefold._python.mentions import mentions
 from treefold._python.objects import ATOMS, CONSTANTS, is_immutable, is_larger, reachable, referents
@@ -59,7 +59,7 @@ class Reach:
         self.pending: list[Setting] = []
         self.read: Callable[[Owner, Any], Any] = lambda owner, live: live
         """Gives a namespace's or a class's values, or a cache's entries, as they were at submit."""
-        self.locate: Callable[[Array], tuple[Call, int] | None] = lambda array: None
+        self.locate: Callable[[Array], tuple[DeferredCall, int] | None] = lambda array: None
         """See `MappedFiles.locate`."""
         self.as_objects: dict[Space, None] = {}
         self.visited: set[tuple[Space, types.CodeType]] = set()
@@ -80,7 +80,7 @@ class Reach:
                 data = [key for key, value in held.items() if not (key.startswith("__") or callable(value))]
                 self.pending += self.unsent(self.add_space(held), data)
             elif catalogue.is_replaced(name):
-                self.pending.append((None, "", Call(receive, "put_module", name, sys.modules[name])))
+                self.pending.append((None, "", DeferredCall(receive, "put_module", name, sys.modules[name])))
             self.pending += [(None, "", each) for each in catalogue.registered_classes(name)]
             name = name.rpartition(".")[0]
 
@@ -137,17 +137,17 @@ class Reach:
                 name for name, each in members.items() if is_users_member(kind, name, each) or _holds_copied(each)
             ]
             left = [name for name in members if name not in wanted]
-            self.pending.append((None, "", Call(check_shape, kind, left, shape_of(kind, left))))
+            self.pending.append((None, "", DeferredCall(check_shape, kind, left, shape_of(kind, left))))
             if defaults := plain_defaults(kind):
-                self.pending.append((None, "", Call(set_defaults, kind, defaults)))
+                self.pending.append((None, "", DeferredCall(set_defaults, kind, defaults)))
             if details := details_of(kind):
-                self.pending.append((None, "", Call(set_details, kind, details)))
+                self.pending.append((None, "", DeferredCall(set_details, kind, details)))
             self.pending += [(None, "", each) for each in classes_in_schema(kind)]
             self.pending += [(None, "", each) for each in (*kind.__bases__, *{type(kind)} - {type(kind.__base__)})]
             self.pending += self.unsent(kind, wanted)
-            self.pending.append((None, "", Call(receive, "keep_only", kind, list(members))))
+            self.pending.append((None, "", DeferredCall(receive, "keep_only", kind, list(members))))
             for each in sorted(virtual_subclasses(kind), key=lambda each: (each.__module__, each.__qualname__)):
-                self.pending.append((None, "", Call(abc.ABCMeta.register, kind, each)))
+                self.pending.append((None, "", DeferredCall(abc.ABCMeta.register, kind, each)))
             self.add_enum(kind)
 
     def add_enum(self, kind: type) -> None:
@@ -195,7 +195,7 @@ class Reach:
         for kind in list(self.classes) if "__subclasses__" in self.names else ():
             if kind not in self._ordered and not issubclass(kind, type):
                 self._ordered.add(kind)
-                yield None, "", Call(order_subclasses, kind, type.__subclasses__(kind))
+                yield None, "", DeferredCall(order_subclasses, kind, type.__subclasses__(kind))
 
     def _subclasses_of_libraries(self) -> Iterator[type]:
         """Those in the job's modules that have a library's base which its code names."""
@@ -229,7 +229,7 @@ def _resolved(value: Any) -> Any:
     try:
         return value.resolve() if type(value) is _LAZY_IMPORT else value
     except ImportError as error:
-        return Call(Unavailable, str(error), [], type(error))
+        return DeferredCall(Unavailable, str(error), [], type(error))
 
 
 def _holds_copied(value: Any) -> bool:

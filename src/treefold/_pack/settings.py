@@ -16,15 +16,15 @@ from typing import Any
 import cloudpickle
 from blake3 import blake3
 
-from treefold._cores import BINDING_VARIABLES
-from treefold._environment import VARIABLES_AT_START
 from treefold._errors import EnvironmentMismatch
 from treefold._libraries import table as libraries
 from treefold._libraries.row import Library
-from treefold._machine import THREAD_VARIABLES
 from treefold._pack.moment import environment
-from treefold._pack.pickling import Call
+from treefold._pack.pickling import DeferredCall
 from treefold._python.notes import add_note
+from treefold._system.cores import BINDING_VARIABLES
+from treefold._system.environment import VARIABLES_AT_START
+from treefold._system.machine import THREAD_VARIABLES
 
 Settings = dict[str, bytes]
 """Pickles, by the module that they are for. A worker loads one only once it has imported that module."""
@@ -140,7 +140,9 @@ def _capture(name: str) -> bytes:
     try:
         return _pickle(LIBRARIES[name].get(sys.modules[name]))
     except (AttributeError, LookupError, TypeError) as error:
-        return _pickle(Call(_refuse, f"the settings of this release of {name} cannot be carried to workers: {error!r}"))
+        return _pickle(
+            DeferredCall(_refuse, f"the settings of this release of {name} cannot be carried to workers: {error!r}")
+        )
 
 
 def _refuse(message: str) -> None:

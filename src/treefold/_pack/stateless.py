@@ -21,7 +21,7 @@ import numpy as np
 
 from treefold._libraries import jax
 from treefold._libraries.row import OpenFile
-from treefold._pack.pickling import Call, by_name, receive
+from treefold._pack.pickling import DeferredCall, by_name, receive
 from treefold._python.objects import compares_by_identity, referents, walk
 from treefold._python.reductions import set_attributes
 
@@ -199,12 +199,12 @@ _RECIPES: dict[type, Callable[[Any], Any]] = {
     type(threading.RLock()): lambda _: (threading.RLock, ()),
     threading.Semaphore: lambda each: (threading.Semaphore, (max(each._value, 1),)),
     threading.BoundedSemaphore: lambda each: (threading.BoundedSemaphore, (each._initial_value,)),
-    threading.Event: lambda each: (_event, (each.is_set(), Call(receive, "unavailable", _NEVER_SET))),
+    threading.Event: lambda each: (_event, (each.is_set(), DeferredCall(receive, "unavailable", _NEVER_SET))),
     threading.Condition: lambda each: (
         _condition,
         (
             each._lock,
-            Call(receive, "unavailable", _NEVER_SET),
+            DeferredCall(receive, "unavailable", _NEVER_SET),
         ),
     ),
     weakref.ref: _weak_reference,

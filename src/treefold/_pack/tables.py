@@ -15,7 +15,7 @@ import numpy as np
 
 from treefold._core.blocks import digest
 from treefold._pack.contents import WITH_ATTRIBUTES, Contents, all_containers
-from treefold._pack.pickling import Call, Loader, receive
+from treefold._pack.pickling import DeferredCall, Loader, receive
 from treefold._python.references import other_references
 
 _MAPPINGS = {dict, collections.defaultdict, *WITH_ATTRIBUTES}
@@ -56,19 +56,19 @@ class TableFinder:
     def __init__(self, dump: _Dump, *, with_data: bool) -> None:
         self._dump, self._with_data = dump, with_data
         self.nbytes = 0
-        self._homes: dict[int, tuple[_PickledTable, Call] | None] = {}
+        self._homes: dict[int, tuple[_PickledTable, DeferredCall] | None] = {}
         """The table of each container that has been met. One that the pickle holds itself has none."""
 
-    def reference_to(self, container: Any) -> Call | None:
+    def reference_to(self, container: Any) -> DeferredCall | None:
         """If it is a table or a part of one."""
         if (key := id(container)) not in self._homes:
             table = _table_of(container, self._dump) if _looks_large(container) else None
             if table and table.positions.keys().isdisjoint(self._homes.keys()):
                 data = pickle.PickleBuffer(table.data) if self._with_data else None
-                self._homes |= dict.fromkeys(table.positions, (table, Call(receive, "table", table.name, data)))
+                self._homes |= dict.fromkeys(table.positions, (table, DeferredCall(receive, "table", table.name, data)))
                 self.nbytes += len(table.data)
         if home := self._homes.setdefault(key, None):
-            return Call(operator.getitem, home[1], home[0].positions[key])
+            return DeferredCall(operator.getitem, home[1], home[0].positions[key])
         return None
 
     def has_met(self, container: Any) -> bool:

@@ -9,8 +9,8 @@ from typing import Any, Literal, NamedTuple
 
 import blake3
 
-from treefold._file_stamps import mounts_beneath, place_of
 from treefold._pack.settings import current_folder
+from treefold._system.file_stamps import mounts_beneath, place_of
 
 Look = Literal["stat", "lstat", "read", "list", "write", "run", "digest", "inode"]
 

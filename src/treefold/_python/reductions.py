@@ -35,7 +35,7 @@ PLAIN_VALUES: dict[type, Callable[[Any], Any]] = {
 _FILLED = (collections.OrderedDict, collections.defaultdict, collections.Counter, dict, list, set)
 
 
-class Reduction(NamedTuple):
+class Reduced(NamedTuple):
     """All six parts of what `__reduce__` gives."""
 
     make: Callable[..., Any]
@@ -46,7 +46,7 @@ class Reduction(NamedTuple):
     set_state: Callable[[Any, Any], object] | None = None
 
     @classmethod
-    def of(cls, parts: tuple[Any, ...]) -> "Reduction":
+    def of(cls, parts: tuple[Any, ...]) -> "Reduced":
         """With lists in the place of its iterators."""
         return cls(*parts[:3], *(each and [*each] for each in parts[3:5]), *parts[5:])
 
@@ -69,13 +69,13 @@ def fill(obj: Any, state: Any, items: Any, entries: Any, set_state: Callable[[An
         object.__setattr__(obj, name, value)
 
 
-def reduction_of(obj: Any) -> Reduction | None:
+def reduction_of(obj: Any) -> Reduced | None:
     """None for an object that is pickled by its name."""
     kind: Any = type(obj)
     reduce = libraries.reducer_for(kind) or reducer_of_subclass(kind)
     if (parts := reduce(obj) if reduce else NotImplemented) is NotImplemented:
         parts = _pickles_own(obj)
-    return None if isinstance(parts, str) else Reduction.of(parts)
+    return None if isinstance(parts, str) else Reduced.of(parts)
 
 
 def reducer_of_subclass(kind: type) -> Callable[[Any], Any] | None:

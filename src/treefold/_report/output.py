@@ -11,11 +11,11 @@ from collections.abc import Callable, Hashable
 from contextvars import Context, copy_context
 from dataclasses import dataclass, field
 
-from treefold._appending import append_with
 from treefold._report import log_contexts, loguru_files
 from treefold._report.log_handlers import is_the_console, loggers_from, target_of
 from treefold._report.log_records import Assembler, SentRecord
 from treefold._report.progress import bars_hidden
+from treefold._system.appending import append_with
 
 _FOLD_WINDOW_S = 10.0
 _MAX_REMEMBERED_LINES = 1000

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from treefold._report.lines import Lines
 from treefold._report.model import Progress
-from treefold._under_run import is_under_run
+from treefold._system.under_run import is_under_run
 
 if TYPE_CHECKING:
     from treefold._report.bar import Bar

@@ -30,7 +30,7 @@ def framed(message: Message) -> bytes:
     return LENGTH.pack(len(data)) + data
 
 
-class Prepare(Message):
+class ImportEarly(Message):
     """Import the job's libraries. Only a new worker is told to."""
 
     job: JobId
@@ -147,7 +147,7 @@ class Unloaded(Message):
     """False if user code still holds the job's inputs or files."""
 
 
-ToWorker = Prepare | LoadJob | Compute | Store | Unload | Answer
+ToWorker = ImportEarly | LoadJob | Compute | Store | Unload | Answer
 FromWorker = Prepared | Spent | Unfinished | Ask | Stopped | Need | Written | Computed | Raised | Unloaded
 
 

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 
-class Machine(NamedTuple):
+class Architecture(NamedTuple):
     column: int
     """In the tables of calls."""
     audit_code: int
@@ -25,8 +25,8 @@ class Machine(NamedTuple):
 
 
 MACHINES = {
-    "x86_64": Machine(0, 0xC000003E, 317, 27, (15, 14, 13, 12, 7, 9), 10, (10, -errno.ENOSYS % (1 << 64))),
-    "aarch64": Machine(1, 0xC00000B7, 277, 34, (8, 0, 1, 2, 3, 4), 0, (7, 0)),
+    "x86_64": Architecture(0, 0xC000003E, 317, 27, (15, 14, 13, 12, 7, 9), 10, (10, -errno.ENOSYS % (1 << 64))),
+    "aarch64": Architecture(1, 0xC00000B7, 277, 34, (8, 0, 1, 2, 3, 4), 0, (7, 0)),
 }
 _Table = dict[str, tuple[int | None, int | None]]
 _NAME_FILES: _Table = {
@@ -96,15 +96,15 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _long = ctypes.c_long
 
 
-def names_of_calls(machine: Machine) -> dict[int, str]:
+def names_of_calls(machine: Architecture) -> dict[int, str]:
     return _numbers(machine, _NAME_FILES | _NAME_PEERS | _WRITE | SHIELDED)
 
 
-def _numbers(machine: Machine, table: _Table) -> dict[int, str]:
+def _numbers(machine: Architecture, table: _Table) -> dict[int, str]:
     return {number: name for name, numbers in table.items() if (number := numbers[machine.column]) is not None}
 
 
-def install_filter(machine: Machine) -> None:
+def install_filter(machine: Architecture) -> None:
     """Every thread, and all that they start, will stop for its tracer at each call that names a file or a peer."""
     load, equals, has_bits, give, allow, trace = 0x20, 0x15, 0x45, 0x06, 0x7FFF0000, 0x7FF00000
     steps = [(load, 0, 0, 4), (equals, 1, 0, machine.audit_code), (give, 0, 0, allow), (load, 0, 0, 0)]
@@ -131,7 +131,7 @@ def forbid_removals() -> None:
     _install(machine, [*steps, (give, 0, 0, allow)])
 
 
-def _install(machine: Machine, steps: list[tuple[int, int, int, int]]) -> None:
+def _install(machine: Architecture, steps: list[tuple[int, int, int, int]]) -> None:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
     _libc.prctl(_PR_SET_NO_NEW_PRIVS, _long(1), _long(0), _long(0), _long(0))

@@ -60,7 +60,7 @@ def become_the_tracer(
         for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, arrivals, replies, *kept}:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
-        tracer = Tracer([make_observer()] if make_observer else [])
+        tracer = SystemCallTracer([make_observer()] if make_observer else [])
         fcntl.fcntl(arrivals, fcntl.F_SETOWN, os.getpid())
         fcntl.fcntl(arrivals, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
         os.write(replies, b"%d" % os.getpid())
@@ -69,7 +69,7 @@ def become_the_tracer(
         os._exit(0)
 
 
-class Tracer:
+class SystemCallTracer:
     def __init__(self, observers: list[Observer]) -> None:
         self._machine, self._observers, self._is_watching = MACHINES[os.uname().machine], observers, False
         self._names, self._interruptions = names_of_calls(self._machine), Interruptions()

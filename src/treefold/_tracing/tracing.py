@@ -11,9 +11,9 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from treefold._environment import VARIABLES_AT_START
 from treefold._python.contexts import around_users_code
 from treefold._supervision.orphans import unmark
+from treefold._system.environment import VARIABLES_AT_START
 from treefold._tracing.system_calls import MACHINES, install_filter, names_of_calls
 from treefold._tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
 

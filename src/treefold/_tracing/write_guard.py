@@ -8,11 +8,11 @@ import tempfile
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from treefold._environment import VARIABLES_AT_START
 from treefold._errors import JobError
 from treefold._libraries.cache_folders import VARIABLES
-from treefold._platform import IS_SUPPORTED, NO_GUARD
 from treefold._python.contexts import around_users_code
+from treefold._system.environment import VARIABLES_AT_START
+from treefold._system.platform import IS_SUPPORTED, NO_GUARD
 
 if IS_SUPPORTED:
     from treefold._supervision.tempfolder import RECORD

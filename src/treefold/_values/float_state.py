@@ -3,8 +3,8 @@
 import ctypes
 from collections.abc import Iterator
 
-from treefold._platform import IS_SUPPORTED
 from treefold._python.contexts import around_users_code
+from treefold._system.platform import IS_SUPPORTED
 
 # Each C library names the default state in its own way. Where no cluster's bits have to be matched, it is left alone.
 _libm = ctypes.PyDLL("libm.so.6") if IS_SUPPORTED else None

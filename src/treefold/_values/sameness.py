@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from treefold._python.objects import CONSTANTS
-from treefold._python.reductions import Reduction, reduction_of
+from treefold._python.reductions import Reduced, reduction_of
 from treefold._values.arrays import memory_order
 
 _PLAIN_ATOMS = frozenset({int, bool, str, bytes, type(None)})
@@ -24,7 +24,7 @@ def are_same(first: Any, second: Any) -> bool:
     return _all_same([(first, second)])
 
 
-def have_same_parts(first: Reduction, second: Reduction) -> bool:
+def have_same_parts(first: Reduced, second: Reduced) -> bool:
     """The same for two objects that have been taken apart."""
     return _all_same(zip(first, second, strict=True))
 

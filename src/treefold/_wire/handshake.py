@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .._core.timings import HANDSHAKE_S
 from .._errors import AuthenticationFailed
-from .._libc import memfd_create
+from .._system.libc import memfd_create
 from .addresses import split_address
 from .frames import MOST_MESSAGE_BYTES, BadFrame, Cipher, decode
 from .protocol import VERSION, Hello, Welcome

@@ -73,14 +73,14 @@ class AskStates(Message):
 
 
 class States(Message):
-    """Those of the uses, on this node. See `_evidence`."""
+    """Those of the uses, on this node. See `_evidence/states`."""
 
     serial: int
     states: list[bytes]
 
 
 class Stamp(Message):
-    """Which file the node has there. See `_file_stamps`."""
+    """Which file the node has there. See `_system/file_stamps`."""
 
     path: bytes
     stamp: str

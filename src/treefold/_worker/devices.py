@@ -9,7 +9,7 @@ from typing import Any
 from treefold._libraries import gpu_arrays
 from treefold._libraries.cupy import try_cupys_device
 from treefold._python.last_use import FOLDS
-from treefold._worker import files
+from treefold._worker.open_files import files
 
 
 def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:

@@ -11,12 +11,12 @@ import msgspec
 import numpy as np
 
 from treefold._core.tree import Span, cover
-from treefold._machine import limit
 from treefold._partials.encoding import Encoded
 from treefold._partials.flat import FlatValue
 from treefold._partials.fused import FusedValue
 from treefold._partials.runs import LEAST_HELD_WINDOW_BYTES
 from treefold._python.containers import children_of
+from treefold._system.machine import limit
 from treefold._values.window import Window
 
 LEAST_ARRAY_BYTES = 4 << 20

@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from treefold import _appending
 from treefold._core import ranges
 from treefold._core.form import Form
 from treefold._core.messages import Stage
@@ -29,14 +28,15 @@ from treefold._pack.packet import copy_memory
 from treefold._partials.encoding import Encoded, encode
 from treefold._python import collector
 from treefold._supervision.protocol import Compute
+from treefold._system import appending
 from treefold._values.compare import digest
-from treefold._worker.builds import BuildCheck
-from treefold._worker.inputs import FileRange, Mapping, read_extents
+from treefold._worker.checks.builds import BuildCheck
+from treefold._worker.checks.looks import Looks
+from treefold._worker.checks.purity import PurityGuard
 from treefold._worker.leaves import HeldLeaves
-from treefold._worker.left_open import OpenFiles
-from treefold._worker.loaded import Ask, LoadedJob, kept_caches
-from treefold._worker.looks import Looks
-from treefold._worker.purity import Guard
+from treefold._worker.loading.inputs import FileRange, Mapping, read_extents
+from treefold._worker.loading.loaded import Ask, LoadedJob, kept_caches
+from treefold._worker.open_files.left_open import LeftOpen
 
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
 _MOST_MESSAGES = 100
@@ -76,7 +76,7 @@ class Runner:
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self.looks = Looks(self._manifest.standpoint, ask)
-        self.open_files = OpenFiles(self._manifest.ignored_files)
+        self.open_files = LeftOpen(self._manifest.ignored_files)
         self.builds = BuildCheck(self._manifest.builds, ask)
         self._variables = variables
         self._replaced: ranges.Ranges = []
@@ -84,15 +84,15 @@ class Runner:
         self.bad_items: dict[int, str] = {}
         """The errors of those that the last task has replaced, by the indexes that it uses."""
         self._messages: set[str] = set()
-        self._guard: Guard | None = None
+        self._guard: PurityGuard | None = None
         self._last_form = Form(0)
         self._jobs: list[LoadedJob] = []
         self._mappings: list[Mapping] = []
         self._holders: set[tuple[int, ...]] = set()
         """These two are what closed copies of the job have left in use."""
 
-    def load(self) -> Guard:
-        self._guard = self._guard or Guard(self._load, self._discard)
+    def load(self) -> PurityGuard:
+        self._guard = self._guard or PurityGuard(self._load, self._discard)
         return self._guard
 
     def compute(
@@ -135,7 +135,7 @@ class Runner:
         guard = self.load()
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
         values = guard.fold(span, page, observers, leaves.hold)
-        for path in _appending.newly_written():
+        for path in appending.newly_written():
             self._ask("appended", path)
         return _ending_task(leaves.encode(values, span[1]), guard.job)
 

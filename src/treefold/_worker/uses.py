@@ -16,7 +16,17 @@ from importlib import metadata
 from typing import Any
 
 from treefold._core.position import POSITION_BYTES, item_at
-from treefold._evidence import (
+from treefold._evidence.recorder import (
+    ATTRIBUTES_OF,
+    GROUP,
+    IMPORT_LISTS,
+    SIGNS,
+    TASK_ENDED,
+    TIME_OF,
+    VARIABLE,
+    Recorder,
+)
+from treefold._evidence.states import (
     ALL_PACKAGES,
     FOLDER,
     MISSING,
@@ -31,27 +41,17 @@ from treefold._evidence import (
     inputs_among,
     state_of,
 )
-from treefold._libc import punch_hole
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import LIBRARIES, missing_folder
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
+from treefold._system.libc import punch_hole
 from treefold._tracing.tracing import watch_from_birth
-from treefold._worker.builds import builds_of
-from treefold._worker.environ import reads
-from treefold._worker.files import flush_all
-from treefold._worker.importer import finder
-from treefold._worker.loaded import Ask
-from treefold._worker.recorder import (
-    ATTRIBUTES_OF,
-    GROUP,
-    IMPORT_LISTS,
-    SIGNS,
-    TASK_ENDED,
-    TIME_OF,
-    VARIABLE,
-    Recorder,
-)
+from treefold._worker.checks.builds import builds_of
+from treefold._worker.loading.environ import reads
+from treefold._worker.loading.importer import finder
+from treefold._worker.loading.loaded import Ask
+from treefold._worker.open_files.files import flush_all
 
 _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}
 _PASS_ON = re.compile(r"genericpath|pathlib(\..*)?")

@@ -13,18 +13,18 @@ from typing import NoReturn
 
 import msgspec
 
-from .. import _libc
-from .._cores import ignore_binding
-from .._gpus import VISIBLE_GPUS
-from .._libc import adopt_orphans, die_with_parent
 from .._libraries import gpu_arrays
 from .._libraries.table import gpu_variables
-from .._machine import core_versions
 from .._python.collector import exempt_all_objects
-from .._signals import ignore_batch_warnings
 from .._supervision.orphans import end_all_children, end_orphans, mark_descendants
 from .._supervision.protocol import MOST_FILES, Exited, Fork, Forked, Kill, NotForked
 from .._supervision.tempfolder import sweep_all
+from .._system import libc
+from .._system.cores import ignore_binding
+from .._system.gpus import VISIBLE_GPUS
+from .._system.libc import adopt_orphans, die_with_parent
+from .._system.machine import core_versions
+from .._system.signals import ignore_batch_warnings
 from .worker import Worker
 
 NICENESS = 5  # A node whose cores are all busy must still move bytes and answer.
@@ -121,7 +121,7 @@ class Zygote:
             for fd in (self._woken, self._waker, fds[1], fds[2]):
                 os.close(fd)
             os.nice(NICENESS)
-            _libc.is_frugal = order.is_frugal
+            libc.is_frugal = order.is_frugal
             Path("/proc/self/oom_score_adj").write_text("1000")  # If the kernel must kill, let it spare the node.
             gpu_arrays.is_gpu_required, gpu_arrays.has_own_gpus = True, bool(gpus)
             if gpus:

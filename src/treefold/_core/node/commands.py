@@ -53,7 +53,7 @@ class Task:
 
 
 @dataclass(frozen=True)
-class Report:
+class SendStatus:
     driver: DriverId
     status: Status
 
@@ -229,7 +229,7 @@ class Exit:
 
 
 Command = (
-    Report
+    SendStatus
     | Open
     | AddBlocks
     | FetchBlocks

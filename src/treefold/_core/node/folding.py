@@ -23,7 +23,7 @@ from .pages import Pages
 from .peak import Peak
 from .shelf import Shelf
 from .sizing import Sizing
-from .steps import Partial, Step, Unfinished, are_numbers, combining, side_bytes, with_makers_of
+from .steps import Partial, Step, WorkInProgress, are_numbers, combining, side_bytes, with_makers_of
 
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
 EARLY_SHARE = 1 / 8  # of the bytes in flight that would hold up the maps
@@ -44,7 +44,7 @@ class Folding:
         self.pages = Pages(admit, slots, self._spare_bytes, ledger, commands)
         self.backlog = Backlog(admit.count)
         self.shelf = Shelf(admit.job, admit.count, self.backlog, ledger, commands)
-        self.unfinished = unfinished = Unfinished()
+        self.unfinished = unfinished = WorkInProgress()
         self.running, self._merges, self._unpaired = unfinished.running, unfinished.merges, unfinished.unpaired
         self.peak = Peak(
             admit.count, slots, unfinished, self.shelf, self.doubts, self.pages, self.sizing, self.work, ledger

@@ -11,7 +11,7 @@ from .backlog import MOST_UNACKNOWLEDGED
 from .commands import Task
 from .folding import Folding
 from .ledger import buffer_bytes, least_bytes
-from .needs import Need
+from .needs import MemoryNeed
 
 LAST_PLACE = 0.999
 
@@ -31,7 +31,7 @@ class NodeJob:
     state: State = "asked"
     has_inputs: bool = False
     """It is admitted, and every block is here."""
-    need: Need = field(default_factory=Need)
+    need: MemoryNeed = field(default_factory=MemoryNeed)
     keys: list[BlockKey] = field(default_factory=list)
     pinned: int = 0
     """How many of `keys` it has pinned."""

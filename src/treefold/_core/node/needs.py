@@ -10,7 +10,7 @@ STALE_SHARE = 0.5
 
 
 @dataclass
-class Need:
+class MemoryNeed:
     recalled_bytes: int = 0
     grown_bytes: int = 0
     """The most that a worker has grown in one task."""
@@ -39,10 +39,10 @@ class KnownNeeds:
     def __init__(self) -> None:
         self._bytes: dict[DriverId, dict[int, int]] = {}
 
-    def recall(self, driver: DriverId, admit: Admit) -> Need:
-        return Need(self._bytes.get(driver, {}).get(admit.kind, 0))
+    def recall(self, driver: DriverId, admit: Admit) -> MemoryNeed:
+        return MemoryNeed(self._bytes.get(driver, {}).get(admit.kind, 0))
 
-    def remember(self, driver: DriverId, admit: Admit, need: Need) -> None:
+    def remember(self, driver: DriverId, admit: Admit, need: MemoryNeed) -> None:
         known = self._bytes.setdefault(driver, {})
         known.pop(admit.kind, None)
         known[admit.kind] = max(need.grown_bytes, min(need.recalled_bytes, need.largest_bytes))

@@ -11,7 +11,7 @@ from .ledger import Ledger
 from .pages import Pages
 from .shelf import Shelf
 from .sizing import SMALL_PARTIAL_BYTES, Sizing
-from .steps import Partial, Step, Unfinished, side_bytes
+from .steps import Partial, Step, WorkInProgress, side_bytes
 
 DISK_RATE = 200e6  # bytes a second
 
@@ -20,7 +20,7 @@ DISK_RATE = 200e6  # bytes a second
 class Peak:
     _count: int
     _slots: int
-    _unfinished: Unfinished
+    _unfinished: WorkInProgress
     _shelf: Shelf
     _doubts: Doubts
     _pages: Pages

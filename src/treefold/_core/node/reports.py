@@ -8,7 +8,7 @@ from math import inf
 from ..messages import DriverId, JobId, Running, Status
 from ..timings import WAITING_BEAT_S
 from .budget import MemoryBudget
-from .commands import Command, Report
+from .commands import Command, SendStatus
 from .gpus import Gpus
 from .job import NodeJob
 from .shares import CoreShares, RecentUse
@@ -57,7 +57,7 @@ class Reports:
             job.folding.work.peak_memory = max(job.folding.work.peak_memory, used_bytes)
             in_memory = max(self._budget.unpinned_bytes() // job.task_bytes, 1)
             cores = min(shares.tasks(job), job.most_workers or job.folding.slots, in_memory)
-            self._commands.append(Report(job.driver, self._status(job, cores, now)))
+            self._commands.append(SendStatus(job.driver, self._status(job, cores, now)))
             job.padding, job.folding.timings = b"", []
             job.reported, job.reported_at = job.news(), now
 

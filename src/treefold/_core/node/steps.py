@@ -47,7 +47,7 @@ class Step:
 
 
 @dataclass
-class Unfinished:
+class WorkInProgress:
     """A job's work between its items and its pieces."""
 
     running: dict[ValueId, Step] = field(default_factory=dict)

@@ -1,0 +1,148 @@
+"""In a tracer: the files that a task has left. A later run takes one that was missing as it finds it, as a cache."""
+
+import contextlib
+import os
+import stat
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from pathlib import PurePath
+
+from treefold._evidence.states import (
+    ADDED,
+    LEFT,
+    MADE,
+    MISSING,
+    OUTPUTS_LINK,
+    REMOVED,
+    REWRITTEN,
+    SPECIAL,
+    UPDATED,
+    Addition,
+    Event,
+    is_of_a_file,
+    look_at,
+    size_in,
+    state_of,
+)
+from treefold._system.file_stamps import digest_of_part, opened, times_at
+from treefold._tracing.system_calls import path_of
+
+_HEAD_BYTES = 1 << 16
+"""A shorter file is digested whole, since another item may have written its header."""
+
+
+@dataclass
+class _File:
+    path: str
+    state: str
+    """As the task first found it."""
+    first_use: str
+    is_read: bool = False
+    is_added_to: bool = False
+    is_updated: bool = False
+    """It is open for reading too. Another worker that has it so would take a read of ours for its own."""
+    is_appended_to: bool = False
+    is_overwritten: bool = False
+    """The task may have changed what it found there."""
+    is_streamed: bool = False
+    """The worker has emptied it, and keeps it open only for writing."""
+
+
+class MadeFiles:
+    """All keys are real paths."""
+
+    def __init__(self) -> None:
+        self._files: dict[str, _File] = {}
+        self._changed: dict[str, bool] = {}
+        """Those that the task may have changed, with whether it has made, emptied or removed them."""
+
+    def named(self, how: str, path: str, real: str, state: str, flags: int = 0) -> None:
+        """Before the call, with its flags if it opens. If it would keep a file that is there, it has not "emptied"."""
+        file = self._files.setdefault(real, _File(path, state.partition(" -> ")[0], how))
+        appends = how == "wrote" and bool(flags & os.O_APPEND)
+        file.is_read |= how in ("read", "listed") or (how == "updating" and takes_what_is_there(flags))
+        file.is_added_to |= how in ("wrote", "updating") and (takes_what_is_there(flags) or is_of_a_file(state))
+        file.is_updated |= how == "updating"
+        file.is_appended_to |= appends
+        file.is_overwritten |= how in ("emptied", "wrote", "updating") and not appends
+        if how == "updating" and state != MISSING:
+            self.changed(real, is_emptied=False)
+
+    def changed(self, real: str, *, is_emptied: bool) -> None:
+        self._changed[real] = is_emptied or self._changed.get(real, False)
+
+    def end_task(self, thread: int) -> list[Event]:
+        """No later call names a file that stays open, so it is looked at after every task."""
+        still_open = dict(sorted(_open_for_writing(thread))) if self._changed else {}
+        events, kept = [], dict[str, _File]()
+        for real, is_emptied in self._changed.items():
+            if not (file := self._files.get(real)):
+                continue
+            if not os.path.lexists(real):
+                if is_of_a_file(file.state) or file.is_added_to:  # Another task may have left it.
+                    events.append(Event(REMOVED, real, _times_above(real)))
+                continue
+            state = look_at(real)[0]
+            is_changed = state != file.state or is_emptied
+            file.is_streamed = (file.is_streamed or (is_emptied and real in still_open)) and not still_open.get(real)
+            if is_changed and is_of_a_file(state) and not os.path.islink(real):
+                events += _left(real, file, state)
+                if os.path.normpath(file.path) != real:
+                    events.append(_link_to(real, file.path))
+            if is_changed and file.state != MISSING:
+                events.append(Event(REWRITTEN, real, SPECIAL))
+            elif real not in still_open and file.state == MISSING and self._may_be_a_cache(real, file):
+                events.append(Event(MADE, file.path, state_of(MADE, file.path)))
+            if real in still_open:
+                kept[real] = replace(file, state=state, is_added_to=False, is_overwritten=False)
+        self._files, self._changed = kept, dict.fromkeys(kept, False)
+        return events
+
+    def _may_be_a_cache(self, real: str, file: _File) -> bool:
+        """Other items may yet add to a log or a folder, after the last save."""
+        if not file.is_read and (file.is_added_to or (os.path.isdir(real) and not os.path.islink(real))):
+            return False
+        above = filter(None, (self._files.get(str(each)) for each in PurePath(real).parents))
+        return file.first_use != "emptied" or any(
+            each.state == MISSING and each.first_use not in ("emptied", "wrote") for each in above
+        )
+
+
+def takes_what_is_there(flags: int) -> bool:
+    """Whether an open makes the file only if it is missing."""
+    return flags & (os.O_CREAT | os.O_EXCL | os.O_TRUNC) == os.O_CREAT
+
+
+def _left(real: str, file: _File, state: str) -> Iterator[Event]:
+    """Only the new part of a file that grows is digested, so a long job reads it once."""
+    found, size = size_in(file.state) if is_of_a_file(file.state) else 0, size_in(state)
+    has_only_grown = not file.is_overwritten and (size > found or (size == found and file.is_appended_to))
+    if file.is_updated:
+        yield Event(LEFT, real, UPDATED)
+    elif file.is_appended_to or file.is_streamed:
+        start = found if found > _HEAD_BYTES and not file.is_overwritten else 0
+        with contextlib.suppress(OSError), opened(os.fsencode(real)) as descriptor:
+            digest = digest_of_part(descriptor, start, size)
+            yield Event(ADDED, real, Addition(state, os.fstat(descriptor).st_ino, min(start, size), digest).state())
+            if has_only_grown:
+                return
+    yield Event(LEFT, real, state)
+
+
+def _times_above(path: str) -> str:
+    return next(times for folder in PurePath(path).parents if (times := times_at(str(folder))))
+
+
+def _link_to(real: str, path: str) -> Event:
+    """One stands for all the files of a folder."""
+    if os.path.islink(path):
+        return Event(OUTPUTS_LINK, path, real)
+    return Event(OUTPUTS_LINK, os.path.dirname(path), os.path.dirname(real))
+
+
+def _open_for_writing(thread: int) -> Iterator[tuple[str, bool]]:
+    """Each path, with whether it is open for reading too."""
+    for each in os.listdir(f"/proc/{thread}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            if (mode := os.lstat(f"/proc/{thread}/fd/{each}").st_mode) & stat.S_IWUSR:
+                yield path_of(thread, int(each)), bool(mode & stat.S_IRUSR)

@@ -1,0 +1,415 @@
+"""In a worker's tracer: turns system calls into a log of what was done to which file, and of its state just before."""
+
+import contextlib
+import ctypes
+import errno
+import functools
+import os
+import re
+import struct
+import sys
+import sysconfig
+import time
+from collections.abc import Callable, Sequence
+from importlib.machinery import ModuleSpec
+from pathlib import PurePath
+
+from treefold._evidence.child_pythons import ChildPythons
+from treefold._evidence.made_files import MadeFiles, takes_what_is_there
+from treefold._evidence.own_files import OwnFiles
+from treefold._evidence.states import (
+    ATTRIBUTES,
+    BLANK,
+    DENIED,
+    FILLED,
+    FOLDER,
+    FOLDERS_TIME,
+    IN_MEMORY,
+    LISTINGS,
+    MISSING,
+    PACKAGE,
+    PLUG_INS,
+    REMOTE,
+    SPECIAL,
+    TIMED,
+    Event,
+    contents_before_a_link,
+    entry_of,
+    is_beside_a_database,
+    is_blank,
+    is_of_a_file,
+    look_at,
+    state_of,
+)
+from treefold._pack.packages import is_user_spec, top_of
+from treefold._system.file_stamps import is_in_memory, with_any_ctime
+from treefold._tracing.system_calls import flags_of_an_open, internet_port, path_in, path_of, width_of_a_path
+
+SIGNS = "/proc/treefold/"
+"""A worker looks for names here to tell its tracer something, in order with its other calls."""
+TASK_ENDED, IMPORT_LISTS, VARIABLE, GROUP = "task ended", "import lists", "variable ", "group "
+ATTRIBUTES_OF, TIME_OF = "attributes of ", "time of "
+"""Before a path, and before the number of a folder's inode."""
+
+_HOWS = {
+    "looked": "stat lstat access readlink chdir newfstatat statx faccessat faccessat2 readlinkat",
+    "read": "execve execveat",
+    "linked": "link linkat",
+    "opened": "open openat openat2",
+    "emptied": "creat unlink rmdir unlinkat",
+    "wrote": "truncate mkdir mkdirat",
+    "moved": "rename renameat renameat2",
+}
+_HOW = {call: how for how, calls in _HOWS.items() for call in calls.split()}
+_WAS_READ, _ONCE, _OVERFLOWED = 0x1, 0x80000000, 0x4000
+_MODE_OF_MKSTEMP = 0o600
+_CLOCK_TICK_S = 0.05
+_OF_A_SYSTEM = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec")
+_NOTICE = struct.Struct("iIII")
+_IN_A_SITE = re.compile(r"(.*/(?:site|dist)-packages)/([^/]+)(/?)")
+_NO_DATA = re.compile(r"(/__pycache__|\.(dist|egg)-info)(/|$)|^/dev/(?!shm/(?!sem\.)|std)|^[^/]")
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class Recorder:
+    def __init__(self, log: int, worker: int, temporary: tuple[str, ...]) -> None:
+        """Paths that begin with one of `temporary` are the workers' own."""
+        self._log, self._worker, self._passing = log, worker, ("/proc/", "/dev/std", *temporary)
+        self._sites = {*sys.path, *map(os.path.realpath, sys.path)}
+        tops = {"", "/usr", sys.prefix.rstrip("/"), sys.base_prefix.rstrip("/")}
+        folders = [f"{top}/{each}" for top in tops for each in _OF_A_SYSTEM]
+        folders += [f"{top}/{each}" for top in tops if top for each in ("include", "share", "pyvenv.cfg")]
+        folders += ["/sys", sysconfig.get_path("stdlib"), os.path.dirname(os.path.dirname(__file__))]
+        self._system = tuple({f"{path}/" for each in folders for path in (each, os.path.realpath(each))})
+        """These differ from one cluster to the next, and the versions of Python and treefold stand for them."""
+        self._above = {str(each) for folder in (*self._system, *temporary) for each in PurePath(folder).parents}
+        self._seen: set[tuple[object, ...]] = set()
+        self._importing: dict[int, int] = {}
+        """By thread, for how many more paths a listing is the import system's."""
+        self._pythons = ChildPythons()
+        self._own, self._made = OwnFiles(worker, temporary), MadeFiles()
+        self._effects: list[Callable[[], object]] = []
+        """What is to be noted if the call at hand succeeds. One that fails makes nothing the task's own."""
+        self._targets: list[str] = []
+        """The paths that it is to write, make or remove."""
+        self._blank: dict[str, str] = {}
+        """By real path, the files that this task would have made, had they not been there, and has found empty."""
+        self._unwritten: dict[str, Event] = {}
+        """By real path, the files that this task has opened for updating, and may only be reading."""
+        self._not_found: set[str] = set()
+        """The real paths that this task has looked for in vain."""
+        self._folders: dict[int, set[str]] = {}
+        """Those that this task has looked at, by their inodes."""
+        self._devices: dict[int, bool] = {}
+        self._inotify: int | None = None
+        self._updating: dict[int, Event] = {}
+        """By their inotify watch, the files that are open for updating and have not been read."""
+
+    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
+        self._effects, self._targets = [], []
+        if call in _HOW:
+            if self._importing and (left := self._importing.pop(thread, 0)) > 1:
+                self._importing[thread] = left - 1
+            self._named(thread, call, arguments)
+        elif call == "mmap":
+            real = self._updating and path_of(thread, arguments[4])
+            for watch in [watch for watch, each in self._updating.items() if each.real == real]:
+                self._was_read(watch)
+        elif call.startswith("getdents"):
+            if thread not in self._importing:
+                folder = path_of(thread, arguments[0])
+                self._note("searched" if self._pythons.is_importing(thread, folder) else "listed", folder)
+        elif call.startswith("symlink"):
+            self._linked(path_in(thread, arguments[1 : 1 + width_of_a_path(call)]))
+        elif call in ("connect", "sendto"):
+            if (REMOTE,) not in self._seen and (port := internet_port(thread, call, arguments)):
+                self._seen.add((REMOTE,))
+                self._write(Event(REMOTE, f"port {port}", SPECIAL))
+        else:
+            self.lose_sight(f"fn used {call}")
+        if not self._effects:
+            return None
+        return functools.partial(self._returned, call, self._targets, self._effects)
+
+    def _returned(self, call: str, targets: list[str], effects: list[Callable[[], object]], error: int) -> None:
+        removes = call.startswith(("unlink", "rmdir"))
+        is_so_already = error == (errno.ENOENT if removes else errno.EEXIST) and _HOW.get(call) != "moved"
+        if not error or is_so_already:
+            for effect in effects:
+                effect()
+            return
+        for path in targets:
+            folder = os.path.dirname(path.rstrip("/"))
+            if removes and error == errno.ENOTEMPTY:  # The last to use a work folder may yet remove it.
+                self._write(Event("wrote", path, real=os.path.realpath(path)))
+            elif error in (errno.ENOENT, errno.ENOTDIR) and not os.path.isdir(folder):
+                self._note("looked", folder)
+            elif error in (errno.EACCES, errno.EPERM, errno.EROFS):
+                for each in filter(os.path.exists, (path, folder)):
+                    self._write(Event(DENIED, each, state_of(DENIED, each)))
+
+    def executed(self, thread: int) -> None:
+        """The kernel opens a script's interpreter by itself."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            self._note("read", program := os.readlink(f"/proc/{thread}/exe"))
+            self._pythons.executed(thread, program)
+
+    def lose_sight(self, why: str) -> None:
+        if ("unwatched", why) not in self._seen:
+            self._seen.add(("unwatched", why))
+            self._write(Event("unwatched", why, SPECIAL))
+
+    def _named(self, thread: int, call: str, arguments: Sequence[int]) -> None:
+        how, width = _HOW[call], width_of_a_path(call)
+        path, rest = path_in(thread, arguments[:width]), arguments[width:]
+        self._pythons.named(thread, path)
+        self._note_pythons_listings()
+        if path.startswith(SIGNS):
+            self._heed(thread, path.removeprefix(SIGNS))
+        elif how == "moved":
+            self._moved(path, path_in(thread, rest[:width]))
+        elif how == "linked":
+            self._note(how, path)
+            self._note("wrote", path_in(thread, rest[:width]), may_create=True)
+        elif call.startswith("unlink"):
+            self._removed(path)
+        else:
+            if how == "opened":
+                flags = flags_of_an_open(thread, call, arguments)
+                if flags & os.O_EXCL and rest[1] & 0o777 != _MODE_OF_MKSTEMP:
+                    self._note("looked", path)
+                how, may_create = _how_opened(flags), bool(flags & os.O_CREAT)
+            else:
+                may_create, flags = call.startswith("mkdir"), 0
+            is_source = path.endswith(".py") and how in ("looked", "read")
+            if is_source or how == "looked":
+                if os.path.exists(f"/proc/{self._worker}/task/{thread}"):
+                    how = "source" if is_source else how
+                elif how == "looked":
+                    how = "dated"  # As `make` does, it may go by the time of a file that it reads.
+            self._note(how, path, may_create, flags)
+
+    def _removed(self, path: str) -> None:
+        """What a link leads to stays as it is."""
+        if not os.path.islink(path):
+            self._tell_if_filled(os.path.realpath(path))
+            self._note("emptied", path)
+        else:
+            self._note_link("emptied", path, SPECIAL)
+            self._effects.append(functools.partial(self._own.links.discard, entry_of(path)))
+
+    def _linked(self, path: str) -> None:
+        if not os.path.lexists(path):
+            self._note_link("wrote", path, MISSING)
+            self._effects.append(functools.partial(self._own.links.add, entry_of(path)))
+
+    def _note_link(self, how: str, path: str, state: str) -> None:
+        if not (real := entry_of(path)).startswith(self._passing) and not self._is_covered(how, real):
+            self._made.named(how, self._own.behind_links(os.path.dirname(path)) + real[real.rfind("/") :], real, state)
+            self._effects.append(functools.partial(self._made.changed, real, is_emptied=True))
+            if state == MISSING:
+                self._effects.append(functools.partial(self._write, Event("wrote", path, real=real)))
+
+    def _moved(self, old: str, new: str) -> None:
+        self._note("read", old)
+        links, inside = self._own.beneath(old, new)
+        self._removed(old)
+        self._removed(new)
+        self._effects.append(functools.partial(self._own.links.update, links))
+        for path in inside:
+            self._note("emptied", path)
+
+    def _heed(self, thread: int, sign: str) -> None:
+        if sign == IMPORT_LISTS:
+            self._importing[thread] = 2
+        elif sign == TIMED:
+            self._write(Event(TIMED, "", SPECIAL))
+        elif sign.startswith(ATTRIBUTES_OF):
+            self._note_a_fact(ATTRIBUTES, sign.removeprefix(ATTRIBUTES_OF))
+        elif sign.startswith(TIME_OF):
+            for path in self._folders.get(int(sign.removeprefix(TIME_OF)), ()):
+                self._note_a_fact(FOLDERS_TIME, path)
+        elif sign.startswith(VARIABLE):
+            self._write(Event("variable", name := sign.removeprefix(VARIABLE), state_of("variable", name)))
+        elif sign.startswith(GROUP):
+            self._write(Event(PLUG_INS, name := sign.removeprefix(GROUP), state_of(PLUG_INS, name)))
+        else:
+            self._take_reads()
+            self._pythons.end_task()
+            self._note_pythons_listings()
+            self._seen.clear()
+            self._not_found.clear()
+            self._folders.clear()
+            descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank or self._unwritten else ()
+            still_open = {path_of(thread, int(each)) for each in descriptors}  # A later task may fill those.
+            blank = [real for real in self._blank if not self._tell_if_filled(real)]
+            self._blank = {real: self._blank[real] for real in blank if real in still_open}
+            for real, event in self._unwritten.items():  # No call that it stops at shows who asks for their sizes.
+                is_written = real in still_open or look_at(real)[0] != event.state.partition(" -> ")[0]
+                self._write(event._replace(how="wrote" if is_written else "looked"))
+            self._unwritten.clear()
+            for event in self._made.end_task(thread):
+                self._write(event)
+            self._own.end_task()
+            self._write(Event("wrote", sign))
+
+    def _note(self, how: str, path: str, may_create: bool = False, flags: int = 0, listing: str = "") -> None:
+        path = self._own.behind_links(path)
+        key, keeps = (how, path, may_create, flags & os.O_APPEND), takes_what_is_there(flags)
+        if key in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(how, path)):
+            return
+        self._seen.add(key)
+        state, real = look_at(path)
+        if path.startswith(self._passing) and real != path:  # Such a name is gone by the next run.
+            state, path = state.partition(" -> ")[0], real
+        if f"{real}/".startswith(self._passing):
+            return
+        if state.startswith(SPECIAL) or self._is_covered(how, real):
+            is_a_link = real.startswith("/") and real != (plain := os.path.normpath(path))
+            if is_a_link and how not in ("emptied", "wrote") and not self._is_covered(how, plain):
+                self._write(Event("link", path, state_of("link", path), path))
+            return
+        if how == "looked" and state.startswith(FOLDER):
+            with contextlib.suppress(OSError):
+                self._folders.setdefault(os.stat(real).st_ino, set()).add(path)
+        self._made.named(how, path, real, state, flags)
+        may_find_nothing = keeps or (how == "updating" and state != MISSING)  # inotify skips that read.
+        if is_blank(state) and ((may_find_nothing and real not in self._own.of_the_task) or real in self._blank):
+            # What it would have read there is an input, although it has made the file.
+            self._blank.setdefault(real, "")
+            if how in ("read", "updating"):
+                self._blank[real] = path
+                self._write(Event(BLANK, path, MISSING))
+                if state != MISSING and how == "read":
+                    return
+        if state == MISSING and how == "looked":
+            self._not_found.add(real)
+        elif self._not_found and (may_create or how in ("emptied", "wrote")):
+            self._note_new_folders_above(real)
+        if state == MISSING and may_create:
+            how = "emptied"
+        if how in ("emptied", "wrote"):
+            self._seen.remove(key)
+            self._targets.append(path)
+            self._effects.append(lambda: self._changed(Event(how, path, state, real), key, not keeps))
+            return
+        if not self._own.is_news(how, real, state, is_sure=not keeps):
+            return
+        needs = {"read": os.R_OK, "updating": os.R_OK | os.W_OK}.get(how)
+        if needs and is_of_a_file(state) and not os.access(path, needs):
+            self._write(Event(DENIED, path, state_of(DENIED, path)))
+        if how == "linked":
+            how = "read"
+            for kind, content in contents_before_a_link(path, with_any_ctime(state)) if is_of_a_file(state) else ():
+                self._write(Event(kind, path, content, real))
+        event = Event(how, path, (listing or state_of(how, path)) if how in LISTINGS else state, real)
+        if how == "updating" and is_of_a_file(state):
+            if may_create or _is_fresh(real):
+                self._write(event._replace(how="wrote"))
+            else:
+                self._unwritten.setdefault(real, event)
+        self._write(event._replace(how="read") if how == "updating" and not self._awaits_a_read(event) else event)
+
+    def _note_a_fact(self, how: str, path: str) -> None:
+        if not f"{(real := os.path.realpath(path))}/".startswith(self._passing) and not self._is_covered(how, real):
+            self._write(Event(how, path, state_of(how, path), real))
+
+    def _changed(self, event: Event, key: tuple[object, ...], is_sure: bool) -> None:
+        self._seen.add(key)
+        self._own.is_news(event.how, event.real, event.state, is_sure=is_sure)
+        self._made.changed(event.real, is_emptied=event.how == "emptied")
+        if event.how == "emptied":
+            self._take_reads()
+            self._updating = {watch: each for watch, each in self._updating.items() if each.real != event.real}
+        self._write(event)
+
+    def _note_pythons_listings(self) -> None:
+        while self._pythons.listings:
+            folder, state = self._pythons.listings.pop()
+            self._note("listed", folder, listing=state)
+
+    def _note_new_folders_above(self, output: str) -> None:
+        """Another worker may have made one between our look and the task's own, so that the task did not."""
+        for folder in filter(os.path.isdir, self._not_found.intersection(map(str, PurePath(output).parents))):
+            self._not_found.remove(folder)
+            self._write(Event("wrote", folder, real=folder))
+
+    def _tell_if_filled(self, real: str) -> bool:
+        if is_filled := bool(self._blank.get(real)) and not is_blank(look_at(real)[0]):
+            self._write(Event(BLANK, self._blank[real], FILLED))
+        return is_filled
+
+    def _is_covered(self, how: str, path: str) -> bool:
+        """By another fact: a library's version, or the source of a cached module. It logs which library."""
+        if _NO_DATA.search(path) or (path in self._above and how not in LISTINGS) or is_beside_a_database(path, "-shm"):
+            return True
+        if not (found := _IN_A_SITE.match(path)):
+            return f"{path}/".startswith(self._system)
+        site, name, is_deeper = found.groups()
+        is_there = bool(is_deeper) or os.path.lexists(path)
+        is_a_librarys = is_there and site in self._sites and not _is_the_users(site, top := top_of(name))
+        if is_a_librarys and (PACKAGE, top) not in self._seen:
+            self._seen.add((PACKAGE, top))
+            self._write(Event(PACKAGE, top, SPECIAL))
+        return is_a_librarys
+
+    # To stop at every `read` would be slow, so inotify tells which of the files that are open for updating are inputs.
+
+    def _awaits_a_read(self, event: Event) -> bool:
+        if self._inotify is None:
+            self._inotify = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+        self._take_reads()
+        watch = _libc.inotify_add_watch(self._inotify, os.fsencode(event.real), ctypes.c_uint(_WAS_READ | _ONCE))
+        if watch >= 0:
+            self._updating.setdefault(watch, event)
+        return bool(watch >= 0)
+
+    def _take_reads(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            while self._updating and self._inotify is not None:
+                data, at = os.read(self._inotify, 1 << 16), 0
+                while at < len(data):
+                    watch, mask, _, name_bytes = _NOTICE.unpack_from(data, at)
+                    at += _NOTICE.size + name_bytes
+                    for each in [*self._updating] if mask & _OVERFLOWED else [watch] * (mask & _WAS_READ):
+                        self._was_read(each)
+
+    def _was_read(self, watch: int) -> None:
+        if event := self._updating.pop(watch, None):
+            self._write(event._replace(how="read"))
+
+    def _write(self, event: Event) -> None:
+        os.write(self._log, event.line())
+        if event.how == "read" and is_of_a_file(event.state) and self._is_in_memory(event.real):
+            self._write(event._replace(how=IN_MEMORY))
+
+    def _is_in_memory(self, path: str) -> bool:
+        try:
+            status = os.stat(path)
+        except OSError:
+            return False
+        if status.st_dev not in self._devices:
+            self._devices[status.st_dev] = is_in_memory(status)
+        return self._devices[status.st_dev]
+
+
+def _is_fresh(path: str) -> bool:
+    """Another write may then leave its times as they are."""
+    with contextlib.suppress(OSError):
+        return abs(time.time() - os.stat(path).st_ctime) < _CLOCK_TICK_S
+    return True
+
+
+def _how_opened(flags: int) -> str:
+    if flags & (os.O_PATH | os.O_DIRECTORY):
+        return "looked"
+    if flags & os.O_TRUNC:
+        return "emptied"
+    return {os.O_RDONLY: "read", os.O_WRONLY: "wrote"}.get(flags & os.O_ACCMODE, "updating")
+
+
+@functools.cache
+def _is_the_users(site: str, top: str) -> bool:
+    spec = ModuleSpec(top, None, origin=f"{site}/{top}")
+    spec.has_location = True
+    return is_user_spec(spec)

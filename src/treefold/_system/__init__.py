@@ -1,0 +1,1 @@
+"""This process and its machine: cores, threads, signals, files and the C library."""

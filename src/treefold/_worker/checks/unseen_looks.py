@@ -1,0 +1,181 @@
+"""In a tracer: notes a task's looks at files that no Python code has told of, for `looks` to check.
+
+They are those of forks, other programs and compiled code. It also knows which files the worker has made or emptied.
+"""
+
+import contextlib
+import functools
+import os
+import stat
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, text_at, width_of_a_path
+from treefold._worker.checks.births import AT_SYMLINK_NOFOLLOW, behind_links, birth_of_contents, inode_of
+
+_BATCH_BYTES = 1 << 15
+_KEPT_JOBS = 32
+
+
+class UnseenLook(NamedTuple):
+    path: str
+    look: str
+    """A `Look`, or "mkdir"."""
+    is_relative: bool = False
+    """To the working folder."""
+    pattern: bytes = b""
+    """The pickled test of the names that a listing is for."""
+    version: tuple[int, ...] = ()
+    born_at: float = 0.0
+    """These two are of the file that a read has found, if any."""
+
+
+class UnseenLooks:
+    def __init__(self) -> None:
+        self.begin("", "", (), "")
+
+    def begin(self, job: str, folder: str, not_ours: tuple[str, ...], temporary: str) -> None:
+        self._folder, self._not_ours, self._temporary, self._own = folder, not_ours, temporary, _inodes_made_by(job)
+        self._looks: dict[UnseenLook, None] = {}
+        self._settled: set[tuple[int, str, str]] = set()
+        self._removed: set[str] = set()
+        self._last_named: dict[int, tuple[str, str]] = {}
+        self._just_opened: dict[int, tuple[UnseenLook, str, bytes]] = {}
+        """By thread, a file that its last call has opened for update, and how much the thread had read by then."""
+
+    def settle(self, thread: int, paths: Sequence[str], look: str, left_to_check: UnseenLook | None) -> None:
+        """Python has seen this look, which the thread is about to make."""
+        self._settled.update((thread, path, each) for path in paths for each in (look, "stat", "lstat"))
+        if left_to_check:
+            self._keep(left_to_check)
+
+    def has_made(self, inode: tuple[int, int]) -> bool:
+        return inode in self._own
+
+    def take(self) -> list[UnseenLook]:
+        """The task has ended. It gives some at a time. `rm` and `mv` ask about a file without reading it."""
+        self._folder, batch, nbytes = "", [], 0
+        while self._looks and nbytes < _BATCH_BYTES:
+            each = self._looks.popitem()[0]
+            if each.look == "read" or os.path.normpath(each.path) not in self._removed:
+                batch.append(each)
+                nbytes += 3 * len(os.fsencode(each.path)) + len(each.pattern) + 96
+        return batch
+
+    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
+        if not self._folder:
+            return None
+        width, just_opened = width_of_a_path(call), self._just_opened.pop(thread, None)
+        name, made = arguments[:width], ""
+        if call.startswith("getdents"):
+            if not self._is_importing(thread, folder := path_of(thread, arguments[0])):
+                self._note(thread, UnseenLook(folder, "list"))
+        elif call.startswith(("rename", "unlink", "rmdir")):
+            self._removed.add(os.path.normpath(path_in(thread, name)))
+        elif call.startswith("symlink"):
+            made = path_in(thread, arguments[1 : 1 + width])
+        elif call.startswith("mkdir"):
+            self._note(thread, UnseenLook(made := path_in(thread, name), "mkdir"))
+        elif call == "truncate" and not arguments[1]:
+            made = path_in(thread, name)
+        elif call.startswith(("open", "creat")):
+            made = self._opened(thread, name, flags_of_an_open(thread, call, arguments))
+            if made and just_opened and just_opened[1:] == (made, _bytes_read_by(thread)):
+                self._looks.pop(just_opened[0], None)  # HDF5 tries a file so before it empties it.
+        elif look := _look_of(call, arguments):
+            self._named(thread, name, look)
+        return functools.partial(self._note_made, made, not call.startswith("symlink")) if made else None
+
+    def executed(self, thread: int) -> None: ...
+
+    def lose_sight(self, why: str) -> None: ...
+
+    def _opened(self, thread: int, name: Sequence[int], flags: int) -> str:
+        """Gives the path if the call is to make or empty the file."""
+        if flags & (os.O_DIRECTORY | os.O_PATH):
+            self._named(thread, name, "stat")
+            return ""
+        path = path_in(thread, name)
+        if flags & os.O_TRUNC or (flags & os.O_CREAT and flags & os.O_EXCL):
+            return path
+        look = None if flags & os.O_WRONLY else self._named(thread, name, "read")
+        if look and flags & os.O_RDWR and (count := _bytes_read_by(thread)):
+            self._just_opened[thread] = look, path, count
+        return path if flags & os.O_CREAT and not os.path.exists(path) else ""
+
+    def _note_made(self, path: str, follows: bool, error: int) -> None:
+        with contextlib.suppress(OSError):
+            if not error:
+                self._own.add(inode_of(path, follows=follows))
+
+    def _named(self, thread: int, arguments: Sequence[int], look: str) -> UnseenLook | None:
+        path, name = path_in(thread, arguments), os.fsdecode(text_at(thread, arguments[-1])).removeprefix("./")
+        self._last_named[thread] = self._last_named.get(thread, ("", ""))[1], os.path.normpath(path)
+        return self._note(thread, UnseenLook(path, look, path == f"{self._folder.rstrip('/')}/{name}"))
+
+    def _note(self, thread: int, look: UnseenLook) -> UnseenLook | None:
+        plain = os.path.normpath(look.path)
+        may_be_ours = not plain.startswith(self._not_ours) or plain.startswith(self._temporary)  # by a link
+        return (
+            self._keep(look) if look.path and may_be_ours and (thread, plain, look.look) not in self._settled else None
+        )
+
+    def _keep(self, look: UnseenLook) -> UnseenLook | None:
+        """Gives what it has added."""
+        path = behind_links(look.path, self._is_an_own_link, with_the_last=look.look != "lstat")
+        if os.path.normpath(path).startswith(self._not_ours):
+            return None
+        look = look._replace(path=path, is_relative=look.is_relative and path.startswith(self._folder))
+        if look.look == "read" and (version := version_of(path)):
+            if version[:2] in self._own:
+                return None
+            look = look._replace(version=version, born_at=birth_of_contents(path))
+        elif look.look == "read" and (os.path.exists(path) or os.path.normpath(path) in self._removed):
+            look = look._replace(look="stat")
+        if look in self._looks:
+            return None
+        self._looks[look] = None
+        return look
+
+    def _is_an_own_link(self, path: str) -> bool:
+        with contextlib.suppress(OSError):
+            is_temporary = path.startswith(self._temporary) and path.startswith(self._not_ours)
+            return is_temporary or inode_of(path, follows=False) in self._own
+        return False
+
+    def _is_importing(self, thread: int, folder: str) -> bool:
+        """Another Python's import system asks for a folder's time and then lists it, with all its logs and outputs."""
+        before, last = self._last_named.get(thread, ("", "?"))
+        with contextlib.suppress(OSError):
+            is_a_python = os.path.basename(os.readlink(f"/proc/{thread}/exe")).startswith("python")
+            return is_a_python and before == last and os.path.realpath(last) == folder
+        return False
+
+
+def version_of(path: str) -> tuple[int, ...]:
+    """A regular file's device and inode, and what a write changes."""
+    with contextlib.suppress(OSError):
+        if stat.S_ISREG((status := os.stat(path)).st_mode):
+            return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+    return ()
+
+
+@functools.lru_cache(_KEPT_JOBS)
+def _inodes_made_by(job: str) -> set[tuple[int, ...]]:
+    return set()
+
+
+def _bytes_read_by(thread: int) -> bytes:
+    with contextlib.suppress(OSError), open(f"/proc/{thread}/task/{thread}/io", "rb") as counts:
+        return counts.readline()
+    return b""
+
+
+def _look_of(call: str, arguments: Sequence[int]) -> str:
+    if call in ("newfstatat", "statx"):
+        return "lstat" if arguments[3 if call == "newfstatat" else 2] & AT_SYMLINK_NOFOLLOW else "stat"
+    if call.startswith(("lstat", "readlink")):
+        return "lstat"
+    if call.startswith(("stat", "access", "faccess", "chdir")):
+        return "stat"
+    return "read" if call.startswith("exec") else ""

@@ -1,0 +1,64 @@
+"""The caller's open files and C libraries, as one copy of a job has opened them again."""
+
+import contextlib
+import os
+import weakref
+from typing import Any, ClassVar
+
+from treefold._errors import InputChanged, JobError
+from treefold._libraries.c_libraries import OpenLibrary, load
+from treefold._libraries.row import OpenFile
+from treefold._system.file_stamps import stamp_at
+
+
+class Handles:
+    _of_all_jobs: ClassVar[weakref.WeakSet["Handles"]] = weakref.WeakSet()
+
+    def __init__(self, lack_of_state: type[JobError]) -> None:
+        self._lack_of_state = lack_of_state
+        self._opened: dict[OpenFile, tuple[Any, os.stat_result]] = {}
+        self._lacking_state: set[str] = set()
+        self._of_all_jobs.add(self)
+
+    def open(self, file: OpenFile) -> Any:
+        """A node without the file sits out for its `OSError`, if another has it."""
+        if file not in self._opened:
+            # HDF5 would serve this job from what it has cached for an earlier one. A new worker has nothing cached.
+            is_cached = any(file.path in other._changed() for other in self._of_all_jobs if other is not self)
+            if file.stamp and (is_cached or stamp_at(os.fsencode(file.path)) != file.stamp):
+                raise OSError(
+                    f"{file.path} is missing on this node, has changed, or is not known to be the very file that the "
+                    "caller has open. To read each node's own copy, open it inside fn."
+                )
+            self._opened[file] = file.open(file.path, *file.arguments), os.stat(file.path)
+        return self._opened[file][0]
+
+    def load(self, sent: OpenLibrary) -> Any:
+        library, state = load(sent.path, *sent.arguments)
+        self._lacking_state.update([sent.path] * (state != sent.state))
+        return library
+
+    def check(self, *, has_setup: bool) -> None:
+        """Call it before and after each map."""
+        if self._lacking_state and not has_setup:
+            raise self._lack_of_state(
+                f"the caller has changed variables inside {min(self._lacking_state)}, and they do not travel. "
+                "Repeat those calls in setup=. If it is only work space, pass a setup that does nothing."
+            )
+        if self._opened and (changed := self._changed()):
+            raise InputChanged(f"{changed[0]}, which the job has open, changed while it ran")
+
+    def close(self) -> None:
+        for opened, _ in self._opened.values():
+            with contextlib.suppress(Exception):  # `fn` may have closed it.
+                opened.close()
+        self._opened.clear()
+
+    def _changed(self) -> list[str]:
+        """A file that has been removed or replaced can still be read as it was."""
+        changed = []
+        for file, (_, then) in self._opened.items():
+            with contextlib.suppress(OSError):
+                if file.stamp and os.path.samestat(now := os.stat(file.path), then):
+                    changed += [file.path] * ((now.st_size, now.st_mtime_ns) != (then.st_size, then.st_mtime_ns))
+        return changed

@@ -1,0 +1,66 @@
+"""The files that user code opens in a worker are flushed after each task."""
+
+import builtins
+import contextlib
+import functools
+import io
+import logging
+import sys
+import weakref
+from typing import Any
+
+from treefold._python.frames import callers
+from treefold._python.references import total_references
+from treefold._system.libc import flush_c_streams
+from treefold._tracing import write_guard
+from treefold._worker.checks import import_guard
+from treefold._worker.open_files.fed_programs import watch_pipe
+
+_open = open
+_written: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+class _TrackedOpen:
+    """An object, because a function would become a method if a class kept it."""
+
+    def __call__(self, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
+        if mode.strip("rbt") and (guard := import_guard.under_way()):
+            opened = import_guard.open_file(guard, _open, file, mode, *arguments, **options)
+        else:
+            opened = _open(file, mode, *arguments, **options)
+        if opened.writable():
+            _written.add(opened)
+            if type(file) is int and next(callers())[0] == "subprocess":
+                watch_pipe(opened)
+        return opened
+
+
+def flush_from_now_on(opened: list[Any]) -> None:
+    """They may have been made without `open`."""
+    _written.update(opened)
+
+
+def count_holders() -> int:
+    """It changes when a task wraps one of them, as in a `GzipFile`."""
+    return total_references([*_written])
+
+
+def install() -> None:
+    builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
+    write_guard.flushers.append(flush_all)
+
+
+def flush_all() -> None:
+    """A worker may be killed at any time after its task, and then nothing flushes them."""
+    for file in filter(None, (*_buffered_logs(), sys.__stdout__, sys.__stderr__, *_written)):
+        with contextlib.suppress(OSError, ValueError):
+            file.flush()
+    flush_c_streams()
+
+
+def _buffered_logs() -> list[Any]:
+    """Those that `logging.shutdown` would write to a file."""
+    kind = getattr(sys.modules.get("logging.handlers"), "MemoryHandler", ())
+    handlers: list[Any] = [each() for each in vars(logging)["_handlerList"].copy()] if kind else []
+    buffers: list[Any] = [each for each in handlers if isinstance(each, kind)]
+    return [each for each in buffers if each.flushOnClose and isinstance(each.target, logging.FileHandler)]

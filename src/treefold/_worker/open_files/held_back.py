@@ -1,0 +1,103 @@
+"""Which of a worker's open files may hold output that treefold cannot flush. Any does, unless it is known not to."""
+
+import contextlib
+import io
+import os
+import tempfile
+import weakref
+from typing import Any, NamedTuple
+
+from treefold._libraries import cache_folders
+from treefold._libraries.writers import descriptor_of_a_tar_stream, is_buffering, passes_writes_on
+from treefold._pack.left_behind import reopener_for
+from treefold._pack.packages import is_library_module
+from treefold._python import collector, finalizers
+from treefold._worker.open_files import files
+from treefold._worker.open_files.descriptors import Handle
+
+FLUSHED = (io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
+"""These need no closing."""
+_MOST_TOLD_APART = 8  # Each takes a look at the whole heap.
+
+
+class HeldBack(NamedTuple):
+    path: str
+    layers: tuple["weakref.ref[Any]", ...] = ()
+    """The objects that hold its output back, if they can tell whether they have any."""
+    is_bare: bool = False
+    """Whether no object of Python's is known to hold it. It may yet prove to be C's stream or Fortran's unit."""
+
+    def has_output(self) -> bool:
+        layers = [each for layer in self.layers if (each := layer()) is not None]
+        writers = [each for each in layers if _is_buffering(each)]
+        for outer in layers if not any(map(_has_output, writers)) else ():
+            with contextlib.suppress(OSError, ValueError):
+                if type(outer) in FLUSHED:  # It does not tell what it holds.
+                    outer.flush()
+        return not self.layers or any(map(_has_output, writers))
+
+
+def outputs_among(handles: list[Handle]) -> list[Handle]:
+    """The worker's own temporary folder is work space, and libraries can make their caches again."""
+    if not (written := [each for each in handles if not each.only_reads() and each.is_open()]):
+        return []
+    variables = os.environ.copy()  # To read one by name would count as a use.
+    folders = {name: os.path.realpath(variables[name]) for name in cache_folders.VARIABLES if variables.get(name)}
+    spared = f"{os.path.realpath(tempfile.gettempdir())}/", *cache_folders.cache_starts(folders, ())
+    return [each for each in written if not each.path().startswith(spared)]
+
+
+def held_back_among(outputs: list[Handle]) -> dict[Handle, HeldBack]:
+    holders = holders_of(outputs, with_libraries=False)
+    plain, layers = [each for each in holders if type(each) in FLUSHED], [*filter(_is_buffering, holders)]
+    is_opaque = bool(writing_finalizers(outputs, holders)) or any(map(_is_an_unknown_writer, holders))
+    if (layers or is_opaque) and 1 < len(outputs) <= _MOST_TOLD_APART:
+        return {handle: held for each in outputs for handle, held in held_back_among([each]).items()}
+    files.flush_from_now_on(plain)
+    if is_opaque:
+        return {each: HeldBack(each.path()) for each in outputs}
+    pythons = {each.fileno() for each in plain if type(each) is io.FileIO}
+    found = {each: HeldBack(each.path(), (*map(weakref.ref, plain + layers),)) for each in outputs if layers}
+    return found | {each: HeldBack(each.path(), is_bare=True) for each in outputs if each.fd not in pythons}
+
+
+def holders_of(handles: list[Handle], *, with_libraries: bool = True) -> list[Any]:
+    fds = {each.fd for each in handles}
+    return collector.closable(
+        lambda each: (
+            (type(each) is io.FileIO and not each.closed and each.fileno() in fds)
+            or descriptor_of_a_tar_stream(each) in fds
+            or (with_libraries and reopener_for(type(each)))
+        )
+    )
+
+
+def writing_finalizers(handles: list[Handle], holders: list[Any]) -> list[Any]:
+    """The user's objects that hold one of those files, and whose `__del__` may do more than close it."""
+    fds, layers = {each.fd for each in handles}, {*map(id, holders)}
+    return [
+        each
+        for each in collector.instances_that(finalizers.has_users_finalizer)
+        if any(id(part) in layers or (type(part) is int and part in fds) for part in collector.fields(each))
+        and not finalizers.only_closes(each, FLUSHED)
+    ]
+
+
+def _is_an_unknown_writer(holder: Any) -> bool:
+    """A library's object around a file may write to it as it is closed."""
+    modules = [str(kind.__module__) for kind in type(holder).__mro__ if "close" in vars(kind)]
+    return not _is_buffering(holder) and any(is_library_module(each) and not passes_writes_on(each) for each in modules)
+
+
+def _is_buffering(holder: Any) -> bool:
+    return any(is_buffering(each.__module__) for each in type(holder).__mro__)
+
+
+def _has_output(writer: Any) -> bool:
+    if getattr(writer, "closed", False) or getattr(writer, "fp", True) is None:
+        return False
+    if hasattr(writer, "filelist"):  # a `ZipFile`
+        return bool(writer.filelist and writer._didModify)
+    with contextlib.suppress(AttributeError, OSError, ValueError):
+        return bool(writer.writable() and writer.tell())
+    return True

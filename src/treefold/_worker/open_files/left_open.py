@@ -1,0 +1,180 @@
+"""Finishes the files that a job's tasks have left open, and tells which could lose output if the worker were killed."""
+
+import contextlib
+import ctypes
+import io
+import stat
+import sys
+import time
+from typing import Any, ClassVar
+
+from treefold._errors import JobError
+from treefold._libraries import fortran
+from treefold._libraries.writers import parquet_writers_class
+from treefold._pack.ignored_files import IgnoredFiles
+from treefold._python import collector, finalizers
+from treefold._system.libc import descriptors_of_c_streams
+from treefold._worker.open_files import exit_handlers, files
+from treefold._worker.open_files.descriptors import Descriptors, Handle, is_new, new_handles
+from treefold._worker.open_files.exit_handlers import has_a_librarys_close
+from treefold._worker.open_files.fed_programs import Pipeline, pipelines_fed_by
+from treefold._worker.open_files.held_back import (
+    FLUSHED,
+    HeldBack,
+    held_back_among,
+    holders_of,
+    outputs_among,
+    writing_finalizers,
+)
+
+
+class LeftOpen:
+    """Those that one job's tasks have left. A library may write to one, or free its lock, only as it closes it."""
+
+    lost: ClassVar[str] = ""
+    """Output that this worker has failed to finish. It then ends."""
+
+    def __init__(self, ignored: IgnoredFiles) -> None:
+        self._ignored = ignored
+        self._files: list[Handle] = []
+        self._buffered: dict[Handle, HeldBack] = {}
+        """Those whose output may be incomplete until they are closed."""
+        self._pipelines: list[Pipeline] = []
+        self._holder_count = 0
+        self._is_held_by_a_task = self._has_an_exit_handler = False
+        self._fortran_runtimes: list[ctypes.CDLL] = []
+        self._fortrans_units: set[Handle] = set()
+
+    def __bool__(self) -> bool:
+        self._files = [each for each in self._files if each.is_open()]
+        self._pipelines = [each for each in self._pipelines if each.is_open()]
+        return bool(self._files or self._pipelines)
+
+    def unfinished(self) -> str:
+        """An output that may lack what finished items have written to it, or nothing."""
+        fed = [each.output for each in self._pipelines if each.is_open() and each.is_fed()]
+        return self.lost or next(iter(self._unfinished_files() + fed), "")
+
+    def _unfinished_files(self) -> list[str]:
+        self._buffered = {each: held for each, held in self._buffered.items() if each.is_open()}
+        streams = _flushed_streams() if self._buffered else ()
+        return [
+            held.path
+            for each, held in self._buffered.items()
+            if not (held.is_bare and (each.fd in streams or each in self._fortrans_units))
+            and not self._ignored.matches(held.path)
+            and held.has_output()
+        ]
+
+    def refuse_a_checkpoint(self) -> None:
+        """A run that resumed after a kill would not write the lost output again."""
+        if what := self.unfinished():
+            raise JobError(
+                f"fn left {what} open for writing, and treefold cannot flush it, so the checkpoint could save nothing. "
+                "Close each file in the item that writes it, open it read-only, or list it in ignore_files=."
+            )
+
+    def note(self, before: Descriptors, now: Descriptors) -> None:
+        """After a task."""
+        self._has_an_exit_handler |= bool(exit_handlers.of_the_task)
+        exit_handlers.of_the_task.clear()
+        self._files += (new := [each for each in new_handles(before, now) if each.is_a_file()])
+        pipes = {fd for fd, status in now.items() if stat.S_ISFIFO(status.st_mode) and is_new(fd, status, before)}
+        self._pipelines += pipelines_fed_by(pipes) if pipes else []
+        if not all(each.only_reads() for each in new):
+            collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
+            self._fortran_runtimes = fortran.runtimes()
+        count, self._holder_count = self._holder_count, files.count_holders()
+        outputs = outputs_among(new if count == self._holder_count else self._files)
+        ignored = [each for each in outputs if self._ignored.matches(each.path())]
+        for group in filter(None, (ignored, [each for each in outputs if each not in ignored])):
+            self._buffered |= held_back_among(group)
+
+    def flush_fortrans_units(self) -> None:
+        """Only after a task that has returned. One that was left in mid-statement holds its unit's lock for ever."""
+        for runtime in self._fortran_runtimes:
+            for each in self._files:
+                if not each.only_reads() and each.is_open() and fortran.flush(runtime, each.fd):
+                    self._fortrans_units.add(each)
+
+    def finalize_writers(self) -> None:
+        """Before the job is unloaded, since a `__del__` needs its globals."""
+        if outputs := [each for each in self._buffered if each.is_open()]:
+            for each in writing_finalizers(outputs, holders_of(outputs, with_libraries=False)):
+                finalizers.finalize(each)
+
+    def give_up(self, *, is_in_a_task: bool) -> None:
+        """The node no longer wants the task. While that or its error lives, so do the job's objects."""
+        self._is_held_by_a_task = is_in_a_task
+        for each in self._pipelines:
+            each.end_forks()
+
+    def close(self) -> bool:
+        """Once the job is unloaded. False if the worker has to end, since something else has kept one."""
+        if self:
+            collector.collect()
+        released, closed_at = [self._close_files(), *map(Pipeline.close, self._pipelines)], time.monotonic()
+        for each in self._pipelines:
+            if each.is_cut_short(closed_at):
+                LeftOpen.lost = each.output
+        self._pipelines, self._buffered = [], {}
+        exit_handlers.in_doubt.clear()
+        return all(released) and not self.lost
+
+    def _close_files(self) -> bool:
+        written = [each for each in self._files if not each.only_reads() and each.is_open()]
+        if not written:
+            return not any(each.is_open() for each in self._files)
+        holders = holders_of(written)
+        flushed = {each.fileno() for each in holders if type(each) is io.FileIO} | _flushed_streams()
+        is_compiled = any(each.fd not in flushed for each in outputs_among(written))
+        wrappers = (each for each in holders if isinstance(each, io.IOBase))
+        are_logs = all(each.is_a_log() for each in self._files if each.is_open())
+        is_plain = all(type(each) in FLUSHED for each in wrappers) and all(
+            each.is_bare for each in self._buffered.values()
+        )
+        if are_logs and is_plain and not is_compiled:
+            return True
+        paths = self._unfinished_files()
+        for close in [
+            *reversed(exit_handlers.closers),
+            *(
+                each.close
+                for each in (*holders, *_parquet_writers(), *_committed_databases())
+                if has_a_librarys_close(each)
+            ),
+        ]:
+            try:
+                close()
+            except OSError:  # as when the disk is full
+                LeftOpen.lost = next(iter(paths), self.lost)
+            except Exception:  # It has been closed by another.
+                continue
+        if is_compiled:
+            exit_handlers.run_those_of_compiled_code()
+        bare = {held.path for held in self._buffered.values() if held.is_bare}
+        if (left := bare.intersection(self._unfinished_files())) and self._may_python_yet_close_one():
+            LeftOpen.lost = min(left)
+        return False
+
+    def _may_python_yet_close_one(self) -> bool:
+        """As a script's end would, with code that a worker never runs."""
+        objects = collector.instances_that(finalizers.has_users_finalizer)
+        return self._is_held_by_a_task or self._has_an_exit_handler or not all(map(finalizers.is_finalized, objects))
+
+
+def _flushed_streams() -> set[int]:
+    return descriptors_of_c_streams() | {1, 2}
+
+
+def _parquet_writers() -> list[Any]:
+    kind = parquet_writers_class()
+    return [each for each in collector.instances_of(kind) if getattr(each, "is_open", False)] if kind else []
+
+
+def _committed_databases() -> list[Any]:
+    kind, found = getattr(sys.modules.get("sqlite3"), "Connection", None), []
+    for each in collector.instances_of(kind) if kind else ():
+        with contextlib.suppress(Exception):  # It is closed.
+            found += [] if each.in_transaction else [each]
+    return found
