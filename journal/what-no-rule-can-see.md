@@ -1,6 +1,6 @@
 # What no rule can see
 
-For each row of [the manual's table](../docs/your-code.md#what-no-rule-can-see): a right program and a wrong one that look alike to the caller and the workers.
+For each row of [the manual's table](../docs/your-code.md#what-is-not-checked): a right program and a wrong one that look alike to the caller and the workers.
 A rule must treat both alike, so it would refuse the right one. These are arguments, and no formal proofs.
 
 | Row | The right program | The wrong one |
