@@ -197,9 +197,9 @@ from treefold._worker.runner import Runner
 
 items = [[i] for i in range(5000)]
 job = PackedJob(lambda item: item.pop(), operator.add, items, with_defaults({}), is_submitted=False, workers=2)
-files = [memfd_create("input") for _ in job.buffers]
+files = [memfd_create("input") for _ in job.inputs.buffers]
 runner = Runner(
-    [[(fd, 0, os.write(fd, buffer))] for fd, buffer in zip(files, job.buffers)],
+    [[(fd, 0, os.write(fd, buffer))] for fd, buffer in zip(files, job.inputs.buffers)],
     lambda *question: from_message(memoryview(b"".join(job.answer(pickle.dumps(question))))),
 )
 runner.fold((8, 9), memoryview(b"".join(job.page(0))))  # a worker's first task is one item

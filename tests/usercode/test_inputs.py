@@ -152,10 +152,12 @@ def test_views_of_one_model_and_repeats_in_items_travel_once(packed, count, page
     model, others = np.ones((600, 600)), [np.full(50_000, i) for i in range(3)]
     inner = model[4:-4]
     job = packed(lambda item: model[0, 0] + inner[0, 0], max, [(model, others[i % 3]) for i in range(count)])
-    assert sorted(map(len, job.buffers[1:])) == sorted(each.nbytes + each.ctypes.data % 64 for each in (*others, model))
+    assert sorted(map(len, job.inputs.buffers[1:])) == sorted(
+        each.nbytes + each.ctypes.data % 64 for each in (*others, model)
+    )
     assert job.page_items == page_items
-    assert job.largest_page_bytes < 20_000
-    assert len(job.buffers[0]) < 100_000
+    assert job.inputs.pages.largest_bytes < 20_000
+    assert len(job.inputs.buffers[0]) < 100_000
 
 
 class CopiesWhenPickled:
@@ -178,8 +180,10 @@ def test_the_driver_does_not_hold_a_copy_of_the_items(wrap, container, workers, 
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
-    assert len(job.buffers) == 1
-    assert max(sizes) <= job.largest_page_bytes < most_bytes  # for few workers 8 MiB, and 1/16 for pickling again
+    assert len(job.inputs.buffers) == 1
+    assert (
+        max(sizes) <= job.inputs.pages.largest_bytes < most_bytes
+    )  # for few workers 8 MiB, and 1/16 for pickling again
     assert peak < 80e6
 
 
@@ -202,10 +206,10 @@ def test_records_are_pickled_once_whatever_the_order_of_their_sizes(packed):
 
 def test_pages_shrink_when_later_items_are_larger(packed, cluster):
     items = [b""] * 2000 + [os.urandom(50_000) for _ in range(400)]
-    assert packed(len, operator.add, items).largest_page_bytes < 8 * PAGE_BYTES
+    assert packed(len, operator.add, items).inputs.pages.largest_bytes < 8 * PAGE_BYTES
     for limits in {"workers": 256}, {"workers": 2, "memory": 128 * PAGE_BYTES}:  # where pages of records stay small
         job = PackedJob(len, operator.add, items, with_defaults({}), is_submitted=False, **limits)
-        assert job.largest_page_bytes < 3 * PAGE_BYTES
+        assert job.inputs.pages.largest_bytes < 3 * PAGE_BYTES
     assert cluster.map_reduce(len, operator.add, items) == 400 * 50_000
 
 
@@ -295,8 +299,8 @@ def test_an_iterator_that_edits_one_dict_and_repeats_a_model(packed, cluster):
 
     job = packed(fn, operator.add, shots())
     assert cluster.map_reduce(fn, operator.add, shots()) == 4950
-    assert [*map(len, job.buffers[1:])] == [model.nbytes + model.ctypes.data % 64]
-    assert job.largest_page_bytes < 20_000
+    assert [*map(len, job.inputs.buffers[1:])] == [model.nbytes + model.ctypes.data % 64]
+    assert job.inputs.pages.largest_bytes < 20_000
 
 
 @pytest.mark.parametrize(("size", "count", "dead"), [(3, 5000, 3000), (10**7, 4, 0)])
@@ -307,7 +311,7 @@ def test_refilling_that_begins_late_or_is_of_huge_buffers(cluster, size, count, 
 
 def test_scattered_extents_are_mapped_in_order(packed):
     model = np.arange(100_001.0)
-    buffer = memory_of(packed(lambda i: model, max, range(1)).buffers[1])[-model.nbytes :]
+    buffer = memory_of(packed(lambda i: model, max, range(1)).inputs.buffers[1])[-model.nbytes :]
     cut = 20 * mmap.PAGESIZE
     with open(memfd_create("store"), "wb") as file:
         fd = file.fileno()

@@ -123,5 +123,5 @@ def test_a_files_stamp_outlasts_other_mounts_of_its_export(tmp_path, monkeypatch
 def test_variables_that_the_program_set_are_not_among_the_cached_inputs(packed, cluster, monkeypatch):
     monkeypatch.setenv("SURVEY_TOKEN", secret := os.urandom(8).hex())
     fn = functools.partial(lambda name, _: os.environ[name], "SURVEY_TOKEN")
-    assert not any(secret.encode() in bytes(each) for each in packed(fn, max, range(2)).buffers)
+    assert not any(secret.encode() in bytes(each) for each in packed(fn, max, range(2)).inputs.buffers)
     assert cluster.map_reduce(fn, max, range(2)) == secret

@@ -178,7 +178,9 @@ def test_values_assigned_at_run_time_travel(packed, cluster, write_module):
     settings.taper = lambda: 13
     assert each(cluster, settings.product) == settings.product() == 30030
     assert each(cluster, lambda: getattr(settings, "scale".upper())) == 3
-    assert [len(buffer) // 64 for buffer in packed(settings.product, max, range(1)).buffers[1:]] == [800_000 // 64]
+    assert [len(buffer) // 64 for buffer in packed(settings.product, max, range(1)).inputs.buffers[1:]] == [
+        800_000 // 64
+    ]
 
 
 def test_two_jobs_alternate_in_one_worker_each_with_its_own_state(one_worker, write_module, tmp_path):

@@ -84,7 +84,7 @@ def test_settings_travel_and_do_not_outlast_their_job(cluster, tmp_path):
 def test_the_cluster_key_is_never_sent(packed, monkeypatch):
     monkeypatch.setenv("TREEFOLD_KEY", key := os.urandom(20).hex())
     job = packed(lambda i: (environ.get("TREEFOLD_KEY"), os.getenv("TREEFOLD_KEY")), max, range(2))
-    assert key.encode() not in b"".join(job.buffers)
+    assert key.encode() not in b"".join(job.inputs.buffers)
 
 
 def test_relative_paths_do_not_fall_back_on_the_nodes_folder(tmp_path, monkeypatch):

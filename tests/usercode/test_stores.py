@@ -71,7 +71,7 @@ def test_the_machines_secrets_stay_and_the_programs_are_not_cached(packed, monke
     monkeypatch.setitem(fsspec.config.conf, "s3", {"secret": "of the machine", "token": "of the program"})
     with dask.config.set({"gateway.token": "of the machine"}), zarr.config.set({"token": "of the machine"}):
         job = packed(abs, operator.add, range(2))
-    cached = b"".join(job.buffers)
+    cached = b"".join(job.inputs.buffers)
     assert b"of the machine" not in cached + job.variables
     assert (b"of the program" in cached, b"of the program" in job.variables) == (False, True)
 

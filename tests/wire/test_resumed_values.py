@@ -30,7 +30,7 @@ def test_a_page_that_is_pickled_anew_after_a_break_starts_again(growth, monkeypa
     breaks = []
 
     def page(packed, number, real=PackedJob.page):
-        packed._pages._kept.clear()  # as in a long list
+        packed.inputs.pages._kept.clear()  # as in a long list
         return real(packed, number)
 
     def send(channel, message, body=None, real=Channel.send):

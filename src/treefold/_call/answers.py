@@ -1,20 +1,21 @@
 """What a worker may ask its driver during a job. A node asks each question once, and shares the answer."""
 
-import pickle
 import sys
 import threading
 import time
 from typing import Any, NamedTuple
 
-from treefold._call.builds import CallsBuilds
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
+from treefold._call.inputs import PackedInputs
+from treefold._call.item_answers import ItemAnswers
 from treefold._call.late_files import LateFiles
+from treefold._call.late_globals import LateGlobals
 from treefold._errors import NotSerializable
-from treefold._pack.code import CodePart, Shipment
 from treefold._pack.identity import Space, globals_of
+from treefold._pack.manifest import Imports
 from treefold._pack.modules import catalogue
-from treefold._pack.packages import Builds, is_user_module
-from treefold._pack.packet import Packet, to_message
+from treefold._pack.packages import Builds, is_library_module, is_user_module
+from treefold._pack.packet import Packet, payload_for, to_message
 from treefold._pack.pickling import DeferredCall
 from treefold._pack.reach import Reach, label
 from treefold._pack.settings import capture_variables, differing_variables
@@ -35,49 +36,55 @@ class LaterPart(NamedTuple):
     builds: Builds
 
 
-class LateGlobals:
-    """The large globals that a function's workers last asked for. Its next call sends them with `fn`, as blocks."""
-
-    def __init__(self) -> None:
-        self.names: list[tuple[Space, str]] = []
-        self.packages: set[str] = set()
-        """Those that its workers have imported, whether or not any code names them."""
-
-    def send_ahead(self, shipment: Shipment, memory: int) -> list[CodePart]:
-        """This call may need none of them, so they get only a share of a node."""
-        reach, names = shipment.reach, self.names
-        for space, name in names:
-            held = globals_of(sys.modules[str(space)]) if space in sys.modules else {}
-            if name in held and not is_larger(held[name], memory // 4 // len(names)):
-                reach.pending += reach.unsent(reach.add_space(held), [name])
-        return [shipment.add({}, lenient=True)] if reach.pending else []
-
-
 class Answers:
     """Each public method answers the question of that name. Its arguments are the question's rest."""
 
-    def __init__(self, shipment: Shipment, parts: int, late: LateGlobals, first_files: bytes) -> None:
+    def __init__(self, inputs: PackedInputs, late: LateGlobals) -> None:
+        self._inputs, shipment = inputs, inputs.shipment
+        self._modules_at_the_call = {*shipment.reach.loaded_modules}
         self._late, self._asked = late, list[tuple[Space, str]]()
-        self._shipment, self._first_later_part = shipment, parts
+        self._shipment, self._first_later_part = shipment, inputs.part_count
         self._known = len(shipment.reach.modules), len(shipment.reach.strings)
         self._later_parts: list[list[memoryview]] = []
         self._loaded_modules, self._importing_parts = {*shipment.reach.loaded_modules}, set[int]()
-        self.files = LateFiles(first_files)
+        self.files = LateFiles(inputs.files)
         self._bundles: dict[str, list[int]] = {}
         self.at_submit: GlobalsAtSubmit | None = None
-        self.calls_builds = CallsBuilds()
         self._called_at = time.monotonic()
         self.lock = threading.RLock()
+        self.items = ItemAnswers(inputs, self.lock)
 
-    def answer(self, question: bytes) -> list[memoryview]:
-        method, *arguments = pickle.loads(question)
-        if method == "find":  # Without the lock, since a digest may take minutes.
-            return to_message(lambda _: find(*arguments[:2]))
+    def answer(self, question: tuple[Any, ...]) -> list[memoryview]:
+        inputs = self._inputs
+        match question:  # These need no lock, and some take minutes.
+            case ("find", path, how, *_):
+                return to_message(lambda _: find(path, how))
+            case ("wrote", number, places):
+                return to_message(lambda _: inputs.pages.note_writes(number, places))
+            case ("changed", span, places):
+                return to_message(lambda _: self.items.judge_changes(span, {*places}))
+            case ("verdict", index):
+                return to_message(lambda _: tuple(self.items.verdicts[index]))
+            case ("expected", index):
+                return to_message(lambda _: self.items.expected[index])
+            case ("must_send_map", key, _):
+                return to_message(lambda _: inputs.mapped_files.must_send(key))
+            case ("map", key):
+                return to_message(lambda beside: payload_for(inputs.mapped_files.content(key), beside))
+            case ("imports",):
+                return to_message(lambda _: self.imports())
+        method, *arguments = question
         with self.lock:
             if method == "part":
                 return self._later_parts[arguments[0] - self._first_later_part]
             found = getattr(self, method)(*arguments)
         return to_message(lambda _: found)
+
+    def imports(self) -> Imports:
+        """What a worker can import while the inputs are on their way."""
+        names = [name for name in list(sys.modules) if name in self._modules_at_the_call and is_library_module(name)]
+        job, variables = self._inputs.manifest, self._inputs.variables
+        return Imports(names, job.threads, self.files.first_names, job.search_path, variables, job.settings)
 
     def age(self, token: str) -> float:
         """The seconds since the call."""
@@ -87,9 +94,10 @@ class Answers:
         appending.append_to(path)
 
     def builds(self, workers: Builds, imported: list[str], has_failed: bool, is_shared: bool) -> str:
+        self._inputs.imported.update(imported)
         # Replacing a worker for what it may not use would cost its other job the build that it began with.
-        self.calls_builds.callers(imported if is_shared else (top for top in workers if workers[top]))
-        return self.calls_builds.compare(workers, imported, has_failed)
+        self._inputs.calls_builds.callers(imported if is_shared else (top for top in workers if workers[top]))
+        return self._inputs.calls_builds.compare(workers, imported, has_failed)
 
     def file(self, module: str) -> list[int]:
         """The numbers of the bundles that a worker needs in order to import it."""
@@ -148,7 +156,7 @@ class Answers:
             self._loaded_modules = {*reach.loaded_modules}
             self._known = len(reach.modules), len(reach.strings)
             files = self.files.numbers_for(catalogue.bundle(reach.modules))
-            extras = files, capture_variables(reach.strings), self.calls_builds.callers(reach.modules)
+            extras = files, capture_variables(reach.strings), self._inputs.calls_builds.callers(reach.modules)
             self._later_parts.append(
                 [memoryview(b"".join(to_message(lambda beside: LaterPart(Packet.of(*part, beside), *extras))))]
             )

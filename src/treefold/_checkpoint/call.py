@@ -59,7 +59,10 @@ class CheckpointedJob(PackedJob):
         self.environment += secrets.token_bytes(8)  # A worker that has served another call would not read again.
         self.is_watched = not options["same_inputs"]
         self._data_files = DataFiles(
-            states_on_nodes, os.fsdecode(self.folder), self._manifest.ignored_files, is_vouched_for=not self.is_watched
+            states_on_nodes,
+            os.fsdecode(self.folder),
+            self.inputs.manifest.ignored_files,
+            is_vouched_for=not self.is_watched,
         )
         self.on_unwatched: Callable[[Use], None] = lambda use: None
         self._read_notes: set[bytes] = set()
@@ -68,7 +71,7 @@ class CheckpointedJob(PackedJob):
             "op": op,
             "setup": options["setup"],
             "numpy's error callback": np.geterrcall(),
-            "the type of initial": types_in(self._initial),
+            "the type of initial": types_in(self.delivery.initial),
             "threads_per_worker": options["threads_per_worker"],
             "check_op": options["check_op"],
             "scratch=True": options["scratch"] is True,
@@ -84,9 +87,11 @@ class CheckpointedJob(PackedJob):
         self._earlier_bad_items: dict[int, str] = {}
 
     def detach(self, copies: InputCopies) -> None:
-        with self._answers.lock:
-            self.identity = Identity(self._shipment, self._roots, self._manifest.settings, self._common)
-            if self._needs_copies and not isinstance(self.items, range):
+        with self.answers.lock:
+            self.identity = Identity(
+                self.inputs.shipment, self._roots, self.inputs.manifest.settings, self.inputs.common
+            )
+            if self._needs_copies and not isinstance(self.inputs.items, range):
                 for run in _runs((0, self.count), self._run_items, self.count):
                     self._digest_of_run(run)
         super().detach(copies)
@@ -95,7 +100,7 @@ class CheckpointedJob(PackedJob):
 
     @property
     def is_verified(self) -> bool:
-        return bool(self._manifest.verified)
+        return bool(self.inputs.manifest.verified)
 
     def as_stage(self, stage: Stage, processor: str, operands: dict[Span, Any]) -> Self:
         """It gives its root's bytes, so the driver's loop may deliver it."""
@@ -114,7 +119,7 @@ class CheckpointedJob(PackedJob):
 
     def _page(self, number: int) -> list[memoryview]:
         page = super().page(number)
-        with self._answers.lock:
+        with self.answers.lock:
             self.identity.update()
         return page
 
@@ -123,7 +128,7 @@ class CheckpointedJob(PackedJob):
             case ("page", number):
                 return self._page(number)
             case ("operand", span):
-                encoded = encode(self._operands[span], None, self._originals())
+                encoded = encode(self._operands[span], None, self.inputs.originals())
                 encoded.write_into(stored := np.empty(encoded.form.nbytes, np.uint8).data)
                 return to_message(lambda beside: payload_for(stored, beside))
             case ("used", uses, modules, failed_item):
@@ -131,19 +136,19 @@ class CheckpointedJob(PackedJob):
                 for use in uses:
                     if use.how in ("unwatched", REMOTE):
                         self.on_unwatched(use)
-                with self._answers.lock:
+                with self.answers.lock:
                     unknown = self.identity.note_imports(modules)
                 return to_message(lambda _: unknown)
             case ("variable", name):
-                with self._answers.lock:
+                with self.answers.lock:
                     self.identity.note_variable(name)
             case ("file", module):
-                with self._answers.lock:
+                with self.answers.lock:
                     answer = super().answer(question)
                     self.identity.note_search(module)
                 return answer
             case ("globals", space, name):
-                with self._answers.lock:
+                with self.answers.lock:
                     answer = super().answer(question)
                     self.identity.update()
                     self.identity.note_question(space, name)
@@ -154,7 +159,9 @@ class CheckpointedJob(PackedJob):
         return root
 
     def value_of(self, root: memoryview, span: Span) -> Any:
-        value = self._as_at_the_call(functools.partial(self._load, root, span, self._frozen_op()), applies_op=False)
+        value = self.delivery.as_at_the_call(
+            functools.partial(self.delivery.load, root, span, self.delivery.frozen_op()), applies_op=False
+        )
         for run in runs_within(span, self._awaiting_a_trial(span)):
             for index in run:
                 del self._first_values[index]
@@ -167,10 +174,12 @@ class CheckpointedJob(PackedJob):
 
     def merge_here(self, nodes_processor: str, operands: dict[Span, Any], span: Span) -> list[Any]:
         """By a worker's own function. It declines wherever the process could matter to what that gives."""
-        is_tried_with_initial = length(span) == 2 and span[1] <= trial_stop(span[0]) and self._initial is not NO_INITIAL
+        is_tried_with_initial = (
+            length(span) == 2 and span[1] <= trial_stop(span[0]) and self.delivery.initial is not NO_INITIAL
+        )
         if is_tried_with_initial or self._awaiting_a_trial(span):
             return []
-        plan, kinds = OpPlan(op := self._frozen_op()), {*map(type, operands.values())}
+        plan, kinds = OpPlan(op := self.delivery.frozen_op()), {*map(type, operands.values())}
         if kinds in ({list}, {tuple}, {dict}) and only_gathers(plan.gathering, next(iter(operands.values()))):
             return [joins.merge({each: copy.copy(value) for each, value in operands.items()}, span, op)]
         for value in operands.values():
@@ -180,7 +189,7 @@ class CheckpointedJob(PackedJob):
             is_arithmetic = (plan.listed or plan.explains(value)) and has_the_same_bits
             if not (is_arithmetic or only_gathers(plan.gathering, value)):
                 return []
-        folder = Folder(self._fn, op, check_op=self._manifest.check_op)
+        folder = Folder(self.inputs.fn, op, check_op=self.inputs.manifest.check_op)
         copies: dict[Span, Operand] = {each: functools.partial(Ownership().copy, it) for each, it in operands.items()}
         try:
             with default_float_state(), np.errstate(all="raise"):  # Only a worker has what `setup` and `fn` set.
@@ -190,46 +199,45 @@ class CheckpointedJob(PackedJob):
 
     def check(self) -> None:
         """No later run will know of these writes, and the items that an earlier one mapped are not sent."""
-        for number in self._pages.unjudged():
+        for number in self.inputs.pages.unjudged():
             self._page(number)
         self._data_files.skipped_writes.check()
         super().check()
 
     def result(self, value: Any) -> Any:
-        self._warnings = list(dict.fromkeys(self._warnings))
         return self.finish(lambda op: value)
 
     # What a save holds
 
     def facts(self) -> dict[str, str]:
-        with self._answers.lock:
+        with self.answers.lock:
             self.identity.update()
             return self.identity.facts | self.instructions.facts()
 
     def differences(self, facts: dict[str, str]) -> list[str]:
         instructions, facts = split_facts(facts)
-        with self._answers.lock:
+        with self.answers.lock:
             return self.identity.differences(facts) + self.instructions.differences(instructions)
 
     def digest_of_items(self, span: Span, like: str = "") -> str:
         """Items are digested in runs, which is far quicker than one by one. The text says how, for a later job."""
         run_items, stop = map(int, like.split()[:2]) if like else (self._run_items, 0)
         stop = stop or min(span[1] + -span[1] % run_items, self.count)
-        runs = [span] if isinstance(self.items, range) else _runs((span[0], stop), run_items, stop)
+        runs = [span] if isinstance(self.inputs.items, range) else _runs((span[0], stop), run_items, stop)
         return f"{run_items} {stop} {blake3(b''.join(map(self._digest_of_run, runs))).hexdigest(DIGEST_BYTES)}"
 
     def _digest_of_run(self, run: Span) -> bytes:
-        with self._answers.lock:
+        with self.answers.lock:
             if run not in self._digests:
-                self._digests[run] = self.identity.digest_of_items(self.items[run[0] : run[1]])
+                self._digests[run] = self.identity.digest_of_items(self.inputs.items[run[0] : run[1]])
             return self._digests[run]
 
     def files(self, done: list[Span]) -> list[FileList]:
         """A node tells in its notes of what a worker had used when it died."""
-        notes = {*self.notes} - self._read_notes if self._on_error is not None else set()
+        notes = {*self.notes} - self._read_notes if self.inputs.on_error is not None else set()
         self._read_notes |= notes
         self._data_files.news.put(([each for each in map(pickle.loads, notes) if isinstance(each, Use)], None))
-        with self._answers.lock:
+        with self.answers.lock:
             sources = {*self.identity.sources}
         return self._data_files.lists(self.bad_items(), sources, done)
 
@@ -254,17 +262,17 @@ class CheckpointedJob(PackedJob):
         builds = {key.removeprefix("library "): facts[key] for key in facts if key.startswith("library ")}
         if self.is_watched:
             builds |= {name: build for each in files for name, build in each.get("library", ())}
-        self._answers.calls_builds.adopt(builds)
+        self.inputs.calls_builds.adopt(builds)
 
     def forget_values(self) -> None:
         """The call starts again, so what it knew of its values so far is not true of its result."""
         self._earlier_bad_items.clear()
         self._first_values.clear()
-        self.note_bad_items((0, self.count), {})
+        self.delivery.note_bad_items((0, self.count), {})
 
     def find_class(self, module: str, name: str) -> type | None:
         """One that was made inside a function is found only if the job's code leads to it."""
-        classes = list(self._shipment.reach.classes)
+        classes = list(self.inputs.shipment.reach.classes)
         own = [kind for kind in classes if (kind.__module__, kind.__qualname__) == (module, name)]
         return own[0] if len(own) == 1 else loaded_class(module, name)
 
@@ -275,7 +283,7 @@ class CheckpointedJob(PackedJob):
         return self.find_class(module, name)
 
     def encode(self, value: Any) -> Encoded:
-        originals = self._originals()
+        originals = self.inputs.originals()
         return Encoded(value, functools.cache(self.find_class), cast(Any, ChainMap(originals.objects, originals.local)))
 
 

@@ -3,7 +3,8 @@
 import secrets
 from collections import defaultdict
 
-from .._call.packed_job import PackedJob, warn
+from .._call.delivery import warn
+from .._call.packed_job import PackedJob
 from .._core.job.refusals import refusal
 from .._core.messages import Admit
 from .._core.node.ledger import fit_chunks
@@ -37,8 +38,8 @@ def admit_for(packed: PackedJob, given: CallOptions, links: list[Link], link_rat
         count=packed.count,
         buffer_sizes=packed.buffer_sizes,
         page_items=packed.page_items,
-        page_bytes=packed.largest_page_bytes,
-        private_bytes=packed.private_bytes,
+        page_bytes=packed.inputs.pages.largest_bytes,
+        private_bytes=packed.inputs.private_bytes,
         environment=packed.environment,
         threads=given["threads_per_worker"],
         beat_s=beat_s(len(links)),

@@ -13,9 +13,9 @@ from concurrent.futures import InvalidStateError
 from typing import Any, NoReturn, Self, TypeVar, Unpack
 
 from .. import _worker
-from .._call.answers import LateGlobals
 from .._call.copies import InputCopies
 from .._call.hashers import Hashers
+from .._call.late_globals import LateGlobals
 from .._call.packed_job import PackedJob
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import CheckpointFolder

@@ -72,7 +72,7 @@ class Run:
         self._packed: PackedJob | None = packed
         self._readers, self._deadline = packed.readers, packed.deadline
         self._blocks, self._requirements = blocks, packed.requirements
-        packed.verdicts.maps.append(coordinator.attempts.verdicts)
+        packed.answers.items.verdicts.maps.append(coordinator.attempts.verdicts)
         self._folder, self._processor, self._kinds_warning = packed.folder, packed.processor, ""
         self._updates, self._links, self._pool, self._printing = updates, links, pool, printing
         self._flush_output, self._on_closed, self._news = flush_output, on_closed, news
@@ -266,13 +266,13 @@ class Run:
         if packed:
             admit, errors = self.coordinator.admit, self.coordinator.attempts.stand_ins.errors_in(makers)
             if not (admit.stage and admit.stage.operands):
-                packed.note_bad_items(shifted((0, admit.count), admit.first), errors)
+                packed.delivery.note_bad_items(shifted((0, admit.count), admit.first), errors)
             self.tally.result_bytes = max(map(len, root.values())) if isinstance(root, dict) else len(root)
             self.tally.bad_items = packed.bad_items()
-            packed.add_warning(self._kinds_warning)
+            packed.delivery.add_warning(self._kinds_warning)
             for member in list(self.coordinator.members.values()):
                 if (reason := member.causes.get(Cause.FAILED, "")).startswith(OTHER_SOFTWARE):
-                    packed.add_warning(f"node {member.address} sat the job out, because {reason}")
+                    packed.delivery.add_warning(f"node {member.address} sat the job out, because {reason}")
             if packed.is_submitted:  # its last step may take long, and the round would seem to stand still
                 with contextlib.suppress(RuntimeError):  # the cluster has been closed
                     self._loop.call_soon_threadsafe(self._free_the_nodes, "succeeded")
@@ -295,7 +295,7 @@ class Run:
 
     def _check_kinds(self, packed: PackedJob) -> None:
         """A late page or global, or a worker's import, may have added to the libraries that the job began with."""
-        if not self._libraries.issuperset(used := packed.requirements.keys() | packed.imported.copy()):
+        if not self._libraries.issuperset(used := packed.requirements.keys() | packed.inputs.imported.copy()):
             links = [
                 self._known_links[each.id] for each in list(self.coordinator.members.values()) if each.heard.work.items
             ]
@@ -362,9 +362,11 @@ class Run:
                 case DialAhead(peers):
                     dial_ahead(self._pool, peers, self._scope)
                 case Fail(error):
-                    in_background(self.settle, functools.partial(self._packed.fail if self._packed else _raise, error))
+                    in_background(
+                        self.settle, functools.partial(self._packed.delivery.fail if self._packed else _raise, error)
+                    )
                 case Reraise(exception, address) if self._packed:
-                    in_background(self.settle, functools.partial(self._packed.reraise, exception, address))
+                    in_background(self.settle, functools.partial(self._packed.delivery.reraise, exception, address))
         self._redial_the_silent(now)
 
     def _redial_the_silent(self, now: float) -> None:

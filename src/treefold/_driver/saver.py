@@ -175,6 +175,6 @@ class Saver:
         self.work.save()
         if (failure := self.work.failure) and not before:
             self.say(text := f"a save failed ({failure}). The job goes on, and the last good save stays")
-            self._packed.add_warning(f"checkpoint {self._path}: {text}.")
+            self._packed.delivery.add_warning(f"checkpoint {self._path}: {text}.")
         elif before and not failure:
             self.say("saving works again")

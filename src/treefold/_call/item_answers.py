@@ -1,0 +1,69 @@
+"""What a worker may ask its driver about the items, or tell of them."""
+
+import functools
+import reprlib
+import threading
+import time
+from collections import ChainMap
+from typing import Any
+
+from treefold._call.findings import SharedContainers
+from treefold._call.inputs import PackedInputs
+from treefold._call.rollback import rolling_back
+from treefold._core.job.records import Verdict
+from treefold._core.tree import Span
+from treefold._errors import JobTimeout
+from treefold._ops.bad_items import BadItems
+from treefold._ops.fold import Folder
+from treefold._ops.thread_pools import in_one_thread
+from treefold._pack.exceptions import call_here
+from treefold._pack.variables import leaves
+from treefold._values.compare import digest
+from treefold._values.float_state import default_float_state
+from treefold._values.ownership import Ownership
+
+
+class ItemAnswers:
+    def __init__(self, inputs: PackedInputs, lock: threading.RLock) -> None:
+        """`lock` guards the shipment."""
+        self._inputs, self._lock = inputs, lock
+        self._shared: SharedContainers | None = None
+        self.verdicts = ChainMap[int, Verdict]()
+        """Each of the call's jobs adds its own."""
+        self.expected: dict[int, tuple[str, str]] = {}
+        """For `verify=`: the digest and the look of the values that the caller has mapped, by index."""
+
+    def map_here(self, initial: Any, deadline: float | None) -> None:
+        """The items that `verify=` asks for."""
+        inputs = self._inputs
+
+        def expect(index: int, value: Any) -> None:
+            """It sees the value as a worker does, before shared parts are copied."""
+            self.expected[index] = digest(value), reprlib.repr(value)
+
+        def map_all() -> None:
+            bad_items = BadItems(inputs.on_error) if inputs.on_error is not None else None
+            for index in inputs.manifest.verified:
+                if deadline is not None and time.monotonic() > deadline:
+                    raise JobTimeout("the job timed out before it began, while the caller mapped items for verify=")
+                folder = Folder(inputs.fn, inputs.op, initial, bad_items=bad_items)
+                observers = {index: functools.partial(expect, index)}
+                call_here(folder.fold, [Ownership().copy(inputs.items[index])], index, observers)
+
+        roots = [inputs.fn, inputs.op, inputs.on_error, *inputs.common]
+        with default_float_state(), rolling_back(inputs.shipment.reach, roots, inputs.scratch):
+            in_one_thread(map_all)
+
+    def judge_changes(self, span: Span, places: set[int]) -> None:
+        """Raises if other items share the containers that `fn` has changed in these."""
+        inputs = self._inputs
+        if not isinstance(inputs.items, list | tuple):
+            return
+        with self._lock:
+            if not self._shared:
+                reach = inputs.shipment.reach
+                variables = [("fn", inputs.fn), ("op", inputs.op), *reach.variables()]
+                captured = [leaf for name, value in variables for _, leaf in leaves(name, value, ())]
+                with_fn = {*map(id, reach.originals.values()), *map(id, inputs.common)}
+                self._shared = SharedContainers(inputs.items, with_fn, captured, inputs.scratch)
+        self._shared.refuse_changes(span, places)
