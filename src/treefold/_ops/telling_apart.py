@@ -10,12 +10,12 @@ from typing import Any
 
 from treefold._errors import ImpureFunction, NotSerializable
 from treefold._libraries.writers import SAVERS
-from treefold._ops.file_writes import reach_of
 from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
 from treefold._ops.trial import runs_without_writes
 from treefold._python.comparisons import hold_only_data, may_compare_objects, tables_named_by
 from treefold._python.objects import compares_by_identity, reachable
+from treefold._python.reached import reach_of
 from treefold._values.ownership import Ownership, Token
 from treefold._values.sameness import are_same
 

@@ -1,9 +1,10 @@
-"""Computes one job's spans and merges, as the caller's own process would."""
+"""Computes one job's tasks, and encodes their results."""
 
+import contextlib
 import functools
 import pickle
 import reprlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -15,8 +16,6 @@ from treefold._core.messages import Stage
 from treefold._core.position import new_position
 from treefold._core.tree import Span, shifted
 from treefold._errors import EnvironmentMismatch, WorkerCrashed
-from treefold._libraries import gpu_arrays
-from treefold._libraries import table as libraries
 from treefold._ops import joins
 from treefold._ops.bad_items import is_retried
 from treefold._ops.gathering import joinable
@@ -26,16 +25,22 @@ from treefold._pack.identity import Originals
 from treefold._pack.manifest import Manifest
 from treefold._pack.packet import copy_memory
 from treefold._partials.encoding import Encoded, encode
-from treefold._python import collector
+from treefold._python.contexts import around_users_code
 from treefold._supervision.protocol import Compute
 from treefold._system import appending
 from treefold._values.compare import digest
+from treefold._worker.checks import import_checks
 from treefold._worker.checks.builds import BuildCheck
+from treefold._worker.checks.checked_job import CheckedJob
 from treefold._worker.checks.looks import Looks
-from treefold._worker.checks.purity import PurityGuard
+from treefold._worker.checks.task import Check
+from treefold._worker.copies import JobCopies
 from treefold._worker.leaves import HeldLeaves
-from treefold._worker.loading.inputs import FileRange, Mapping, read_extents
-from treefold._worker.loading.loaded import Ask, LoadedJob, kept_caches
+from treefold._worker.loading.fetching import Ask
+from treefold._worker.loading.inputs import FileRange, read_extents
+from treefold._worker.loading.loaded import LoadedJob
+from treefold._worker.open_files import exit_handlers
+from treefold._worker.open_files.descriptors import descriptors
 from treefold._worker.open_files.left_open import LeftOpen
 
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
@@ -84,16 +89,38 @@ class Runner:
         self.bad_items: dict[int, str] = {}
         """The errors of those that the last task has replaced, by the indexes that it uses."""
         self._messages: set[str] = set()
-        self._guard: PurityGuard | None = None
         self._last_form = Form(0)
-        self._jobs: list[LoadedJob] = []
-        self._mappings: list[Mapping] = []
-        self._holders: set[tuple[int, ...]] = set()
-        """These two are what closed copies of the job have left in use."""
+        self._copies = JobCopies(self._manifest)
+        self._checked: CheckedJob | None = None
+        self._has_mapped = False
 
-    def load(self) -> PurityGuard:
-        self._guard = self._guard or PurityGuard(self._load, self._discard)
-        return self._guard
+    @around_users_code
+    def checking(self, workers_own: Collection[int], evidence: Check | None) -> Iterator[None]:
+        """The checks that cover loading too. They spare the descriptors `workers_own`. `CheckedJob` has the others."""
+        with (
+            self._noting_files(workers_own, has_checkpoint=bool(evidence)),
+            evidence or contextlib.nullcontext(),
+            self.builds.checking(),
+            import_checks.during_a_task(self._ask),
+        ):
+            yield
+
+    def load(self) -> CheckedJob:
+        if not self._checked:
+            job = LoadedJob(self._manifest, self._variables, self._buffers, self._ask, self.builds)
+            self._copies.loaded.append(job)
+            job.start(self._position, self.looks)
+            if job.bad_items:
+                job.bad_items.verdict = functools.partial(self._verdict, job)
+            self._checked = CheckedJob(job)
+        return self._checked
+
+    def _copy_for(self, span: Span | None = None) -> CheckedJob:
+        """One that may map the span, or merge."""
+        if not self.load().may_run(span):
+            self._copies.discard(self.load().job)
+            self._checked = None
+        return self.load()
 
     def compute(
         self, task: Compute, operands: Sequence[Callable[[], list[memoryview]]], stage: Stage | None
@@ -108,8 +135,8 @@ class Runner:
             return {task.span: self.merge(dict(zip(spans, operands, strict=True)), span)}
         page = operands[0]()[0] if operands else None
         if task.doubted:
-            (guard := self.load()).try_again(span, page, [first + item for item in task.doubted.items()])
-            results = _ending_task({span: encode(None, None, guard.job)}, guard.job)
+            (checked := self._copy_for(span)).try_again(span, page, [first + item for item in task.doubted.items()])
+            results = _ending_task({span: encode(None, None, checked.job)}, checked.job)
         else:
             results = self.fold(span, page, task.most_held_bytes)
         self._note_bad_items(self.load().job, first)
@@ -121,10 +148,10 @@ class Runner:
             return [beside[payload] if isinstance(payload, int) else copy_memory(payload)]
 
         operands: Operands = {each: functools.partial(fetch, each) for each in stage.operands}
-        guard = self.load()
-        value = guard.merge(functools.partial(_merge, operands, stage.span))
-        self._try_a_last_run(stage.span, guard.job)
-        return _ending_task({stage.span: encode(value, None, guard.job)}, guard.job)[stage.span]
+        checked = self._copy_for()
+        value = checked.merge(stage.span, functools.partial(_merge, operands))
+        self._try_a_last_run(stage.span, checked.job)
+        return _ending_task({stage.span: encode(value, None, checked.job)}, checked.job)[stage.span]
 
     def fold(self, span: Span, page: memoryview | None, most_held_bytes: int = 0) -> dict[Span, Encoded]:
         """See `Folder.fold_until_stopped`. `page` holds its items, unless the job has no pages."""
@@ -132,40 +159,35 @@ class Runner:
         observers: dict[int, Callable[[Any], object]] = {
             each: functools.partial(self._verify, each) for each in verified
         }
-        guard = self.load()
-        leaves = HeldLeaves(lambda value, span: self._encode(value, span, guard.job), most_held_bytes)
-        values = guard.fold(span, page, observers, leaves.hold)
+        checked = self._copy_for(span)
+        if self._manifest.check_fn and not self._has_mapped:  # The second item might undo the first's change.
+            mapped, self._has_mapped = (span[0], span[0] + 1), True
+        else:
+            mapped = span
+        leaves = HeldLeaves(lambda value, span: self._encode(value, span, checked.job), most_held_bytes)
+        values = checked.fold(mapped, page, observers, leaves.hold)
         for path in appending.newly_written():
             self._ask("appended", path)
-        return _ending_task(leaves.encode(values, span[1]), guard.job)
+        return _ending_task(leaves.encode(values, span[1]), checked.job)
 
     def merge(self, operands: Operands, span: Span) -> Encoded:
         """The value of a span from the encoded partials that it consists of."""
-        guard = self.load()
-        value = guard.merge(functools.partial(_merge, operands, span))
+        checked = self._copy_for()
+        value = checked.merge(span, functools.partial(_merge, operands))
         operand_bytes = sum(len(part) for read in operands.values() for part in read())
-        return _ending_task({span: self._encode(value, span, guard.job, operand_bytes)}, guard.job)[span]
+        return _ending_task({span: self._encode(value, span, checked.job, operand_bytes)}, checked.job)[span]
 
     def is_retried(self, error: BaseException) -> bool:
-        return is_retried(error, self._jobs[0].roots.get("retry_on", ()) if self._jobs else ())
+        return is_retried(error, self._copies.loaded[0].roots.get("retry_on", ()) if self._copies.loaded else ())
 
     def capture(self, error: BaseException) -> bytes:
-        return capture(error, self._jobs[0] if self._jobs else Originals())
+        return capture(error, self._copies.loaded[0] if self._copies.loaded else Originals())
 
     def close(self) -> bool:
         """Unload the job. False if user code has kept one of its inputs, or of its files."""
-        self._guard = None
+        self._checked = None
         self.open_files.finalize_writers()
-        while self._jobs:
-            self._discard(self._jobs[-1])
-        LoadedJob.undo_variables_of(self._manifest)
-        libraries.let_go()
-        # The heap's size does not show what a model with cycles holds on a GPU.
-        first = collector.collect if gpu_arrays.has_own_gpus else collector.collect_if_due
-        for step in (first, collector.collect, self._cut_leftovers):  # Each is needed less often.
-            step()
-            if is_released := not any(mapping.is_in_use() for mapping in self._mappings):
-                break
+        is_released = self._copies.close()
         return self.open_files.close() and is_released
 
     def _try_a_last_run(self, span: Span, job: LoadedJob) -> None:
@@ -218,25 +240,15 @@ class Runner:
             error._is_in_a_value = True
             raise error
 
-    def _load(self) -> LoadedJob:
-        self._jobs.append(job := LoadedJob(self._manifest, self._variables, self._buffers, self._ask, self.builds))
-        job.start(self._position, self.looks, check_op=self._manifest.check_op)
-        if job.bad_items:
-            job.bad_items.verdict = functools.partial(self._verdict, job)
-        return job
-
-    def _discard(self, job: LoadedJob) -> None:
-        self._jobs.remove(job)
-        inputs, holders = job.close()
-        self._holders = set(map(collector.likeness, holders if inputs.mappings or self._mappings else ()))
-        del holders
-        self._mappings = [each for each in (*self._mappings, *inputs.mappings) if each.is_in_use()]
-
-    def _cut_leftovers(self) -> None:
-        """Many libraries keep an ImportError that they caught. Its traceback holds `fn`, and all that it captures."""
-        collector.clear_finished_frames()
-        collector.collect()
-        if any(mapping.is_in_use() for mapping in self._mappings):
-            kept_caches.clear()
-            collector.empty_holders(self._holders)
-            collector.collect()
+    @around_users_code
+    def _noting_files(self, workers_own: Collection[int], *, has_checkpoint: bool) -> Iterator[None]:
+        before = descriptors(but=workers_own)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(OSError):  # fn may have used up the descriptors.
+                self.open_files.note(before, descriptors(but=workers_own))
+        self.open_files.flush_fortrans_units()
+        exit_handlers.refuse_writers()
+        if has_checkpoint:
+            self.open_files.refuse_a_checkpoint()

@@ -49,8 +49,8 @@ from treefold._system.libc import punch_hole
 from treefold._tracing.tracing import watch_from_birth
 from treefold._worker.checks.builds import builds_of
 from treefold._worker.loading.environ import reads
+from treefold._worker.loading.fetching import Ask
 from treefold._worker.loading.importer import finder
-from treefold._worker.loading.loaded import Ask
 from treefold._worker.open_files.files import flush_all
 
 _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}

@@ -1,34 +1,21 @@
-"""Ends a job in which `fn` or `op` changes anything that `scratch=` does not list.
+"""Ends a job in which `fn` or `op` changes anything that `scratch=` does not list."""
 
-It looks inside the task whose value it vouches for, so no fault can skip that.
-"""
-
-import os
 import time
-from collections.abc import Callable, Sequence
-from typing import Any
+from collections.abc import Callable, Iterator
 
-from treefold._core import ranges
 from treefold._core.form import Checking
-from treefold._core.position import NO_ITEM
-from treefold._core.tree import Span
 from treefold._errors import ImpureFunction
-from treefold._libraries.precision import precisions
-from treefold._ops.fold import Hold
 from treefold._pack.variables import quoted
 from treefold._partials.plain_data import PlainData
-from treefold._values.compare import digest
+from treefold._python.contexts import around_users_code
 from treefold._worker.checks import generators
 from treefold._worker.checks.cached_values import CachedValues
-from treefold._worker.checks.left_variables import LeftVariables
-from treefold._worker.checks.patches import refusing_patches
-from treefold._worker.checks.precision import check_precision
+from treefold._worker.checks.item_writes import ItemWrites
+from treefold._worker.checks.task import CheckedTask
 from treefold._worker.checks.watch import Watch, Write
-from treefold._worker.loading.environ import reads
 from treefold._worker.loading.loaded import SHARED_MEMORY, LoadedJob
 from treefold._worker.loading.repeated_calls import RepeatedCalls
 
-_Observers = dict[int, Callable[[Any], object]]
 _REMEDIES = {
     Write.GLOBAL: "To build a value once in each worker, return it from a function that has `@functools.cache`.",
     Write.DRAW: "Seed from the item, as in `rng = np.random.default_rng([seed, item])` or `np.random.seed(item)`.",
@@ -36,91 +23,26 @@ _REMEDIES = {
 }
 
 
-class PurityGuard:
-    """Maps and merges on one copy of a job's state."""
+class Purity:
+    def __init__(self, job: LoadedJob, items: ItemWrites) -> None:
+        self._job, self._watch, self._check_s = job, Watch(job, items), 0.0
 
-    def __init__(self, load: Callable[[], LoadedJob], discard: Callable[[LoadedJob], None]) -> None:
-        self._load, self._discard = load, discard
-        self._check_s, self._has_mapped = 0.0, False
-        self._begin()
-
-    def _begin(self) -> None:
-        self.job = job = self._load()
-        self._watch, self._mapped, self._tried = Watch(job), list[Span](), list[Span]()
-        is_listed = any(each is os.environ for each in job.roots["scratch"])
-        self._variables = LeftVariables(is_checked=job.manifest.check_fn and not is_listed)
-        if job.manifest.check_fn:
-            job.folder.fn = self._variables.watching(generators.watching(job.folder.fn))
-
-    def _enter(self, span: Span | None = None) -> None:
-        """Make the job's state the process's. An item is never mapped twice on one copy of it."""
-        is_repeated = span and any(ranges.intersect([span], items) for items in (self._mapped, self._tried))
-        if self.job.has_lost_its_setup or is_repeated:
-            self._discard(self.job)
-            del self.job, self._watch
-            self._begin()
-        self.job.enter()
-        reads.replaced.clear()
+    @around_users_code
+    def checking(self, task: CheckedTask, repeats: Callable[[CheckedTask], bool]) -> Iterator[None]:
+        """`repeats` says whether the items have the same values on the state that they left."""
         self._check_s, CachedValues.current = 0.0, self._watch.cached
-
-    def fold(self, span: Span, page: memoryview | None, observers: _Observers, hold: Hold) -> dict[Span, Any]:
-        """See `Folder.fold_until_stopped`."""
-
-        def fold(items: Sequence[Any]) -> dict[Span, Any]:
-            self._watch.before_first_item()
-            generators.begin_task(are_distinct=type(items) is range)
-            digits = precisions(settings := self.job.manifest.settings)
-            with refusing_patches(self.job), self._variables.in_force():
-                values: dict[Span, Any] = self.job.folder.fold_until_stopped(items, span[0], observers, hold)
-            if self.job.manifest.check_fn:
-                check_precision(digits, precisions(settings), [*values.values()], self.job.roots["op"])
-            return values
-
-        self._enter(span)
         try:
-            if self.job.manifest.check_fn and not self._has_mapped:  # The second item might undo the first's change.
-                span, self._has_mapped = (span[0], span[0] + 1), True
-            before, self._mapped = self._mapped, ranges.union(self._mapped, [span])
-            values: dict[Span, Any] = self.job.with_items(span, page, fold)
-            self._mapped = ranges.union(before, values)
-            if writes := self._look(generators.unseeded_draws()):
-                may_be_listed = any(_can_be_listed(*each) for each in writes)
-                raise _refusal(writes, may_be_listed and self._repeats(values, page))
-            return values
+            yield
+            if writes := self._writes(task):
+                may_be_listed = task.values and not task.is_a_merge and any(_can_be_listed(*each) for each in writes)
+                raise _refusal(writes, bool(may_be_listed) and repeats(task))
         finally:
             CachedValues.current = None
 
-    def try_again(self, span: Span, page: memoryview | None, indexes: list[int]) -> None:
-        """See `Folder.try_again`. No value counts, but the items that follow here must find the state as it was."""
-
-        def run(items: Sequence[Any]) -> None:
-            self._watch.before_first_item()
-            generators.begin_task(are_distinct=type(items) is range)
-            with refusing_patches(self.job), self._variables.in_force():
-                self.job.folder.try_again(items, span[0], indexes)
-
-        self._enter(span)
-        try:
-            self._tried = ranges.union(self._tried, [span])
-            self.job.with_items(span, page, run)
-            if writes := self._look(generators.unseeded_draws()):
-                raise _refusal(writes, offers_scratch=False)
-            raise
-        finally:
-            CachedValues.current = None
-
-    def merge(self, merge: Callable[[LoadedJob], Any]) -> Any:
-        self._enter()
-        try:
-            with refusing_patches(self.job), self._variables.in_force():
-                value = merge(self.job)
-            self.job.repeated.check()
-            is_plain_sum = self.job.folder.plan.listed and PlainData(value).is_plain
-            if not is_plain_sum and (writes := self._look([])):
-                raise _refusal(writes, offers_scratch=False)
-            return value
-        finally:
-            CachedValues.current = None
+    def before_first_item(self, task: CheckedTask) -> None:
+        """Loading the items may have drawn numbers."""
+        self._watch.before_first_item()
+        generators.begin_task(are_distinct=type(task.items) is range)
 
     def take_fills(self, job: str) -> tuple[bytes, ...]:
         return self._watch.cached.fills.take_news(job)
@@ -130,21 +52,14 @@ class PurityGuard:
         times, self._check_s = Checking(self._check_s, self._watch.look_s), 0.0
         return times
 
-    def _look(self, draws: list[str]) -> list[tuple[str, Write]]:
+    def _writes(self, task: CheckedTask) -> list[tuple[str, Write]]:
+        if task.is_a_merge and self._job.folder.plan.listed and PlainData(task.values[task.span]).is_plain:
+            return []  # No code of the user's has run.
+        draws = generators.unseeded_draws() if self._job.manifest.check_fn and not task.is_a_merge else []
         began = time.perf_counter()
-        writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws if self.job.manifest.check_fn)]
+        writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws)]
         self._check_s += time.perf_counter() - began
         return writes
-
-    def _repeats(self, values: dict[Span, Any], page: memoryview | None) -> bool:
-        """Whether this task's items have the same values on the state that they left. It only shapes the advice."""
-        try:
-            first = {span: digest(value) for span, value in values.items()}
-            return all(digest(self.job.fold(span, page)) == each for span, each in first.items())
-        except Exception:  # For example, `os.mkdir(shot)` raises the second time.
-            return False
-        finally:
-            self.job.folder.position[0] = NO_ITEM
 
 
 def _can_be_listed(name: str, how: Write) -> bool:

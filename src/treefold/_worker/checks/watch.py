@@ -21,6 +21,7 @@ from treefold._pack.variables import Mark, Variables, changes, is_a_generator, l
 from treefold._python.objects import walk
 from treefold._values.arrays import Array
 from treefold._worker.checks.cached_values import CachedValues, tell_of_fills
+from treefold._worker.checks.item_writes import ItemWrites
 from treefold._worker.loading.loaded import SHARED_MEMORY, LoadedJob
 
 _MOST_SEARCHED = 1000
@@ -41,8 +42,8 @@ class Write(enum.Enum):
 class Watch:
     """It looks after every task, before the value counts. Under `scratch=True` it sees only writes to files."""
 
-    def __init__(self, job: LoadedJob) -> None:
-        self._job, self._scratch = job, job.roots["scratch"]
+    def __init__(self, job: LoadedJob, items: ItemWrites) -> None:
+        self._job, self._items, self._scratch = job, items, job.roots["scratch"]
         self._scratch_arrays: list[Array] = []
         if self._scratch:
             held = Snapshot(self._scratch)
@@ -73,13 +74,13 @@ class Watch:
         job.on_new_variables = self._add
 
     def before_first_item(self) -> None:
-        self._page = self._of_files(self._job.page_files), self._digests(self._job.page_overlaps)
+        self._page = self._of_files(self._items.files), self._digests(self._items.overlaps)
 
     def look(self) -> dict[str, Write]:
         """The variables that have changed."""
         job, used_s = self._job, time.thread_time()
         if not job.manifest.check_fn:
-            if job.files or job.page_files:
+            if job.files or self._items.files:
                 job.inputs.scan()
                 self._refuse_writes_to_files([])
             return {}
@@ -88,7 +89,7 @@ class Watch:
         names = [*changes(self._marks, now), *sorted(self.cached.changes())]
         self.look_s = time.thread_time() - used_s
         self._refuse_writes_to_files(names)
-        names += [SHARED_MEMORY] * (self._digests(job.page_overlaps) != self._page[1])
+        names += [SHARED_MEMORY] * (self._digests(self._items.overlaps) != self._page[1])
         return self._sorted_by_kind(names) if names else {}
 
     def _sorted_by_kind(self, names: list[str]) -> dict[str, Write]:
@@ -112,7 +113,7 @@ class Watch:
 
     def _refuse_writes_to_files(self, names: list[str]) -> None:
         job = self._job
-        if self._of_files(job.files) != job.digests_of_files or self._of_files(job.page_files) != self._page[0]:
+        if self._of_files(job.files) != job.digests_of_files or self._of_files(self._items.files) != self._page[0]:
             raise ImpureFunction(
                 f"fn, op or setup wrote to {quoted(names) or 'an array'}, a memory map of a file or a very large array "
                 "in which items overlap. Workers have copies, so the file or the other items would stay as they are, "

@@ -7,8 +7,9 @@ import warnings
 
 from treefold._pack.manifest import Imports
 from treefold._pack.settings import LIBRARIES, apply_settings, swap_variables
+from treefold._worker.loading.fetching import Ask, add_bundles
 from treefold._worker.loading.importer import finder
-from treefold._worker.loading.loaded import Ask, add_bundles, size_thread_pools
+from treefold._worker.loading.process import size_thread_pools
 
 
 class _TooEarly(BaseException):
@@ -31,7 +32,7 @@ def import_libraries(ask: Ask) -> None:
     size_thread_pools(job.threads)
     finder.callers_folders.add_to_search_path(job.search_path)
     sys.meta_path.insert(0, own := _OwnModules(job.own_modules))
-    finder.settings, finder.variables = job.settings, job.variables
+    finder.settings = job.settings
     finder.fetch = lambda name: add_bundles(ask("file", name)[0], ask)
     undo = swap_variables(job.variables)
     apply_settings(job.settings, LIBRARIES.keys() - {"warnings"})

@@ -87,7 +87,7 @@ def install() -> None:
 
 
 def is_a_set_up() -> bool:
-    in_the_task = itertools.takewhile(lambda each: each[0] != "treefold._worker.checks.purity", callers())
+    in_the_task = itertools.takewhile(lambda each: each[0] != "treefold._worker.runner", callers())
     return any(function == "<module>" or module == caches.__name__ for module, function in in_the_task)
 
 

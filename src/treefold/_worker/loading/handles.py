@@ -3,11 +3,13 @@
 import contextlib
 import os
 import weakref
+from collections.abc import Iterator
 from typing import Any, ClassVar
 
 from treefold._errors import InputChanged, JobError
 from treefold._libraries.c_libraries import OpenLibrary, load
 from treefold._libraries.row import OpenFile
+from treefold._python.contexts import around_users_code
 from treefold._system.file_stamps import stamp_at
 
 
@@ -38,8 +40,13 @@ class Handles:
         self._lacking_state.update([sent.path] * (state != sent.state))
         return library
 
-    def check(self, *, has_setup: bool) -> None:
-        """Call it before and after each map."""
+    @around_users_code
+    def checking(self, *, has_setup: bool) -> Iterator[None]:
+        self._check(has_setup)
+        yield
+        self._check(has_setup)
+
+    def _check(self, has_setup: bool) -> None:
         if self._lacking_state and not has_setup:
             raise self._lack_of_state(
                 f"the caller has changed variables inside {min(self._lacking_state)}, and they do not travel. "

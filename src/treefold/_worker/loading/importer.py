@@ -94,10 +94,9 @@ def _in_a_librarys_import() -> Iterator[None]:
 class _Finder(importlib.abc.MetaPathFinder):
     def __init__(self) -> None:
         self.settings: Settings = {}
-        self.variables: dict[str, str | None] = {}
         self.fetch: Callable[[str], None] = lambda name: None
         self.before_fork: Callable[[], None] = lambda: None
-        """These four are the current job's."""
+        """These three are the current job's."""
         self._files: dict[str, ModuleFile] = {}
         self._callers_libraries: set[str] = set()
         self.callers_folders = CallersFolders(self._caller_has)

@@ -18,7 +18,6 @@ import numpy as np
 
 from treefold._errors import NotSerializable
 from treefold._libraries.table import TABLE
-from treefold._ops.file_writes import reach_of
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.members import is_users_member
 from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_user_module
@@ -28,6 +27,7 @@ from treefold._python.containers import attributes
 from treefold._python.frames import callers, callers_globals, running_code, running_globals
 from treefold._python.mentions import counted_in, mentions, nested_code, parts_read
 from treefold._python.objects import ATOMS, walk
+from treefold._python.reached import reach_of
 from treefold._values.sameness import are_same
 
 ABSENT: Any = object()

@@ -16,12 +16,12 @@ from typing import Any
 
 from treefold._errors import JobError
 from treefold._libraries.writers import NATIVE_BUFFERING, SAVERS, TO_OPEN_FILES
-from treefold._ops.file_writes import reach_of
 from treefold._pack import caches
 from treefold._pack.packages import is_library_module, top_of
 from treefold._python import collector
 from treefold._python.finalizers import has_users_finalizer, is_finalized
 from treefold._python.frames import callers
+from treefold._python.reached import reach_of
 from treefold._system.libc import exit_as_c_does
 from treefold._tracing.system_calls import forbid_removals
 from treefold._worker.checks import import_guard

@@ -1,0 +1,62 @@
+"""What a job changes in its whole process: environment variables, libraries' settings and thread pools."""
+
+import functools
+import os
+import pickle
+from typing import ClassVar
+
+from threadpoolctl import ThreadpoolController
+
+from treefold._libraries import table as libraries
+from treefold._pack.manifest import Manifest
+from treefold._pack.settings import swap_variables, with_absences
+from treefold._system.machine import THREAD_VARIABLES
+from treefold._worker.loading.environ import reads
+from treefold._worker.loading.importer import finder
+
+
+class JobVariables:
+    """The caller's environment variables, as far as they have come."""
+
+    _in_force: ClassVar[Manifest | None] = None
+    """The job whose variables and settings the process has."""
+    _undo: ClassVar[dict[str, str | None]] = {}
+
+    def __init__(self, manifest: Manifest, secrets: bytes) -> None:
+        variables, secret_settings = pickle.loads(secrets) if secrets else ({}, {})
+        manifest.settings.update(secret_settings)
+        self._manifest, self._values = manifest, with_absences(variables)
+        self._settled = set(self._values)
+
+    @property
+    def are_in_force(self) -> bool:
+        return JobVariables._in_force is self._manifest
+
+    def enter(self) -> None:
+        finder.settings = self._manifest.settings
+        reads.settled, reads.callers = self._settled, self._values
+        if not self.are_in_force:
+            libraries.forget()
+            swap_variables(JobVariables._undo)
+            JobVariables._in_force, JobVariables._undo = self._manifest, swap_variables(self._values)
+
+    def add(self, variables: dict[str, str | None]) -> None:
+        new = {name: value for name, value in variables.items() if name not in self._settled}
+        self._values |= new
+        self._settled |= new.keys()
+        JobVariables._undo = swap_variables(new) | JobVariables._undo
+
+    @classmethod
+    def undo_those_of(cls, manifest: Manifest) -> None:
+        """They may be secrets."""
+        if cls._in_force is manifest:
+            swap_variables(cls._undo)
+            cls._in_force, cls._undo, reads.callers = None, {}, {}
+
+
+@functools.cache
+def size_thread_pools(count: int) -> None:
+    """Those that a worker has loaded, and those it will load. They start at one thread."""
+    if count != 1:
+        os.environ.update(dict.fromkeys(THREAD_VARIABLES, str(count)))
+        ThreadpoolController().limit(limits=count)
