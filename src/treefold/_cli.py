@@ -70,6 +70,9 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
         "--rack", default="", metavar="NAME", help="the same for all nodes that share an uplink; default: Slurm's"
     )
     node.add_argument("--supervised", action="store_true", help=argparse.SUPPRESS)
+    node.add_argument(
+        "--workers", type=_count_or_0, metavar="N", help="0 makes it a head node; default: one for each core"
+    )
     _add_node_options(node)
     node.set_defaults(run=_node)
 
@@ -101,6 +104,7 @@ def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
     where = parser.add_mutually_exclusive_group()
     where.add_argument("--nodes", type=_count, metavar="N", help="start N nodes on this machine, which share it")
     where.add_argument("--hosts", type=Path, metavar="FILE", help="start a node on each host in FILE")
+    parser.add_argument("--workers", type=_count, metavar="N", help="for each node; default: one for each core")
     _add_node_options(parser)
     how = parser.add_mutually_exclusive_group()
     how.add_argument("--ssh", type=shlex.split, metavar="COMMAND", help='such as "ssh -i key"; default: ssh')
@@ -112,7 +116,6 @@ def _add_cluster_options(parser: argparse.ArgumentParser) -> None:
 
 
 def _add_node_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--workers", type=_count, metavar="N", help="for each node; default: one for each core")
     parser.add_argument(
         "--memory",
         type=_size,
@@ -130,6 +133,10 @@ def _count(text: str) -> int:
     if not text.isdecimal() or int(text) < 1:
         raise argparse.ArgumentTypeError(f"{text!r} is not a whole number above 0")
     return int(text)
+
+
+def _count_or_0(text: str) -> int:
+    return 0 if text == "0" else _count(text)
 
 
 def _size(text: str) -> int:
@@ -175,7 +182,7 @@ def _node(args: argparse.Namespace) -> int:
     for name in BINDING_VARIABLES:
         os.environ.pop(name, None)
     memory = args.memory or available_memory(share=share)
-    if not usable_bytes(memory):
+    if args.workers != 0 and not usable_bytes(memory):
         raise ValueError(f"{format_size(memory)} of memory leaves none for jobs: give a node more, such as 8GB")
     if not args.supervised:  # A supervisor shows whatever its nodes print as warnings.
         # Exit would wait for the handler's lock and a buffer's, which a write to a stalled reader holds.
@@ -186,7 +193,7 @@ def _node(args: argparse.Namespace) -> int:
         key=key,
         listen=args.listen,
         join=[address.strip() for address in args.join.split(",") if address.strip()],
-        workers=args.workers or available_cores(share=share),
+        workers=available_cores(share=share) if args.workers is None else args.workers,
         memory=memory,
         advertise=advertise,
         rack=args.rack or own_rack(),

@@ -1,12 +1,11 @@
 """The message that asks nodes to admit a job."""
 
-import secrets
 from collections import defaultdict
 
 from .._call.delivery import warn
 from .._call.packed_job import PackedJob
 from .._core.job.refusals import refusal
-from .._core.messages import Admit
+from .._core.messages import Admit, JobId
 from .._core.node.ledger import fit_chunks
 from .._core.timings import beat_s
 from .._errors import EnvironmentMismatch
@@ -15,10 +14,19 @@ from .._report.output import logging_levels
 from .._wire.protocol import Welcome
 from .builds import mismatches
 from .chunking import choose_chunk_bytes
+from .heads import Extent
 from .links import Link
 
 
-def admit_for(packed: PackedJob, given: CallOptions, links: list[Link], link_rate: float, gone: list[Welcome]) -> Admit:
+def admit_for(
+    job: JobId,
+    packed: PackedJob,
+    given: CallOptions,
+    links: list[Link],
+    extent: Extent,
+    link_rate: float,
+    gone: list[Welcome],
+) -> Admit:
     """Refuses, before any bytes move, a job that the nodes cannot run. Those that are `gone` may be restarting."""
     differences, fit = defaultdict(list), []
     for link in links:
@@ -34,7 +42,7 @@ def admit_for(packed: PackedJob, given: CallOptions, links: list[Link], link_rat
     if differences:
         warn(f"these nodes sit the job out, because they run other software than this process does:{lines}")
     admit = Admit(
-        job=secrets.token_hex(6),
+        job=job,
         count=packed.count,
         buffer_sizes=packed.buffer_sizes,
         page_items=packed.page_items,
@@ -42,16 +50,17 @@ def admit_for(packed: PackedJob, given: CallOptions, links: list[Link], link_rat
         private_bytes=packed.inputs.private_bytes,
         environment=packed.environment,
         threads=given["threads_per_worker"],
-        beat_s=beat_s(len(links)),
-        chunk_bytes=choose_chunk_bytes(packed.blocks, len(links), link_rate),
+        beat_s=beat_s(extent.nodes),
+        chunk_bytes=choose_chunk_bytes(packed.blocks, extent.nodes, link_rate),
         log_levels=logging_levels(),
         variables=packed.variables,
-        cluster_nodes=len(links),
+        cluster_nodes=len(links) or extent.nodes,
         item_bytes=item_bytes(given),
         gpus=float(given["gpus_per_worker"]),
     )
-    fit_chunks(admit, [link.facts.memory for link in fit])
+    sizes = [(each.memory, each.gpus) for each in [link.facts for link in fit] or extent.expected]
+    fit_chunks(admit, [memory for memory, _ in sizes])
     is_awaited = any(not refusal(admit, [(node.memory, node.gpus)]) for node in away)
-    if fit and not is_awaited and (error := refusal(admit, [(link.facts.memory, link.facts.gpus) for link in fit])):
+    if sizes and not is_awaited and (error := refusal(admit, sizes)):
         raise error
     return admit

@@ -5,7 +5,6 @@ import dataclasses
 import functools
 import os
 import secrets
-import sys
 import time
 import weakref
 from collections.abc import Callable, Iterable, Sequence
@@ -20,13 +19,12 @@ from .._call.packed_job import PackedJob
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import CheckpointFolder
 from .._core.blocks import digest
-from .._core.job.coordinator import ASSUMED_LINK_RATE, Coordinator
+from .._core.job.coordinator import ASSUMED_LINK_RATE, NEW_NODES, Coordinator
 from .._core.job.costs import ItemTimes
 from .._core.job.history import History
 from .._core.job.policy import Policy
 from .._core.job.refusals import refusal
 from .._core.messages import Admit, Names
-from .._core.node.gpus import slots_of
 from .._core.timings import SEEDS_REFUSE_S
 from .._errors import NotSerializable
 from .._launch.hosted import checked_request
@@ -45,6 +43,7 @@ from .._system.machine import raise_descriptor_limit
 from .._system.waiting import seconds_until
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
+from .._wire.protocol import CallsNeed
 from .admission import admit_for
 from .batch import ReportFiles, save_before_signals
 from .call import Call, LastReport
@@ -108,7 +107,7 @@ class Cluster:
         self._resources.callback(_cancel_all, self._jobs)
         try:
             refused_s = SEEDS_REFUSE_S if min_nodes is None else connect_timeout
-            self._await(self._session.links.wait_for_nodes(min_nodes or 1, connect_timeout, refused_s))
+            self._await(self._session.links.wait_for_nodes(min_nodes, connect_timeout, refused_s))
         except BaseException:
             self.close()
             raise
@@ -311,11 +310,19 @@ class Cluster:
             folder.check_writable()  # before a generator is drawn or an item verified
         self._session.links.folders = added_folders()
         links = list(self._session.links.by_node.values())
-        gpus = given["gpus_per_worker"]
-        workers = max(sum(slots_of(link.facts.workers, link.facts.gpus, threads, gpus) for link in links), 1)
-        memory = max((link.facts.memory for link in links), default=sys.maxsize)  # A gone node may return with more.
+        heads, gpus = self._session.heads, float(given["gpus_per_worker"])
+        extent = heads.extent(links, threads, gpus)
+        need = CallsNeed(secrets.token_hex(6), name_of_job(fn, given), given["priority"], threads, gpus, items=1)
         answering = list(links)
         preflight = Preflight(call, sink)
+
+        def stamps_on_nodes(path: bytes) -> set[str]:
+            if heads.are_alone and not (is_submitted or job.id):  # or a file that the nodes have would be sent
+                heads.add(job, need)
+                with preflight.waiting_for(NEW_NODES, 0, 0):
+                    answering[:] = self._await(heads.wait_for_nodes(), preflight.tick)
+            return self._await(self._session.stamps(answering, path))
+
         states_on_nodes = functools.partial(self._states_on_nodes, preflight.tick)
         packed = (functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes) if folder else PackedJob)(
             fn,
@@ -323,9 +330,9 @@ class Cluster:
             items,
             given,
             is_submitted=is_submitted,
-            workers=workers,
-            memory=memory,
-            stamps_on_nodes=lambda path: self._await(self._session.stamps(answering, path)),
+            workers=extent.workers,
+            memory=extent.memory,
+            stamps_on_nodes=stamps_on_nodes,
             deadline=call.deadline,
             in_callers_thread=call.in_callers_thread,
             late=self._late_globals(kind_of_call(fn, None, 0)),
@@ -347,16 +354,16 @@ class Cluster:
             self._loop.post(self._session.builds.ask, links, folders)
         link_rate = self._session.link_rate or ASSUMED_LINK_RATE
         gone = self._session.links.lately_gone()
-        admit = admit_for(packed, given, links, link_rate, [node for node, _ in gone])
+        admit = admit_for(need.id, packed, given, links, extent, link_rate, [node for node, _ in gone])
         away_since = {node.address: at for node, at in gone if not refusal(admit, [(node.memory, node.gpus)])}
         policy = dataclasses.replace(policy, history=History(away_since=away_since))
         admit.environment += b":%d" % self._session.builds.upgrades
         admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
         admit.kind = hash(kind_of_call(fn, None, 0))
-        admit.name, admit.priority = name_of_job(fn, given), given["priority"]
+        admit.name, admit.priority, need.items = need.name, need.priority, packed.count
         job.id, job.name = admit.job, admit.name
         tally.item_times = ItemTimes(packed.count)
-        known = self._known_costs.recall(kind_of_call(fn, items, packed.count), tally.item_times, workers)
+        known = self._known_costs.recall(kind_of_call(fn, items, packed.count), tally.item_times, extent.workers)
         if policy.costs is None and policy.rebalance:  # without moves, a wrong guess could not be made good
             policy = dataclasses.replace(policy, costs=known)
         packed.detach(self._copies)
@@ -364,6 +371,7 @@ class Cluster:
         for each in call.last_reports:
             each.begin(job._reporter)
         call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
+        heads.add(job, need)
         if folder and isinstance(packed, CheckpointedJob):
             with (
                 progress_sink(given["progress"], job.name)

@@ -19,7 +19,17 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from .._core.messages import Goodbye, Message, NodeId, Status
-from .._core.timings import CLOSING_S, DIAL_S, HANDSHAKE_S, LEAVE_OUT_S, NO_NODES_S, REDIAL_S, SETTLE_S, patience_under
+from .._core.timings import (
+    ABSENCE_S,
+    CLOSING_S,
+    DIAL_S,
+    HANDSHAKE_S,
+    LEAVE_OUT_S,
+    NO_NODES_S,
+    REDIAL_S,
+    SETTLE_S,
+    patience_under,
+)
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
 from .._libraries.arithmetic import for_a_job
 from .._system.under_run import note_caller
@@ -28,7 +38,7 @@ from .._wire.control import Control
 from .._wire.handshake import Connection, Credentials, OtherVersion
 from .._wire.lag import Lag
 from .._wire.pool import in_background
-from .._wire.protocol import AskMembers, Busy, Members, NodeSays, OpenFiles, Stopping, Welcome
+from .._wire.protocol import AskMembers, Busy, Members, NodeSays, OpenFiles, Stopping, Supply, Welcome
 from .dialling import dial_as_driver
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
@@ -58,6 +68,8 @@ class Link:
     """The calls for which its workers have any."""
     has_path: dict[bytes, bool] = field(default_factory=dict)
     """What the node has last said of each path that it was asked about."""
+    supply: Supply = field(default_factory=Supply)
+    """What it has last said, if it is a head."""
 
     def processor_for(self, libraries: Container[str]) -> str:
         return for_a_job(self.facts.processor, self.facts.dispatch, libraries)
@@ -109,6 +121,8 @@ class Links:
     def __init__(self, seeds: list[str], keys: Credentials, listener: LinkObserver) -> None:
         self.driver = secrets.token_hex(8)
         self.by_node: dict[NodeId, Link] = {}
+        self.heads: dict[NodeId, Link] = {}
+        """Nodes with no workers. They are in no job, and the observer is not told that they come and go."""
         self.folders: list[str] = []
         """The last call's `added_folders`. A node that is dialled counts their libraries among its own."""
         self._gone: list[tuple[Welcome, float]] = []
@@ -142,6 +156,13 @@ class Links:
     def connected(self) -> list[Link]:
         return [link for link in self.by_node.values() if link.control]
 
+    def all(self) -> dict[NodeId, Link]:
+        return self.by_node | self.heads
+
+    def has_head(self) -> bool:
+        """Whether one answers, so that nodes may yet join. For any thread."""
+        return any(self._loop.time() < head.heard_at + ABSENCE_S for head in [*self.heads.values()])
+
     def lately_gone(self) -> list[tuple[Welcome, float]]:
         """The nodes that have gone within the last minute, and may be restarting, and when. For any thread."""
         return [(facts, at) for facts, at in self._gone if self._loop.time() < at + NO_NODES_S]
@@ -150,23 +171,24 @@ class Links:
         """The addresses that are being dialled and lead to no node, each with the cause."""
         untried = dict.fromkeys(self._tasks.keys() - self._tried, SILENCE)
         causes = untried | {address: str(error) for address, error in self.errors.items()}
-        names = {name for link in self.by_node.values() for name in (link.dialled, link.facts.address)}
+        names = {name for link in self.all().values() for name in (link.dialled, link.facts.address)}
         return {address: cause for address, cause in causes.items() if address not in names}
 
-    async def wait_for_nodes(self, least: int, timeout_s: float, refused_s: float) -> None:
+    async def wait_for_nodes(self, least: int | None, timeout_s: float, refused_s: float) -> None:
+        """With no `least`, any node will do, and so will a head."""
         began, enough_at = self._loop.time(), None
         for pause_s in itertools.chain([0.002] * 50, itertools.repeat(0.05)):
             now, count = self._loop.time(), len(self.connected())
-            if count >= least:
+            if count >= (least or 1) or (least is None and self.has_head()):
                 enough_at = enough_at or now
                 settle_s = max(SETTLE_S, patience_under(self.lag.seconds), self._slowest_dial_s)
                 is_settled = now - max(enough_at, self._answered_at) > settle_s * (1 if self._listed_at else 3)
                 if (self._listed_at and self._tried >= self._tasks.keys()) or is_settled:
                     self._reported = set()
-                    reached = {link.dialled for link in self.by_node.values()}
+                    reached = {link.dialled for link in self.all().values()}
                     self._report([each for each in self._tasks.keys() - reached if self._is_out_of_reach(each)])
                     return
-            elif error := self._why_not(least, count, now - began, timeout_s, refused_s):
+            elif error := self._why_not(least or 1, count, now - began, timeout_s, refused_s):
                 raise error
             self.ask_for_members()
             await asyncio.sleep(pause_s)
@@ -214,8 +236,8 @@ class Links:
 
     def ask_for_members(self) -> None:
         """A seed has the freshest list. Others are asked in turn, in case the seeds are lost."""
-        if links := [link for link in self.connected() if not link.silent]:
-            seeds = [link for link in links if link.dialled in self._seeds]
+        if links := [link for link in self.all().values() if link.control and not link.silent]:
+            seeds = [link for link in links if link.dialled in self._seeds or not link.facts.workers]
             turn = next(self._turns)
             for group in (seeds, links):
                 if group:
@@ -226,7 +248,7 @@ class Links:
         self._is_closed = True
         for task in self._tasks.values():
             task.cancel()
-        for link in self.by_node.values():
+        for link in self.all().values():
             if control := link.control:
                 control.send(Goodbye())
                 link.control = None
@@ -234,7 +256,7 @@ class Links:
 
     def _why_not(self, least: int, count: int, waited_s: float, timeout_s: float, refused_s: float) -> JobError | None:
         errors = [(seed, self.errors[seed]) for seed in self._seeds if seed in self.errors]
-        all_failed = not count and len(errors) == len(self._seeds)
+        all_failed = not (count or self.heads) and len(errors) == len(self._seeds)
         for seed, error in errors if all_failed else []:
             if isinstance(error, ssl.SSLCertVerificationError):
                 return AuthenticationFailed(f"the node at {seed} holds another cluster key; check $TREEFOLD_KEY")
@@ -243,7 +265,7 @@ class Links:
         if waited_s < (min(refused_s, timeout_s) if all_failed else timeout_s):
             return None
         causes = "; ".join(f"{address}: {error}" for address, error in itertools.islice(self.errors.items(), 5))
-        if count:
+        if count or self.heads:
             return ClusterUnreachable(f"only {count} of {least} nodes answered within {timeout_s:g} s. {causes}")
         return ClusterUnreachable(f"no treefold node answered at {', '.join(self._seeds)}. {causes}")
 
@@ -277,7 +299,7 @@ class Links:
                 link.dialled = link.reached = link.facts.address
                 self._start_dialling(link.dialled)
             self._forget_nodes_at(address, but=facts.node)
-            link = self.by_node.setdefault(facts.node, Link(address, facts))
+            link = (self.by_node if facts.workers else self.heads).setdefault(facts.node, Link(address, facts))
             link.names.add(address)
             self._left_out.pop(facts.node, None)
             has_moved = link.wants_redial.is_set() and link.dialled != facts.address
@@ -321,9 +343,9 @@ class Links:
             self._report([address])
         oldest = self._loop.time() - LEAVE_OUT_S
         # If no node answers, it may be the caller that is cut off.
-        if lost_at > oldest or not any(link.control and link.heard_at > lost_at + 1 for link in self.by_node.values()):
+        if lost_at > oldest or not any(link.control and link.heard_at > lost_at + 1 for link in self.all().values()):
             return True
-        for node in [node for node, link in self.by_node.items() if link.dialled == address]:
+        for node in [node for node, link in self.all().items() if link.dialled == address]:
             self._left_out[node] = self._drop(node)
         self._left_out = {node: link for node, link in self._left_out.items() if self._listener.awaits(node)}
         is_awaited = any(link.dialled == address for link in self._left_out.values())
@@ -358,7 +380,8 @@ class Links:
             link.wants_redial.clear()
             if earlier:
                 earlier.abort()
-            self._listener.connected(link)
+            if link.facts.workers:
+                self._listener.connected(link)
 
         def heard(message: NodeSays) -> None:
             nonlocal has_told
@@ -378,6 +401,8 @@ class Links:
                 self._ended.discard(link.facts.node)
                 self._refused.pop(link.facts.node, None)
                 link.open_files, has_told = message.calls, True
+            elif isinstance(message, Supply):
+                link.supply = message
             elif isinstance(message, Stopping):
                 self._forget_nodes_at(link.dialled, but=None)
                 link.wants_redial.set()
@@ -388,7 +413,8 @@ class Links:
             if link.control is control:
                 link.control = None
                 link.wants_redial.set()
-                self._listener.disconnected(link, gone=False)
+                if link.facts.workers:
+                    self._listener.disconnected(link, gone=False)
 
         tell = functools.partial(self._listener.heard, link)
         control = Control(
@@ -399,13 +425,15 @@ class Links:
     def _learn(self, members: Members) -> None:
         if members.addresses is not None:
             self._members = members
-            known = {other.facts.address for other in self.by_node.values()}
+            known = {other.facts.address for other in self.all().values()}
             for address in set(members.addresses) - known:
                 self._start_dialling(address)
         if members.checksum == self._members.checksum:
             self._listed_at.update(dict.fromkeys(self._members.addresses or [], self._loop.time()))
 
     def _forget_nodes_at(self, address: str, but: NodeId | None) -> None:
+        for node in [node for node, head in self.heads.items() if head.dialled == address and node != but]:
+            self._drop(node)
         for node in [node for node, link in self.by_node.items() if link.dialled == address and node != but]:
             now = self._loop.time()
             self._gone = [*(each for each in self._gone if now < each[1] + NO_NODES_S), (self.by_node[node].facts, now)]
@@ -416,7 +444,7 @@ class Links:
             self._listener.disconnected(self._left_out.pop(node), gone=True)
 
     def _drop(self, node: NodeId) -> Link:
-        link = self.by_node.pop(node)
+        link = self.heads.pop(node, None) or self.by_node.pop(node)
         control, link.control = link.control, None
         if control:
             control.abort()

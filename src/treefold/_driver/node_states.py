@@ -31,7 +31,7 @@ class NodeStates:
             if links := [link for link, _ in answers]:
                 states += ({*map(os.fsdecode, each)} for each in zip(*(each for _, each in answers), strict=True))
                 heard_at = loop.time()
-            elif self._are_all_silent(loop.time()):
+            elif self._are_all_silent(loop.time()) or (self._links.has_head() and not self._links.connected()):
                 heard_at = loop.time()
                 await asyncio.sleep(PING_S)
             elif loop.time() > heard_at + NO_NODES_S:

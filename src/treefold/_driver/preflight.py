@@ -19,6 +19,7 @@ class Preflight:
 
     def __init__(self, call: Call, sink: Sink | None) -> None:
         self._called_at, self._deadline, self.sink = call.tally.called_at, call.deadline, sink
+        self._job = call.job
         self._thread: int | None = None
         self._error: Exception | None = None
 
@@ -36,6 +37,8 @@ class Preflight:
     def tick(self) -> None:
         if self._thread != threading.get_ident() or (now := time.monotonic()) < self._due_at:
             return
+        if self._job.done():  # as by `treefold cancel`
+            self._job.result()
         if self._deadline is not None and now >= self._deadline:
             raise JobTimeout(f"the job timed out with 0 of {self._items} items mapped, waiting for {self._what}")
         self._due_at = now + PROGRESS_S

@@ -343,6 +343,7 @@ class Run:
         self._printing.check_handlers(stage.call if stage else self.id)
         self.coordinator.reduction.collected(*self._collector.progress(), now)
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
+        self.coordinator.expects_nodes = self._links.has_head()
         for command in self.coordinator.decide(now):
             match command:
                 case Send(node, message):

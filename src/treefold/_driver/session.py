@@ -40,12 +40,14 @@ from .._wire.protocol import (
     Undeliverable,
     Versions,
     Warned,
+    WasCancelled,
     size_of,
 )
 from .._wire.streams import answer_requests, new_buffer
 from .builds import NodeBuilds
 from .collector import check_room_for
 from .dialling import dial_as_driver
+from .heads import Heads
 from .job import Job, fail
 from .job_queue import JobQueue, most_at_once
 from .links import SILENCE, Link, Links
@@ -73,6 +75,7 @@ class Session:
         self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate: float | None = None
         self.links = Links(seeds, keys, self)
+        self.heads = Heads(self.links, self.warn)
         self.node_states = NodeStates(self.links)
         self.pool = Pool(self._connect, self.links.lag)
         self._busy_at = self._pinged_at = self._loop.time()
@@ -178,7 +181,7 @@ class Session:
         return asyncio.run_coroutine_threadsafe(save(), self._loop)
 
     async def overview(self) -> list[dict[str, Any]]:
-        links = list(self.links.by_node.values())
+        links = list(self.links.all().values())
         answers = [self._overviews.setdefault(link.facts.node, self._loop.create_future()) for link in links]
         for link in links:
             link.send(AskOverview())
@@ -251,6 +254,8 @@ class Session:
                     run.coordinator.lags(node, lag_s)
             case Warned():
                 self.save_now()
+            case WasCancelled():
+                self.heads.cancelled(message)
             case Dial():
                 self._dials.put(link)
             case Output() | Logged():
@@ -289,7 +294,7 @@ class Session:
 
     def _say_alive(self, links: list[Link]) -> None:
         jobs = [*(job for job, run in self.runs.items() if not run.ended), *self.staged_calls]
-        staying = self._staying()
+        staying = [*self._staying(), *self.links.heads.values()]
         for link in links:
             link.send(Ping(jobs, has_other_nodes=any(other is not link for other in staying)))
 
@@ -302,6 +307,7 @@ class Session:
             self._pinged_at = now
             self._say_alive([link for link in self.links.connected() if link.control and not link.control.backed_up])
         self.links.ask_for_members()
+        self.heads.tick()
         self.pool.sweep(PEER_UNUSED_S if self.runs else DRIVER_UNUSED_S)
         forget_tables()
 

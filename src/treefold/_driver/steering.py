@@ -14,7 +14,7 @@ POLL_S = 0.05
 
 async def cancel(session: Session, id_or_name: str) -> dict[str, Any]:
     """Gives the job as `Cluster.status` did."""
-    shares = [job for node in await session.overview() for job in node.get("jobs", ())]
+    shares = [job for node in await session.overview() for job in node.get("calls") or node.get("jobs", ())]
     jobs = {job["id"]: job for job in sorted(shares, key=lambda job: not job["caller_silent"])}
     found = [jobs[id_or_name]] if id_or_name in jobs else [job for job in jobs.values() if job["name"] == id_or_name]
     if not (found and id_or_name):
@@ -23,7 +23,7 @@ async def cancel(session: Session, id_or_name: str) -> dict[str, Any]:
     if len(found) > 1:
         raise ValueError(f"{len(found)} jobs are named {id_or_name!r}; give the id that `treefold status` shows")
     job: dict[str, Any] = found[0]
-    for link in session.links.connected():
+    for link in session.links.all().values():
         link.send(Cancel(job["id"]))
     await session.overview()  # its answers show that the nodes have heard
     return job
@@ -31,7 +31,7 @@ async def cancel(session: Session, id_or_name: str) -> dict[str, Any]:
 
 async def drain(links: Links, addresses: list[str]) -> None:
     """Returns once these nodes have stopped. If one cannot be reached, none is told."""
-    answered = links.by_node.values()  # A dial by a second name breaks a node's connection for a moment.
+    answered = links.all().values()  # A dial by a second name breaks a node's connection for a moment.
     known = {name: link for link in answered for name in (*link.names, link.facts.address, link.reached)}
     if missing := [address for address in addresses if address not in known]:
         causes = "; ".join(f"{address}: {links.errors.get(address, 'name it as status does')}" for address in missing)
@@ -42,7 +42,7 @@ async def drain(links: Links, addresses: list[str]) -> None:
 async def _drain(links: Links, link: Link) -> None:
     loop = asyncio.get_running_loop()
     told_on, connected_at = None, loop.time()
-    while link.facts.node in links.by_node:
+    while link.facts.node in links.by_node or link.facts.node in links.heads:
         if link.control:
             if link.control is not told_on:
                 link.send(Drain())

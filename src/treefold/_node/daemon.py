@@ -45,9 +45,11 @@ from .._wire.protocol import (
     AskVersions,
     Busy,
     Cancel,
+    Demand,
     Drain,
     DriverSays,
     Hello,
+    NodeSize,
     Overview,
     PeersRequest,
     Received,
@@ -62,6 +64,7 @@ from .._wire.protocol import (
     checksum_of,
 )
 from .client import Client
+from .head import Head
 from .listener import Listener
 from .membership import Membership
 from .runtime import Runtime
@@ -151,7 +154,9 @@ class _Node:
         self._lag, self._scanning = Lag(), threading.Lock()
         self._peers = Pool(self._dial, self._lag)
         self._stampers = Threads(MOST_STAMPERS, "treefold-stamp")
-        self._membership = Membership(Pool(self._dial), self._locate)
+        size = NodeSize(workers, memory, len(self._runtime.gpus)) if workers else None
+        self._membership = Membership(Pool(self._dial), self._locate, size)
+        self._head = None if workers else Head(self._runtime.clients, 0)
         self._finds_its_address = False
         self._connections = Listener(
             listener,
@@ -258,7 +263,10 @@ class _Node:
 
     def _answer(self, channel: Channel, request: Request) -> None:
         if isinstance(request, Register):
-            channel.send(self._membership.register(request))
+            members = self._membership.register(request)
+            if self._head and request.size:
+                self._head.note_node(request.size, len(self._membership.addresses()) - 1)
+            channel.send(members)
         elif isinstance(request, PeersRequest):
             self._runtime.serve(channel, request)
         else:
@@ -272,6 +280,8 @@ class _Node:
                 runtime.clients[driver] = Client(driver, hello.owner, self._peers, self._memory, runtime.chores)
             runtime.clients[driver].reconnected(control)
             runtime.scheduler.driver_connected(driver, self._loop.time())
+            if self._head:
+                control.send(self._head.supply())
 
         def look_at_files(ask: AskStamp | AskStates) -> None:
             """Not on the loop, since a file system may hang."""
@@ -301,13 +311,17 @@ class _Node:
             elif isinstance(message, Drain):
                 runtime.leave(is_terminated=False)
             elif isinstance(message, Cancel):
-                runtime.cancel(message.call, hello.owner)
+                (self._head or runtime).cancel(message.call, hello.owner)
             elif client := runtime.clients.get(driver):
                 client.heard_at = self._loop.time()
                 if isinstance(message, Received):
                     client.outbox.received(message.number)
-                else:
+                elif not isinstance(message, Demand):
                     runtime.heard(driver, message)
+                elif self._head:
+                    runtime.scheduler.driver_connected(driver, client.heard_at)
+                    self._head.note_calls(driver, message.calls)
+                    control.send(self._head.supply())
 
         def closed(by_driver: bool) -> None:
             if (client := runtime.clients.get(driver)) and client.control is control:
@@ -319,6 +333,5 @@ class _Node:
         await control.start()
 
     def _overview(self) -> dict[str, Any]:
-        return {"workers": self._workers, "memory_bytes": self._memory, "processor": self._processor} | (
-            self._runtime.overview()
-        )
+        facts = {"workers": self._workers, "memory_bytes": self._memory, "processor": self._processor}
+        return facts | self._runtime.overview() | ({"calls": self._head.calls()} if self._head else {})

@@ -16,7 +16,7 @@ from .._core.messages import Peer
 from .._core.timings import EXPIRY_S, HANDSHAKE_S, REGISTER_S
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background
-from .._wire.protocol import Members, Register
+from .._wire.protocol import Members, NodeSize, Register
 
 MOST_REGISTRATIONS_PER_S = 200  # at a seed; the nodes of a larger cluster register less often
 SETTLED_REGISTRATIONS_PER_S = 20  # while its list stays the same, since each takes a millisecond from its workers
@@ -26,11 +26,11 @@ _log = logging.getLogger("treefold.node")
 
 
 class Membership:
-    def __init__(self, pool: Pool, locate: Callable[[str], None]) -> None:
+    def __init__(self, pool: Pool, locate: Callable[[str], None], size: NodeSize | None = None) -> None:
         """`locate` keeps the address up to date, as far as the way to the given seed shows it."""
         self.address = ""
         """Empty while a node that listens on every interface does not yet know how others reach it."""
-        self._pool, self._locate, self._scope = pool, locate, Scope()
+        self._pool, self._locate, self._size, self._scope = pool, locate, size, Scope()
         self._lock = threading.Lock()
         self._registered: OrderedDict[str, float] = OrderedDict()
         """The longest unheard comes first."""
@@ -79,6 +79,9 @@ class Membership:
     def everyone(self, known: int) -> Members:
         with self._lock:
             return self._listing(known, with_hearsay=True)
+
+    def addresses(self) -> list[str]:
+        return self.everyone(0).addresses or []
 
     def close(self) -> None:
         self._scope.cancel()
@@ -134,7 +137,7 @@ class Membership:
             self._locate(seed)
             if not self.address:
                 raise ConnectionError("this node's own address is not known yet: give it --advertise")
-            channel.send(Register(self.address, last.checksum))
+            channel.send(Register(self.address, last.checksum, self._size))
             if not isinstance(members := channel.receive(), Members):
                 raise BadFrame(f"{type(members).__name__} came in place of the members")
         latest = last if members.addresses is None else members

@@ -12,7 +12,8 @@ _Node = Mapping[str, Any]
 
 def format_status(nodes: Sequence[_Node]) -> str:
     nodes = sorted(nodes, key=lambda node: natural_order(node["address"]))
-    live = [node for node in nodes if "error" not in node]
+    live = [node for node in nodes if node.get("workers")]
+    heads = [node for node in nodes if "calls" in node]
     rows = [
         [node["address"] + " (leaving)" * node.get("leaving", False), *_usage([node]), node["processor"]]
         for node in live
@@ -20,9 +21,10 @@ def format_status(nodes: Sequence[_Node]) -> str:
     if len(live) != 1:
         rows.append([count(len(live), "node"), *_usage(live), ""])
     sections = [
+        "\n".join(f"The head is at {head['address']}." for head in heads),
         _table(["NODE", "WORKERS BUSY", "MEMORY USED", "CACHE", "PROCESSOR"], rows),
         "\n".join(f"{node['address']} does not answer: {node['error']}" for node in nodes if "error" in node),
-        _jobs(live),
+        _jobs(live, {call["id"]: call for head in heads for call in head["calls"]}),
     ]
     return "\n\n".join(filter(None, sections))
 
@@ -39,7 +41,7 @@ def _usage(nodes: Sequence[_Node]) -> list[str]:
     ]
 
 
-def _jobs(nodes: Sequence[_Node]) -> str:
+def _jobs(nodes: Sequence[_Node], calls: Mapping[str, Any]) -> str:
     """Each node knows only its own share of a job, or of each stage of one that has a checkpoint."""
     shares_by_job = defaultdict(list)
     for node in nodes:
@@ -51,6 +53,10 @@ def _jobs(nodes: Sequence[_Node]) -> str:
         done = min(share["items_before"] for share in shares) + sum(share["items_done"] for share in shares)
         items = f"{min(done, job['items']):,} of {job['items']:,}"  # an item may be mapped on two nodes
         rows.append([job["id"], job["name"], job["owner"], str(job["priority"]), items, str(workers), _where(shares)])
+    for call in (call for call in calls.values() if call["id"] not in shares_by_job):
+        state = "its caller is silent" if call["caller_silent"] else "queued" if nodes else "waiting for nodes"
+        items = f"{call['items_done']:,} of {call['items']:,}"
+        rows.append([call["id"], call["name"], call["owner"], str(call["priority"]), items, "0", state])
     return _table(["JOB", "NAME", "OWNER", "PRIORITY", "ITEMS DONE", "WORKERS", "STATE"], rows) if rows else "No jobs."
 
 

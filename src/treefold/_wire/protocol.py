@@ -3,7 +3,7 @@
 import zlib
 from typing import Any, Literal
 
-from msgspec import field
+from msgspec import Struct, field
 
 from .._core.blocks import Place
 from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
@@ -144,6 +144,42 @@ class Cancel(Message):
     call: JobId
 
 
+class WasCancelled(Message):
+    """From a head, since no node may have the call."""
+
+    call: JobId
+    by: str
+
+
+class CallsNeed(Struct, array_like=True):
+    id: JobId
+    name: str
+    priority: int
+    threads: int
+    gpus: float
+    items: int
+    items_done: int = 0
+
+
+class Demand(Message):
+    """A driver's unfinished calls. A head answers with its `Supply`."""
+
+    calls: list[CallsNeed]
+
+
+class NodeSize(Struct, frozen=True, array_like=True):
+    workers: int
+    memory: int
+    gpus: int
+
+
+class Supply(Message):
+    """The sizes of node that a head has seen, and how many nodes it has had at once, or may get."""
+
+    sizes: list[NodeSize] = field(default_factory=list)
+    most_nodes: int = 0
+
+
 class Warned(Message):
     """A batch system has warned the node of its time limit."""
 
@@ -177,8 +213,8 @@ class Undeliverable(Message):
     why: str
 
 
-DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | Drain | Cancel | Received
-_Answer = Members | Overview | Stamp | States | Versions
+DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | Drain | Cancel | Received | Demand
+_Answer = Members | Overview | Stamp | States | Versions | Supply | WasCancelled
 NodeSays = Status | _Answer | Dial | Busy | Output | Logged | Warned | OpenFiles | Filled | Stopping | Undeliverable
 
 
@@ -244,6 +280,8 @@ class Relay(Message):
 class Register(Message):
     address: str
     known: int
+    size: NodeSize | None = None
+    """None for a head."""
 
 
 class Chunk(Message):

@@ -32,6 +32,7 @@ TICK_S = 0.05
 """`decide` is due at least this often."""
 MOST_FRUITLESS_ROUNDS = 2  # after which a connection that is only ever reset counts as cut
 ASSUMED_LINK_RATE = 125e6
+NEW_NODES = "nodes to join the cluster"
 _DEPARTURES = {Cause.LEAVING, Cause.LEFT}
 
 
@@ -68,6 +69,8 @@ class Coordinator:
         self.admit, admit.has_on_error = admit, policy.replaces
         self.link_rate = link_rate
         """None until a broadcast has been large enough to measure it."""
+        self.expects_nodes = False
+        """A head answers. The job then waits for nodes until its deadline."""
         self._deadline = deadline
         self._somebody_at = now
         self._commands: list[Command] = []
@@ -271,6 +274,8 @@ class Coordinator:
             return "" if self.reduction.is_tiled else "a node to take over from those that are leaving"
         if any(member.cause is Cause.WAITING for member in self.members.values()):
             return "memory that other jobs are using"
+        if self.expects_nodes and not self._roster.live:
+            return NEW_NODES
         return (
             "a node to answer"
             if any(not member.answers for member in self.members.values()) or not self.members
@@ -324,12 +329,12 @@ class Coordinator:
             done = ranges.union(self._roster.done(), (span for span in in_tasks if span[0] < span[1]))
             mapped = f"{ranges.size(done)} of {self.admit.count} items mapped"
             return errors.JobTimeout(f"the job timed out with {mapped}{waiting}")
-        if self.kinds.is_stranded:
+        if self.kinds.is_stranded and not self.expects_nodes:
             gone = f"the job has lost all its nodes ({self.kinds.chosen})"
             return errors.NoNodesLeft(f"{gone}, and others cannot go on from the part that those have delivered")
         awake_now = now - self._health.paused_s
         left = self._roster.live or [member for member in self._fit() if Cause.GONE not in member.causes]
-        if left:
+        if left or self.expects_nodes:
             self._somebody_at = awake_now
         elif awake_now - self._somebody_at >= NO_NODES_S:
             lost = {member.address for member in self._fit()} | self._fit_earlier
