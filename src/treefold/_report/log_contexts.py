@@ -7,6 +7,7 @@ import types
 from contextvars import Context, ContextVar, copy_context
 from typing import Any
 
+from treefold._pack.identity import globals_of
 from treefold._report.log_records import dumped, loaded
 
 Captured = list[tuple[str, str, bytes]]
@@ -39,5 +40,5 @@ def _homes_of(variable: ContextVar[Any]) -> list[tuple[str, str]]:
 
 
 def _globals_of(module: object) -> dict[str, Any]:
-    """`vars` would load a lazy module."""
-    return object.__getattribute__(module, "__dict__") if issubclass(type(module), types.ModuleType) else {}
+    """`vars` would load a lazy module, and make a worker fetch all of the caller's globals."""
+    return globals_of(module) if issubclass(type(module), types.ModuleType) else {}
