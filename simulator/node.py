@@ -64,7 +64,8 @@ class Node(NodeState):
             self._carry_out(command)
             if self.world.sections:
                 self._check_sections(command)
-        if self.memory.used_bytes > max(self.spec.memory - DAEMON_BYTES, 0):
+        excess = self.memory.used_bytes - max(self.spec.memory - DAEMON_BYTES, 0)
+        if excess > 0 and excess > self.workers.spare_bytes():
             largest = Counter(self.memory.users).most_common(8)
             raise Violation(f"memory: {self.id} uses {self.memory.used_bytes} of {self.spec}, most for {largest}")
         tick_s = BUSY_TICK_S if self.scheduler.jobs else IDLE_TICK_S
@@ -133,6 +134,8 @@ class Node(NodeState):
                 self.jobs[job].set_round(plan)
             case do.EndWorker(worker):
                 self.workers.kill(worker)
+            case do.EndInterpreter(python):
+                self.workers.end_interpreter(python)
             case do.Spill(values, blocks):
                 self.workers.check_unmapped(blocks)
                 for user in [*(value for _, value in values), *blocks]:

@@ -26,6 +26,9 @@ FIRST_WITH_DEPARTURES = 100_000_000
 """Lower seeds have none, nor priorities."""
 FIRST_WITH_SECTIONS = 200_000_000
 """From here on most jobs have several goals, and only odd seeds have departures."""
+FIRST_WITH_PEOPLE = 50_000_000
+"""From here to the end of each hundred million, a user may have several callers, and a caller its own Python."""
+INTERPRETER_BYTES = 32 * MB
 BAD_ITEMS = ("raises", "errs", "crashes")
 Phase = Literal["start", "map", "round"]
 
@@ -82,6 +85,8 @@ class JobSpec:
     on_error: dict[int, str] | None = None
     """If the call has that option: its bad items, each with one of `BAD_ITEMS`."""
     sections: SectionsSpec | None = None
+    user: str = ""
+    python: str = ""
 
     @property
     def bad_items(self) -> dict[int, str]:
@@ -94,7 +99,7 @@ class JobSpec:
     @property
     def enough_memory(self) -> int:
         """A node with this much has room for the inputs, a worker and one merge, so it has to run the job."""
-        in_worker = WORKER_BYTES + self.private_bytes + self.scratch_bytes
+        in_worker = WORKER_BYTES + self.private_bytes + self.scratch_bytes + INTERPRETER_BYTES * bool(self.python)
         need = sum(self.buffer_sizes) + in_worker + 2 * self.page_bytes + 3 * self.partial_bytes
         return math.ceil((need + DAEMON_BYTES + KB) / (1 - HEADROOM))
 
@@ -164,6 +169,8 @@ def draw(seed: int) -> Scenario:
     if seed >= FIRST_WITH_SECTIONS:
         jobs = [replace(job, sections=_draw_sections(Random(f"{seed} goals {at}"), job)) for at, job in enumerate(jobs)]
         departures *= seed % 2
+    if seed % FIRST_WITH_DEPARTURES >= FIRST_WITH_PEOPLE:
+        jobs = [_draw_person(Random(f"{seed} person {job.driver}"), job) for job in jobs]
     has_on_error, garbles = any(job.on_error is not None for job in jobs), Random(f"{seed} garbles")
     garbled = _draw_some(garbles, ["garble"], garbles.choice([0, 1, 3]) * has_on_error, size, 1)
     garbled += _draw_some(garbles, ["garble_always"], garbles.choice([0, 1, 2]) * has_on_error, size, 1)
@@ -229,6 +236,10 @@ def _draw_crowd(random: Random, workers: list[int], first: int) -> list[JobSpec]
         replace(job, driver=job.model, starts_at=0.05 + random.random(), elapsed_s=[s / 8 for s in job.elapsed_s])
         for job in jobs
     ]
+
+
+def _draw_person(random: Random, job: JobSpec) -> JobSpec:
+    return replace(job, user=random.choice("aabc"), python=random.choice(["", "shared", "shared", f"own {job.driver}"]))
 
 
 def _draw_hint(random: Random, job: JobSpec) -> np.ndarray | None:

@@ -15,7 +15,7 @@ from treefold._supervision.protocol import INLINE_BYTES
 
 from .common import Mishap
 from .node_state import NodeState
-from .scenario import JobSpec
+from .scenario import INTERPRETER_BYTES, JobSpec
 from .values import Violation, op, reference
 
 LOAD_S, STORE_S, EXIT_S = 0.005, 0.004, 0.003
@@ -28,6 +28,7 @@ class Worker:
     id: WorkerId
     gpus: dict[int, float]
     """Its share of each device that it sees."""
+    python: str = ""
     task: Task | None = None
     loaded: dict[JobId, JobSpec] = field(default_factory=dict)
     blocks: dict[JobId, set[BlockKey]] = field(default_factory=dict)
@@ -67,6 +68,7 @@ class Workers:
         self.are_hung_unkillable = False
         self._hung: list[tuple] = []
         self._unkilled: list[Worker] = []
+        self._scheduler.workers.interpreters.size_of = lambda python: INTERPRETER_BYTES * bool(python)
 
     def prepare(self, worker_id: WorkerId) -> None:
         self._measure(self._start(worker_id))
@@ -74,6 +76,9 @@ class Workers:
     def _start(self, worker_id: WorkerId) -> Worker:
         state = self._scheduler.workers.all[worker_id]
         worker = self.processes[worker_id] = Worker(worker_id, dict.fromkeys(state.gpus, min(state.gpu_share, 1)))
+        if state.python:
+            worker.python = state.python
+            self._node.memory.set(("interpreter", state.python), INTERPRETER_BYTES)
         for device in worker.gpus:
             load = sum(each.gpus.get(device, 0) for each in self.processes.values())
             if load > 1.001 or device >= self._node.spec.gpus:
@@ -85,6 +90,8 @@ class Workers:
         if worker.task or worker.killed:
             raise Violation(f"{node.id} gave {task} to a worker that is not free")
         worker.task, worker.item, worker.is_to_stop, spec = task, None, False, node.world.specs[task.job]
+        if worker.python != spec.python:
+            raise Violation(f"{node.id} gave {task} to a worker of the Python {worker.python!r}")
         if sum(worker.gpus.values()) != spec.gpus_per_worker or (worker.gpus and worker.loaded.keys() - {task.job}):
             raise Violation(f"{node.id} gave {task} to a worker with GPUs {worker.gpus} and jobs {[*worker.loaded]}")
         if (
@@ -127,6 +134,16 @@ class Workers:
                 self._unkilled.append(worker)
             else:
                 self._node.after(EXIT_S, self._exited, worker)
+
+    def end_interpreter(self, python: str) -> None:
+        if any(worker.python == python for worker in self.processes.values()):
+            raise Violation(f"{self._node.id} ended the zygote of {python!r} under its workers")
+        self._node.memory.set(("interpreter", python), 0)
+
+    def spare_bytes(self) -> int:
+        """Those of interpreters that can be ended as soon as their killed workers have exited."""
+        staying = {worker.python for worker in self.processes.values() if not worker.killed}
+        return INTERPRETER_BYTES * len({worker.python for worker in self.processes.values()} - staying - {""})
 
     def sample(self) -> None:
         for worker in self.processes.values():

@@ -86,6 +86,8 @@ class Admit(Message):
     priority: int = 0
     """A node gives a free core, and its memory, to the highest."""
     has_on_error: bool = False
+    python: str = ""
+    """The key of the caller's interpreter. A node that was asked for it, and has it, starts workers in it."""
 
     @property
     def first(self) -> int:

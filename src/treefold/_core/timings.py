@@ -26,6 +26,8 @@ ANSWER_S = SLOWEST_BEAT_S
 """How long a driver waits for the nodes to say that they admit a job, or have ended it. A heartbeat says either."""
 QUESTION_S = 2 * ANSWER_S
 """How long it waits for what they have to look up: their status, a file's stamp, or the caller's folder."""
+START_PYTHON_S = 45.0
+"""How long a node waits for a caller's Python to start, as from a cold shared disk."""
 
 # Silence
 
@@ -139,6 +141,8 @@ assert 4 * KEEPALIVE_S < PATIENCE_S and 3 * max(WAITING_BEAT_S, PING_S) < ABSENC
 assert 4 * REGISTER_S < EXPIRY_S < LEAVE_OUT_S and HANDSHAKE_S < LAUNCH_S
 # A job goes ahead without a node's answer before that node is suspected.
 assert ACKNOWLEDGE_S < ANSWER_S < QUESTION_S < PATIENCE_S
+# A node gives up on a caller's Python before the caller gives up on the node.
+assert START_PYTHON_S < NO_NODES_S
 # A driver notices its own pause before it could blame a node for it.
 assert DRIVER_PAUSE_S < LAPSE_S
 # A broken connection is mended before anybody gives up on the other end.

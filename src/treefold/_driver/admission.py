@@ -11,6 +11,7 @@ from .._core.timings import beat_s
 from .._errors import EnvironmentMismatch
 from .._options import CallOptions, item_bytes
 from .._report.output import logging_levels
+from .._system.interpreter import this_interpreter
 from .._wire.protocol import Welcome
 from .builds import mismatches
 from .chunking import choose_chunk_bytes
@@ -57,6 +58,7 @@ def admit_for(
         cluster_nodes=len(links) or extent.nodes,
         item_bytes=item_bytes(given),
         gpus=float(given["gpus_per_worker"]),
+        python=this_interpreter().key,
     )
     sizes = [(each.memory, each.gpus) for each in [link.facts for link in fit] or extent.expected]
     fit_chunks(admit, [memory for memory, _ in sizes])

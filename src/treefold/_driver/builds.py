@@ -2,18 +2,49 @@
 
 import asyncio
 import os
+import sys
 
 from .._core.messages import NodeId
-from .._core.timings import HANDSHAKE_S, QUESTION_S
+from .._core.timings import HANDSHAKE_S, NO_NODES_S, QUESTION_S
 from .._pack.packages import differences
-from .._system.machine import core_versions
+from .._system.interpreter import Interpreter, installation, this_interpreter
+from .._system.machine import are_same_builds, core_versions
 from .._system.waiting import seconds_until
 from .._wire.protocol import AskVersions, Versions, Welcome, checksum_of
 from .links import Link
 
 
+def python_to_ask_for(node: Welcome) -> Interpreter | None:
+    """This process's, unless the node runs in the same."""
+    if node.python:
+        is_shared = node.python.is_shared
+    else:
+        is_shared = node.installation == installation() and are_same_builds(core_versions(), node.versions)
+    return None if is_shared else this_interpreter()
+
+
+def is_undecided(node: Welcome) -> bool:
+    """Whether it has yet to say in which Python it would run this caller's workers."""
+    return not node.python and python_to_ask_for(node) is not None
+
+
+def ask_for_builds(link: Link, folders: list[str]) -> None:
+    known = checksum_of(link.facts.versions)
+    link.send(AskVersions([*map(os.fsencode, folders)], known, python_to_ask_for(link.facts)))
+
+
 def mismatches(node: Welcome, requirements: dict[str, str]) -> str:
-    return differences(core_versions() | requirements, node.versions)
+    """Those that are known, and what to do about them."""
+    if not (found := differences(core_versions() | requirements, node.versions)) or is_undecided(node):
+        return ""
+    if not are_same_builds({"treefold": core_versions()["treefold"]}, node.versions):
+        return f"{found}. Install the node's release of treefold in {sys.executable}, or restart the node with this one"
+    if not (node.python and node.python.why_not_callers):
+        return f"{found}. Install the same in {sys.executable} there, or restart this process if it has an old build"
+    return (
+        f"{found}. Workers there run in {os.fsdecode(node.python.executable)}, because {sys.executable}"
+        f" {node.python.why_not_callers}. Install the same builds in the first, or put the second on the node"
+    )
 
 
 class NodeBuilds:
@@ -26,7 +57,11 @@ class NodeBuilds:
 
     def ask(self, links: list[Link], folders: list[str]) -> None:
         for link in links:
-            link.send(AskVersions([*map(os.fsencode, folders)], checksum_of(link.facts.versions)))
+            ask_for_builds(link, folders)
+
+    def are_in_doubt(self, links: list[Link]) -> bool:
+        """Whether even a job that names no library has to wait for their answers."""
+        return any(is_undecided(link.facts) or mismatches(link.facts, {}) for link in links)
 
     async def wait_for(
         self, links: list[Link], folders: list[str], needed: dict[str, str], deadline: float | None
@@ -36,6 +71,7 @@ class NodeBuilds:
         self.ask(asked, folders)
         awaited = [link for link in asked if not (link.silent or link.facts.node in self._late)]
         answers = [self._answers.setdefault(link.facts.node, loop.create_future()) for link in awaited]
+        await self._wait_for_pythons(dict(zip(answers, awaited, strict=True)), folders, needed, deadline)
         # After an install a node reads all its metadata again, which is worth a wait if it would otherwise sit out.
         unfit = [answer for link, answer in zip(awaited, answers, strict=True) if mismatches(link.facts, needed)]
         for some, wait_s in ((answers, QUESTION_S), (unfit, HANDSHAKE_S)):
@@ -43,10 +79,34 @@ class NodeBuilds:
                 await asyncio.wait(some, timeout=seconds_until(min(loop.time() + wait_s, deadline or float("inf"))))
         self._late.update(link.facts.node for link, answer in zip(awaited, answers, strict=True) if not answer.done())
 
+    async def _wait_for_pythons(
+        self,
+        asked: dict[asyncio.Future[None], Link],
+        folders: list[str],
+        needed: dict[str, str],
+        deadline: float | None,
+    ) -> None:
+        """Until one node can run the job, and then as long again for the rest. A later one joins it as it runs."""
+        loop = asyncio.get_running_loop()
+        began = loop.time()
+        until = min(began + NO_NODES_S, deadline or float("inf"))
+        while loop.time() < until:
+            starting = {answer: link for answer, link in asked.items() if link.control and is_undecided(link.facts)}
+            if not starting:
+                return
+            if any(not (is_undecided(link.facts) or mismatches(link.facts, needed)) for link in asked.values()):
+                await asyncio.wait(starting, timeout=min(loop.time() - began, until - loop.time()))
+                return
+            wait_s = min(HANDSHAKE_S, until - loop.time())
+            if not (await asyncio.wait(starting, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED))[0]:
+                self.ask([*starting.values()], folders)  # the question may have gone with a connection
+
     def heard(self, link: Link, answer: Versions) -> None:
         if (now := answer.versions) is not None:
-            self.upgrades += any(now.get(name, build) != build for name, build in link.facts.versions.items())
+            before = {} if is_undecided(link.facts) else link.facts.versions
+            self.upgrades += any(now.get(name, build) != build for name, build in before.items())
             link.facts.versions = now
+        link.facts.python, link.facts.processor = answer.python, answer.processor
         self._late.discard(link.facts.node)
         if waiting := self._answers.pop(link.facts.node, None):
             waiting.set_result(None)

@@ -346,7 +346,7 @@ class Cluster:
             _finish_here(call, empty_result(given["initial"]), updates)
             return
         folders = self._session.links.folders = added_folders()  # packing may have found more
-        if needed := packed.requirements:
+        if (needed := packed.requirements) or self._session.builds.are_in_doubt(links):
             with preflight.waiting_for("the nodes to list their libraries", packed.count, len(links)):
                 listing = self._session.builds.wait_for(links, folders, needed, call.deadline)
                 self._await(listing, preflight.tick)

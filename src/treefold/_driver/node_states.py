@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from .._core.timings import ABSENCE_S, NO_NODES_S, PING_S
 from .._errors import NoNodesLeft
 from .._wire.protocol import AskStates, States
+from .builds import python_to_ask_for
 from .links import Link, Links
 
 _USES_A_MESSAGE = 500
@@ -55,7 +56,7 @@ class NodeStates:
         asked = [(link, next(self._serials), asyncio.get_running_loop().create_future()) for link in links]
         for link, serial, answer in asked:
             self._answers[serial] = answer
-            link.send(AskStates(serial, uses))
+            link.send(AskStates(serial, uses, python_to_ask_for(link.facts)))
         if asked:
             await asyncio.wait([answer for *_, answer in asked], timeout=ABSENCE_S)
         for _, serial, _ in asked:

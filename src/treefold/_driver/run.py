@@ -33,7 +33,7 @@ from .._wire.protocol import AskStamp, Elsewhere, PullAnswer, PullChunks, PullPa
 from .._wire.streams import saying_later, send_value
 from . import reporting
 from .answer_relays import AnswerRelays
-from .builds import mismatches
+from .builds import ask_for_builds, is_undecided, mismatches
 from .chunking import serve_chunks
 from .collector import Collector
 from .job import Job, describe_error, fail
@@ -99,7 +99,9 @@ class Run:
         return self._yet_to_end is not None
 
     def connected(self, link: Link) -> None:
-        if not self.ended:
+        if is_undecided(link.facts):  # its answer brings it here again
+            ask_for_builds(link, self._links.folders)
+        elif not self.ended:
             facts = link.facts
             self._processors[facts.node], self._known_links[facts.node] = link.processor_for(self._libraries), link
             self.coordinator.node_connected(

@@ -44,7 +44,7 @@ from .._wire.protocol import (
     size_of,
 )
 from .._wire.streams import answer_requests, new_buffer
-from .builds import NodeBuilds
+from .builds import NodeBuilds, is_undecided
 from .collector import check_room_for
 from .dialling import dial_as_driver
 from .heads import Heads
@@ -267,7 +267,11 @@ class Session:
                 if (node, path) in self._stamps:
                     self._stamps.pop((node, path)).set_result(stamp)
             case Versions():
+                waiting = self.runs.values() if is_undecided(link.facts) else ()
                 self.builds.heard(link, message)
+                for run in waiting:
+                    with _failing(run):
+                        run.connected(link)
             case States():
                 self.node_states.heard(message)
             case Overview() if node in self._overviews:

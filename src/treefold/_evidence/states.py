@@ -14,11 +14,11 @@ import stat
 import sys
 from collections.abc import Iterable
 from concurrent.futures import Future
-from typing import NamedTuple, Self
+from typing import NamedTuple, Protocol, Self
 
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import digest_at, digest_of_part, opened, times_of, with_any_ctime
-from treefold._system.machine import installed_versions, installs
+from treefold._system.machine import core_versions, installs, versions_in
 from treefold._system.threads import Threads
 
 MISSING, OUT_OF_REACH, FOLDER, SPECIAL = "", "out of reach", "a folder", "no file"
@@ -61,6 +61,16 @@ CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE, MADE: BYTES}
 """What a way of using a file shows of it. If that is the same, its other times do not matter."""
 CONTENT, PENDING = "content ", "pending"
 _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
+
+
+class PythonSetup(Protocol):
+    """The Python that a caller's workers run in, as their node knows it."""
+
+    path: list[str]
+
+    @property
+    def variables(self) -> dict[bytes, bytes]: ...
+    def versions(self) -> dict[str, str]: ...
 
 
 class Use(NamedTuple):
@@ -243,8 +253,8 @@ def _coming_content(question: str, name: str) -> Future[str]:
     return _digesters().submit(content_of, kind, name, times)
 
 
-def state_of(how: str, name: str) -> str:
-    """For a variable, in the environment that this process began with. Ask again for a content that is `PENDING`."""
+def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
+    """By default, in this process's Python as it began. Ask again for a content that is `PENDING`."""
     if how.startswith(CONTENT):
         try:
             content = _coming_content(how.removeprefix(CONTENT), name)
@@ -252,12 +262,12 @@ def state_of(how: str, name: str) -> str:
             return ""
         return content.result() if content.done() else PENDING
     if how == "variable":
-        value = VARIABLES_AT_START.get(os.fsencode(name))
+        value = (python.variables if python else VARIABLES_AT_START).get(os.fsencode(name))
         return MISSING if value is None else _digest(value)
     if how == "library":
-        return installed_versions().get(name, MISSING)
+        return (python.versions() if python else versions_in(sys.path) | core_versions()).get(name, MISSING)
     if how == PLUG_INS:
-        return _state_of_plug_ins(name)
+        return _state_of_plug_ins(name, python.path if python else sys.path)
     with contextlib.suppress(OSError, ValueError):
         if how in ("link", OUTPUTS_LINK):
             is_cleared = os.path.realpath(name) == os.path.normpath(name) and not os.path.exists(os.path.dirname(name))
@@ -301,9 +311,9 @@ def _state_as_made(path: str) -> str:
     return state if (real := entry_of(path)) == os.path.normpath(path) else f"{state} -> {real}"
 
 
-def _state_of_plug_ins(group: str) -> str:
+def _state_of_plug_ins(group: str, path: list[str]) -> str:
     """Only these folders are sure to be on the paths of both a node and its workers."""
-    sites, found = [each for each in sys.path if each.endswith(("site-packages", "dist-packages"))], set[str]()
+    sites, found = [each for each in path if each.endswith(("site-packages", "dist-packages"))], set[str]()
     for distribution in importlib.metadata.distributions(path=sites):
         with contextlib.suppress(OSError, ValueError, TypeError):  # Its file may be malformed.
             points = (each for each in distribution.entry_points if group in (each.group, ALL_PACKAGES))

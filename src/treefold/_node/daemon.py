@@ -19,7 +19,8 @@ from .._evidence.states import state_of
 from .._libraries.arithmetic import dispatch, processor
 from .._system.file_stamps import stamp_at
 from .._system.gpus import GPU, gpu_models, visible_gpus
-from .._system.machine import installed_versions, raise_descriptor_limit
+from .._system.interpreter import installation
+from .._system.machine import raise_descriptor_limit
 from .._system.signals import BATCH_WARNINGS
 from .._system.threads import Threads
 from .._wire.addresses import (
@@ -58,10 +59,8 @@ from .._wire.protocol import (
     Stamp,
     States,
     Stopping,
-    Versions,
     Warned,
     Welcome,
-    checksum_of,
 )
 from .client import Client
 from .head import Head
@@ -151,7 +150,7 @@ class _Node:
         self._dispatch = dispatch() | ({GPU: gpu_models()} if visible_gpus() else {})
         self._runtime = Runtime(self._id, workers, memory, on_left, self._drop_idle_connections)
         self._loop = asyncio.get_running_loop()
-        self._lag, self._scanning = Lag(), threading.Lock()
+        self._lag = Lag()
         self._peers = Pool(self._dial, self._lag)
         self._stampers = Threads(MOST_STAMPERS, "treefold-stamp")
         size = NodeSize(workers, memory, len(self._runtime.gpus)) if workers else None
@@ -167,7 +166,7 @@ class _Node:
             on_shortage=self._runtime.end_idle_workers,
         )
         self._port: int = listener.getsockname()[1]
-        installed_versions()  # so that the first driver need not wait for the scan
+        self._runtime.pythons.own.versions()  # so that the first driver need not wait for the scan
 
     def announce(self, seeds: list[str], advertise: str | None) -> str:
         host = self._listener.getsockname()[0]
@@ -230,12 +229,17 @@ class _Node:
         return dial_node(peer, self._keys, timeout_s)
 
     def _welcome(self, host: str, hello: Hello, secret: bytes) -> Welcome:
-        versions = {}
-        if hello.role == "control":
-            with self._scanning:  # or after an install every caller that dials would start a scan of its own
-                versions = installed_versions(map(os.fsdecode, hello.folders))
+        versions = self._runtime.pythons.own.versions(hello.folders) if hello.role == "control" else {}
         facts = (self._reached_at(host), self._workers, self._memory, self._processor, versions)
-        return Welcome(secret, self._id, *facts, rack=self._rack, gpus=len(self._runtime.gpus), dispatch=self._dispatch)
+        return Welcome(
+            secret,
+            self._id,
+            *facts,
+            rack=self._rack,
+            gpus=len(self._runtime.gpus),
+            dispatch=self._dispatch,
+            installation=installation(),
+        )
 
     def _driver_dialled(self, connection: Connection, hello: Hello) -> None:
         if hello.role == "control":
@@ -288,14 +292,14 @@ class _Node:
             if isinstance(ask, AskStamp):
                 answer: Stamp | States = Stamp(ask.path, stamp_at(ask.path))
             else:
-                answer = States(ask.serial, [os.fsencode(state_of(how, os.fsdecode(name))) for how, name in ask.uses])
+                python, _ = runtime.pythons.choose(ask.python)
+                states = (state_of(how, os.fsdecode(name), python) for how, name in ask.uses)
+                answer = States(ask.serial, [*map(os.fsencode, states)])
             with contextlib.suppress(RuntimeError):  # the node has stopped
                 self._loop.call_soon_threadsafe(control.send, answer)
 
         def send_versions(question: AskVersions) -> None:
-            with self._scanning:
-                versions = installed_versions(map(os.fsdecode, question.folders))
-            answer = Versions(None if checksum_of(versions) == question.known else versions)
+            answer = runtime.pythons.answer(question)
             with contextlib.suppress(RuntimeError):  # the node has stopped
                 self._loop.call_soon_threadsafe(control.send, answer)
 

@@ -33,6 +33,11 @@ def own_bytes(pid: int) -> int:
     return 1024 * sum(map(int, _PRIVATE.findall(_read(f"/proc/{pid}/status"))))
 
 
+def charged_bytes(status: bytes) -> int:
+    """For a process that is no fork, from its `status` file."""
+    return 1024 * sum(map(int, (_RESIDENT if _counts_shared_pages else _PRIVATE).findall(status)))
+
+
 def family_bytes(pid: int, inherited_bytes: int) -> int:
     """With the programs that its main thread has started, and without what a fork shares with its parent."""
     children = children_of(pid)

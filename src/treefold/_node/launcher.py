@@ -1,12 +1,13 @@
-"""The node's end of its zygote."""
+"""The node's ends of its zygotes: one of its own Python, and one of each caller's that is in use."""
 
 import asyncio
 import contextlib
+import errno
+import json
 import os
 import signal
 import socket
 import subprocess
-import sys
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import Executor
@@ -14,60 +15,97 @@ from concurrent.futures import Executor
 import msgspec
 
 from .._core.node.commands import WorkerId
+from .._core.timings import START_PYTHON_S
 from .._supervision.orphans import UNMARKED, end_all_children, worker_of
 from .._supervision.protocol import Exited, Fork, Forked, Kill, NotForked
 from .._supervision.tempfolder import new_parent, sweep, sweep_all
 from .._system.libc import adopt_orphans
-from .._system.machine import THREAD_VARIABLES
 from .footprint import children_of, own_bytes, parent_of
 from .processes import EXIT_S, WorkerProcess
+from .pythons import Python, Pythons
 
 OWN_SIGTERM_S = EXIT_S / 2
 
 
+class _Zygote:
+    def __init__(self, python: Python) -> None:
+        self.python = python
+        self.has_answered = False
+        self.socket, its_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with its_socket, contextlib.ExitStack() as undo:
+            undo.enter_context(self.socket)
+            self.folder = new_parent()
+            undo.callback(sweep_all, self.folder)
+            expected = [json.dumps(python.builds)] if python.nbytes else []
+            self.process = subprocess.Popen(
+                [*python.command("zygote"), str(its_socket.fileno()), self.folder, *expected],
+                env=python.environment(),
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                pass_fds=[its_socket.fileno()],
+                start_new_session=True,
+            )
+            undo.pop_all()
+
+    def tell(self, message: Fork | Kill, fds: list[int]) -> None:
+        with contextlib.suppress(ConnectionError):  # its reader deals with a dead zygote
+            socket.send_fds(self.socket, [msgspec.msgpack.encode(message)], fds)
+
+
 class Launcher:
-    """Starts and kills workers through the zygote, and replaces a dead zygote when the next worker is needed."""
+    """Starts and kills workers through zygotes. It starts a zygote, or replaces a dead one, when a worker needs it."""
 
     def __init__(
         self,
+        pythons: Pythons,
         block_fds: list[int],
         chores: Executor,
         on_exit: Callable[[WorkerProcess, str], None],
         on_refused: Callable[[WorkerProcess, OSError], None],
     ) -> None:
         self._block_fds, self._chores, self._on_exit, self._on_refused = block_fds, chores, on_exit, on_refused
-        self._loop = asyncio.get_running_loop()
+        self._pythons, self._loop = pythons, asyncio.get_running_loop()
         self.processes: dict[WorkerId, WorkerProcess] = {}
+        self._zygote_of: dict[WorkerId, _Zygote] = {}
+        self._serving: dict[str, _Zygote] = {}
+        self._alive: set[_Zygote] = set()
+        """Those too that have been killed, and not yet reaped."""
         adopt_orphans()
-        self._start_zygote()
+        self._start_zygote("")
 
-    def start(self, process: WorkerProcess, gpus: list[str], *, is_frugal: bool) -> None:
+    def start(self, process: WorkerProcess, python: str, gpus: list[str], *, is_frugal: bool) -> None:
         try:
-            if self._zygote.returncode is not None:
-                self._start_zygote()
+            zygote = self._serving.get(python) or self._start_zygote(python)
             fds = [*process.its_fds, *self._block_fds, *process.client.storage.fds]
-            self._tell(Fork(process.id, gpus, is_frugal), fds)
+            zygote.tell(Fork(process.id, gpus, is_frugal), fds)
         except OSError:
             process.close(0)
             raise
         finally:
             for fd in process.its_fds:
                 os.close(fd)
-        self.processes[process.id] = process
+        self.processes[process.id], self._zygote_of[process.id] = process, zygote
 
     def kill(self, worker: WorkerId) -> None:
         self.signal(worker, signal.SIGKILL)  # while the zygote waited for a core, the worker would go on growing
-        self._tell(Kill(worker), [])
+        if zygote := self._zygote_of.get(worker):
+            zygote.tell(Kill(worker), [])
 
     def signal(self, worker: WorkerId, number: int, *, is_for_its_group: bool = True) -> None:
         """Once the zygote has reaped it, its id may be a stranger's."""
-        if (process := self.processes.get(worker)) and process.pid and parent_of(process.pid) == self._zygote.pid:
+        process = self.processes.get(worker)
+        if process and process.pid and parent_of(process.pid) == self._zygote_of[worker].process.pid:
             with contextlib.suppress(OSError):
                 (os.killpg if is_for_its_group else os.kill)(process.pid, number)
 
+    def end_zygote(self, python: str) -> None:
+        """It has no workers."""
+        if zygote := self._serving.pop(python, None):
+            zygote.process.kill()
+
     def find_orphans(self) -> None:
         workers, orphans = {process.pid: process.id for process in self.processes.values()}, defaultdict(list)
-        for pid in children_of(self._zygote.pid):
+        for pid in (pid for zygote in self._serving.values() for pid in children_of(zygote.process.pid)):
             if pid not in workers:
                 orphans[worker_of(pid)].append(pid)
         # The headroom covers one import's tracer, so that a job which just fits does not fail for it.
@@ -78,68 +116,74 @@ class Launcher:
             process.orphans = orphans[process.id] if process.pid else []
 
     def close(self) -> None:
-        """The zygote ends its workers when its socket closes."""
-        if self._zygote.returncode is None:
-            self._loop.remove_reader(self._socket)
-            self._socket.close()
-            self._zygote.wait()
+        """A zygote ends its workers when its socket closes."""
+        self._close([*self._alive])
 
-    def _start_zygote(self) -> None:
-        # Thread counts and the order of sets change results' bits, so they are the same in every worker.
-        pinned = dict.fromkeys(THREAD_VARIABLES, "1") | {"PYTHONHASHSEED": "0"}
-        environment = {name: value for name, value in os.environ.items() if name != "TREEFOLD_KEY"} | pinned
-        self._socket, its_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with its_socket, contextlib.ExitStack() as undo:
-            undo.enter_context(self._socket)
-            self._folder = new_parent()
-            undo.callback(sweep_all, self._folder)
-            self._zygote = subprocess.Popen(
-                [sys.executable, "-Pu", "-m", "treefold._worker.zygote", str(its_socket.fileno()), self._folder],
-                env=environment,
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                pass_fds=[its_socket.fileno()],
-                start_new_session=True,
-            )
-            undo.pop_all()
-        self._loop.add_reader(self._socket, self._read)
+    def _close(self, zygotes: list[_Zygote]) -> None:
+        for zygote in zygotes:
+            self._alive.remove(zygote)
+            self._loop.remove_reader(zygote.socket)
+            zygote.socket.close()
+        for zygote in zygotes:
+            zygote.process.wait()
+        self._serving = {python: zygote for python, zygote in self._serving.items() if zygote in self._alive}
 
-    def _tell(self, message: Fork | Kill, fds: list[int]) -> None:
-        with contextlib.suppress(ConnectionError):  # `_read` deals with a dead zygote
-            socket.send_fds(self._socket, [msgspec.msgpack.encode(message)], fds)
+    def _start_zygote(self, python: str) -> _Zygote:
+        def give_up() -> None:
+            """Its unborn workers hold cores that others could use."""
+            if not zygote.has_answered:
+                zygote.process.kill()
 
-    def _read(self) -> None:
+        self._serving[python] = zygote = _Zygote(self._pythons[python])
+        self._alive.add(zygote)
+        self._loop.add_reader(zygote.socket, self._read, zygote)
+        if python:
+            self._loop.call_later(START_PYTHON_S, give_up)
+        return zygote
+
+    def _read(self, zygote: _Zygote) -> None:
         try:
-            data = self._socket.recv(256)
+            data = zygote.socket.recv(256)
         except ConnectionError:
             data = b""
         if not data:
-            self._zygote_died()
+            self._zygote_died(zygote)
             return
+        zygote.has_answered = True
         message = msgspec.msgpack.decode(data, type=Forked | NotForked | Exited)
         if isinstance(message, Forked):
             process = self.processes[message.worker]
-            process.pid, process.inherited_bytes = message.pid, own_bytes(self._zygote.pid)
+            process.pid, process.inherited_bytes = message.pid, own_bytes(zygote.process.pid)
         elif isinstance(message, NotForked):
-            process = self.processes.pop(message.worker)
-            process.close(0)
-            self._on_refused(process, OSError(message.errno, os.strerror(message.errno)))
+            self._not_forked(message.worker, OSError(message.errno, os.strerror(message.errno)))
         elif message.code == -signal.SIGTERM and self.processes[message.worker].task:
             # If the machine is shutting down, the node's own is about to be heard.
             self._loop.call_later(OWN_SIGTERM_S, self._exited, message.worker, message.code)
         else:
             self._exited(message.worker, message.code)
 
-    def _zygote_died(self) -> None:
-        self.close()
-        end_all_children()  # until its workers are gone, they may still write to their results
-        for worker in list(self.processes):
-            self._exited(worker, -signal.SIGKILL)
-        self._chores.submit(sweep_all, self._folder)
+    def _zygote_died(self, zygote: _Zygote) -> None:
+        self._close([zygote])
+        # Until its workers are gone, they may still write to their results.
+        end_all_children(spared={other.process.pid for other in self._alive})
+        for worker in [worker for worker, its in self._zygote_of.items() if its is zygote]:
+            if zygote.has_answered or zygote.python is self._pythons.own:
+                self._exited(worker, -signal.SIGKILL)
+            else:
+                why = f"{zygote.python.executable} has changed since the job began, or no longer starts"
+                self._not_forked(worker, OSError(errno.ENOEXEC, why))
+        self._chores.submit(sweep_all, zygote.folder)
+
+    def _not_forked(self, worker: WorkerId, error: OSError) -> None:
+        del self._zygote_of[worker]
+        process = self.processes.pop(worker)
+        process.close(0)
+        self._on_refused(process, error)
 
     def _exited(self, worker: WorkerId, code: int) -> None:
         if not (process := self.processes.pop(worker, None)):  # The zygote has died meanwhile.
             return
+        folder = self._zygote_of.pop(worker).folder
         self._on_exit(process, process.close(code))
         # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
-        self._chores.submit(sweep, f"{self._folder}/{worker}")
+        self._chores.submit(sweep, f"{folder}/{worker}")

@@ -29,6 +29,7 @@ from .broadcast import STARVED_S
 from .client import Client
 from .job_transfers import JobTransfers
 from .owners import Owners
+from .pythons import Pythons
 from .tasks import Tasks
 from .values import Values
 
@@ -46,7 +47,7 @@ class Runtime:
         self.gpus = visible_gpus()
         self.scheduler = Scheduler(workers, memory, len(self.gpus), secrets.token_hex(8))
         self.scheduler.ledger.most_bytes = most_shared_bytes(memory)
-        self.node = node
+        self.node, self.pythons = node, Pythons()
         self.clients: dict[DriverId, Client] = {}
         self.chores = Threads(4, "treefold-chore")
         self._loop = asyncio.get_running_loop()
@@ -56,7 +57,7 @@ class Runtime:
         self._owners = Owners(self.scheduler, self._decide, drop_idle)
         self._values = Values(self.scheduler, self._owners, self._store, self.chores)
         self._tasks = Tasks(
-            self.scheduler, self._owners, self._values, self._jobs, self._store.read_only_fds, self.gpus
+            self.scheduler, self._owners, self._values, self._jobs, self._store.read_only_fds, self.gpus, self.pythons
         )
         # A log that nobody reads must not block the loop.
         self._logger = Threads(1, "treefold-log") if _log.isEnabledFor(logging.INFO) else None
@@ -271,6 +272,8 @@ class Runtime:
                 self._tasks.end(worker)
             case do.PauseWorker(worker, is_paused):
                 self._tasks.pause(worker, is_paused)
+            case do.EndInterpreter(python):
+                self._tasks.end_interpreter(python)
             case do.Spill():
                 self._values.spill(command, self._jobs)
             case do.Close(job_id):
@@ -290,7 +293,7 @@ class Runtime:
 
 def _owner_of(command: do.Command) -> JobId | None:
     match command:
-        case do.Discard() | do.EndWorker() | do.PauseWorker() | do.ForgetDriver() | do.Exit():
+        case do.Discard() | do.EndWorker() | do.PauseWorker() | do.EndInterpreter() | do.ForgetDriver() | do.Exit():
             return None
         case do.SendStatus():
             return command.status.job

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import signal
 import time
@@ -40,6 +41,7 @@ from .job_transfers import JobTransfers
 from .launcher import Launcher
 from .owners import Owners
 from .processes import WorkerProcess
+from .pythons import Pythons
 from .values import Values
 
 
@@ -52,13 +54,16 @@ class Tasks:
         jobs: dict[JobId, JobTransfers],
         block_fds: list[int],
         gpus: list[str],
+        pythons: Pythons,
     ) -> None:
         self._scheduler, self._owners, self._values, self._jobs = scheduler, owners, values, jobs
         sweeper = Threads(2, "treefold-sweep")  # a slow disk must not hold up the giving back of memory
-        self._launcher = Launcher(block_fds, sweeper, self._worker_exited, self._worker_refused)
+        self._launcher = Launcher(pythons, block_fds, sweeper, self._worker_exited, self._worker_refused)
         self._processes = self._launcher.processes
         self._gpus, self._sample_at = gpus, 0.0
         scheduler.workers.has_loaded = self._has_loaded
+        scheduler.workers.interpreters.size_of = lambda python: pythons[python].nbytes
+        self.end_interpreter = self._launcher.end_zygote
 
     def close(self) -> None:
         self._launcher.close()
@@ -225,7 +230,8 @@ class Tasks:
     def _start_worker(self, job: JobId, worker: WorkerId) -> None:
         process = WorkerProcess(worker, self._jobs[job].client, self._worker_said, self._launcher.kill)
         state = self._scheduler.workers.all[worker]
-        self._launcher.start(process, [self._gpus[device] for device in state.gpus], is_frugal=state.is_frugal)
+        gpus = [self._gpus[device] for device in state.gpus]
+        self._launcher.start(process, state.python, gpus, is_frugal=state.is_frugal)
 
     def _worker_said(self, process: WorkerProcess, message: FromWorker) -> None:
         if process.may_have_changed_size():
@@ -365,4 +371,5 @@ def _store_in(segment: Segment) -> Store:
 
 
 def _no_worker(error: OSError) -> Failure:
-    return Failure("broken", f"it cannot start a worker ({error.strerror}): see `ulimit -u` and `ulimit -n`")
+    advice = ": see `ulimit -u` and `ulimit -n`" * (error.errno != errno.ENOEXEC)
+    return Failure("broken", f"it cannot start a worker ({error.strerror}){advice}")

@@ -41,9 +41,9 @@ def end_orphans(dead: Collection[int], spared: Collection[int]) -> set[int]:
             return set(dead).intersection(orphans.values())
 
 
-def end_all_children() -> None:
+def end_all_children(spared: Collection[int] = ()) -> None:
     deadline = time.monotonic() + LONGEST_WAIT_S
-    while (children := _children()) and time.monotonic() < deadline:
+    while (children := [pid for pid in _children() if pid not in spared]) and time.monotonic() < deadline:
         for pid in children:
             with contextlib.suppress(PermissionError):  # It has changed its user.
                 os.kill(pid, signal.SIGKILL)

@@ -49,6 +49,10 @@ def is_same_build(ours: str, theirs: str) -> bool:
     return ours == theirs or ours == theirs.partition(" (")[0] or theirs == ours.partition(" (")[0]
 
 
+def are_same_builds(ours: dict[str, str], theirs: dict[str, str]) -> bool:
+    return all(is_same_build(build, theirs.get(name, "")) for name, build in ours.items())
+
+
 @functools.cache
 def core_versions() -> dict[str, str]:
     builds = {name: build_of(importlib.metadata.distribution(name)) for name in ALWAYS_COMPARED[1:]}
@@ -65,9 +69,9 @@ def installs(folders: Iterable[str]) -> Installs:
     return tuple(found)
 
 
-def installed_versions(more_folders: Iterable[str] = ()) -> dict[str, str]:
-    """On this process's path and then in `more_folders`, as a worker looks."""
-    return _scan(installs([*sys.path, *more_folders])) | core_versions()
+def versions_in(folders: Iterable[str]) -> dict[str, str]:
+    """The first build of each distribution."""
+    return _scan(installs(folders))
 
 
 @functools.lru_cache(maxsize=256)

@@ -9,6 +9,7 @@ from .._core.blocks import Place
 from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.stand_ins import Makers
 from .._core.tree import Span
+from .._system.interpreter import Interpreter
 
 VERSION = 8
 OUTPUT_WINDOW_BYTES = 256 << 10
@@ -26,6 +27,15 @@ class Hello(Message):
     """As in `AskVersions`."""
 
 
+class WorkersPython(Message):
+    """Where a node runs a caller's workers."""
+
+    executable: bytes
+    why_not_callers: str = ""
+    is_shared: bool = False
+    """Whether the node itself runs in the caller's Python."""
+
+
 class Welcome(Message):
     secret: bytes
     node: NodeId
@@ -38,6 +48,10 @@ class Welcome(Message):
     gpus: int = 0
     dispatch: dict[str, str] = field(default_factory=dict)
     """See `_libraries.arithmetic`."""
+    installation: bytes = b""
+    """That of its own Python. For a caller with another, only a `Versions` tells the builds and the processor."""
+    python: WorkersPython | None = None
+    """The caller fills this in."""
 
 
 # Control connections
@@ -70,6 +84,7 @@ class AskStamp(Message):
 class AskStates(Message):
     serial: int
     uses: list[tuple[str, bytes]]
+    python: Interpreter | None = None
 
 
 class States(Message):
@@ -91,11 +106,15 @@ class AskVersions(Message):
     """Those that the caller's workers add to their path."""
     known: int
     """The `checksum_of` the versions that the asker has."""
+    python: Interpreter | None = None
+    """The caller's, unless the node runs in the same."""
 
 
 class Versions(Message):
     versions: dict[str, str] | None
     """None if the asker has these."""
+    python: WorkersPython
+    processor: str
 
 
 def checksum_of(versions: dict[str, str]) -> int:

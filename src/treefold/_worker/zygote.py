@@ -1,6 +1,7 @@
 """Forks workers. It has imported numpy but never runs user code, so forking it is safe and takes milliseconds."""
 
 import contextlib
+import json
 import os
 import select
 import signal
@@ -148,4 +149,6 @@ class Zygote:
 
 
 if __name__ == "__main__":
+    if sys.argv[3:] and json.loads(sys.argv[3]) != core_versions():
+        sys.exit(f"{sys.executable} no longer has the builds that its caller was told of")
     Zygote(socket.socket(fileno=int(sys.argv[1])), sys.argv[2]).run()

@@ -1,14 +1,13 @@
 """Keeps a node within its memory.
 
-When memory is short it evicts cached blocks, ends idle workers, waits for merges, moves the partials that wait for
-slow items to disk, and last leaves a core idle.
+When memory is short it evicts cached blocks, ends idle interpreters and workers, waits for merges, moves the partials
+that wait for slow items to disk, and last leaves a core idle.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from math import inf
 
 from ..._sizes import format_size
-from ..blocks import BlockKey
 from ..messages import JobId
 from .commands import Spill, Task, ValueId
 from .holds import Holds
@@ -34,7 +33,7 @@ class MemoryBudget:
         self, usable: int, ledger: Ledger, workers: WorkerTable, jobs: dict[JobId, NodeJob], holds: Holds
     ) -> None:
         self._usable, self._ledger, self._workers, self._jobs = usable, ledger, workers, jobs
-        self._holds = holds
+        self._holds, self._interpreters = holds, workers.interpreters
         self.spill: Spill | None = None
         """The one that is under way."""
         self._spilling_bytes = 0
@@ -42,13 +41,14 @@ class MemoryBudget:
         self._is_spilling_inputs = self._has_paused = False
 
     def used_bytes(self) -> int:
-        return self._ledger.used_bytes + sum(worker.private_bytes for worker in self._workers.all.values())
+        in_workers = sum(worker.private_bytes for worker in self._workers.all.values())
+        return self._ledger.used_bytes + self._interpreters.used_bytes + in_workers
 
     def free_bytes(self) -> int:
         """What is neither used nor promised."""
         in_workers = sum(worker.expected_bytes for worker in self._workers.all.values())
         promised = self._spilling_bytes + self.unnamed_bytes() + self.buffer_bytes() + in_workers
-        return self._usable - self._ledger.used_bytes - promised
+        return self._usable - self._ledger.used_bytes - self._interpreters.used_bytes - promised
 
     def unpinned_bytes(self) -> int:
         """What the running jobs' inputs leave."""
@@ -113,7 +113,7 @@ class MemoryBudget:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
         if self.spill:
             return not self._is_spilling_inputs and self.free_bytes() >= nbytes
-        if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), set(job.keys), warm):
+        if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), job, warm):
             return True
         if any(worker.ending for worker in self._workers.all.values()):
             return False
@@ -169,11 +169,12 @@ class MemoryBudget:
     def spilled(self) -> None:
         self.spill, self._spilling_bytes, self._is_spilling_inputs = None, 0, False
 
-    def reclaim(self, nbytes: int, keep: Collection[BlockKey] = (), warm: WorkerState | None = None) -> bool:
+    def reclaim(self, nbytes: int, needy: NodeJob | None = None, warm: WorkerState | None = None) -> bool:
         """Give up what nothing is using. True if that has freed `nbytes` already."""
         target = self._ledger.used_bytes - nbytes
-        self._ledger.evict(nbytes, keep)
+        self._ledger.evict(nbytes, set(needy.keys) if needy else ())
         short = self._ledger.used_bytes - target
+        short -= self._interpreters.reclaim(short, spared=needy.admit.python if needy else "")
         leaving = self._leaving_bytes()
         for worker in sorted(self._workers.idle(), key=lambda worker: worker.since):
             if leaving < short and worker is not warm:
@@ -189,6 +190,7 @@ class MemoryBudget:
         return busy > 1
 
     def end_idle_workers(self) -> None:
+        self._interpreters.reclaim(inf)
         for worker in self._workers.idle():
             self._workers.end(worker)
 
@@ -196,6 +198,7 @@ class MemoryBudget:
         """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
         if not self._has_paused and self.used_bytes() + len(self._workers.busy) * MOST_STOPPING_BYTES <= self._usable:
             return None
+        self._interpreters.reclaim(self.used_bytes() + self._stopping_bytes() - self._usable)
         if self.used_bytes() > self._usable:
             self._workers.end_all(lambda worker: worker.ending and worker.rise_bytes > NOISE_BYTES, patience_s=0)
         hopeless = self._stop_the_largest() if self._overflow() > 0 else None
@@ -268,7 +271,9 @@ class MemoryBudget:
 
     def _overflow(self) -> int:
         """What is too much even once the workers that are ending have gone."""
-        return self.used_bytes() + self._stopping_bytes() - self._leaving_bytes() - self._usable
+        staying = (worker.python for worker in self._workers.all.values() if not worker.ending)
+        leaving = self._leaving_bytes() + self._interpreters.leaving_bytes(staying)
+        return self.used_bytes() + self._stopping_bytes() - leaving - self._usable
 
     def _overshoot(self) -> int:
         """What is too much until then."""

@@ -224,6 +224,13 @@ class ForgetDriver:
 
 
 @dataclass(frozen=True)
+class EndInterpreter:
+    """The zygote of a caller's Python, which has no workers."""
+
+    python: str
+
+
+@dataclass(frozen=True)
 class Exit:
     """The node is leaving, and no job needs it any more."""
 
@@ -242,6 +249,7 @@ Command = (
     | Place
     | EndWorker
     | PauseWorker
+    | EndInterpreter
     | Join
     | Publish
     | Withdraw

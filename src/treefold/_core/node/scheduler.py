@@ -296,7 +296,7 @@ class Scheduler:
         self.workers.end(self.workers.all[worker_id])
 
     def worker_exited(self, worker_id: WorkerId, item: int | None, how: str, now: float) -> None:
-        worker = self.workers.all.pop(worker_id)
+        worker = self.workers.remove(worker_id, now)
         job, task = worker.job, worker.task
         self.workers.rest(worker, now)
         if job and task and job.admitted:
@@ -345,6 +345,7 @@ class Scheduler:
         self._dispatch.stop_maps(ready, now)
         self._dispatch.end_waits_for(silent, self.jobs.values())
         self.budget.leave_room_for_reuse()
+        self.workers.interpreters.end_unused(now)
         self._reports.count_waiting(ready, now)
         for job in self.jobs.values():
             self._keep_up(job, now)

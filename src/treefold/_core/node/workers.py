@@ -9,6 +9,7 @@ from ..blocks import BlockKey
 from ..messages import DriverId, JobId, Running
 from ..timings import CLOSING_S
 from .commands import Command, EndWorker, PauseWorker, Task, WorkerId
+from .interpreters import Interpreters
 from .job import NodeJob
 
 SAMPLE_S = 1.0
@@ -23,6 +24,8 @@ class WorkerState:
     environment: bytes
     since: float
     """When its task began, or its last one ended."""
+    python: str = ""
+    """Its caller's, or empty if it runs in the node's own."""
     task: Task | None = None
     job: NodeJob | None = None
     loaded: list[NodeJob] = field(default_factory=list)
@@ -96,6 +99,7 @@ class WorkerTable:
         self._most_idle = most_idle
         self._commands = commands
         self._ids = count(1)
+        self.interpreters = Interpreters(commands)
         self.all: dict[WorkerId, WorkerState] = {}
         self.busy: dict[WorkerId, WorkerState] = {}
         self.has_loaded: Callable[[WorkerId, JobId], bool] = lambda worker, job: False
@@ -121,7 +125,8 @@ class WorkerTable:
     def idle_for(self, job: NodeJob) -> list[WorkerState]:
         own = (w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment)
         free = (w for w in own if w.gpu_call in ("", job.call) and w.open_files <= {job.call})
-        return [worker for worker in free if worker.gpu_share == job.admit.gpus]
+        python = self.interpreters.serving(job.admit.python)
+        return [worker for worker in free if worker.gpu_share == job.admit.gpus and worker.python == python]
 
     def warm_for(self, job: NodeJob) -> WorkerState | None:
         return max(self.idle_for(job), key=lambda worker: worker.since, default=None)
@@ -132,7 +137,14 @@ class WorkerTable:
         worker = WorkerState(next(self._ids), job.driver, job.user, job.admit.environment, now)
         worker.gpus, worker.gpu_share = gpus, job.admit.gpus
         worker.is_frugal = job.need.is_frugal
+        worker.python = self.interpreters.serving(job.admit.python)
+        self.interpreters.worker_added(worker.python)
         self.all[worker.id] = worker
+        return worker
+
+    def remove(self, worker_id: WorkerId, now: float) -> WorkerState:
+        worker = self.all.pop(worker_id)
+        self.interpreters.worker_exited(worker.python, now)
         return worker
 
     def assign(self, worker: WorkerState, job: NodeJob, task: Task, now: float) -> None:
