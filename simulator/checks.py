@@ -54,14 +54,14 @@ def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
 
 
 def check_nothing_is_left(node: Node) -> None:
-    """But for cached blocks."""
+    """But for cached blocks, and interpreters that have only just become idle."""
     scheduler, cached_bytes = node.scheduler, sum(size for _, size in node.blocks)
     left = {
         "jobs": [*node.jobs, *scheduler.jobs],
         "values": node.values,
         "workers": [*node.workers.processes, *scheduler.workers.all],
         "drivers": node.clients,
-        "bytes": node.memory.used_bytes - cached_bytes,
+        "bytes": node.memory.used_bytes - cached_bytes - scheduler.workers.interpreters.idle_bytes(),
         "bytes in the ledger": scheduler.ledger.used_bytes - cached_bytes,
         "pinned bytes": scheduler.ledger.pinned_bytes,
     }

@@ -18,6 +18,7 @@ from tests.memory.gauge import wait_until
 from tests.samples import chain, label, rough_floats
 from tests.sharing.gates import Gates
 from treefold._launch.local import LocalNodes
+from treefold._system.interpreter import this_interpreter
 
 KEY = secrets.token_hex(32)
 WORKERS = (1, 2, 3, 1, 5)
@@ -185,6 +186,7 @@ def odd_node(request, addresses, tmp_path, monkeypatch):
     record.mkdir(parents=True)
     (record / "METADATA").write_text(f"Metadata-Version: 2.1\nName: {library}\nVersion: 0.0.1\n")
     monkeypatch.setenv("PYTHONPATH", str(record.parent), prepend=":")
+    monkeypatch.setattr(this_interpreter(), "executable", bytes(tmp_path / "python"))  # or the node would start ours
     with contextlib.closing(LocalNodes(1, 1, 10**9, KEY)) as odd:
         yield __import__(library), odd.address
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from simulator.scale import healthy_job
-from simulator.scenario import FIRST_WITH_DEPARTURES, Fault, draw
+from simulator.scenario import FIRST_WITH_DEPARTURES, FIRST_WITH_PEOPLE, Fault, draw
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.workers import Workers
@@ -35,6 +35,11 @@ def test_seeds_keep_every_promise(first):
 
 @pytest.mark.parametrize("first", range(FIRST_WITH_DEPARTURES, FIRST_WITH_DEPARTURES + 100, 25))
 def test_seeds_keep_every_promise_when_nodes_leave(first):
+    assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
+
+
+@pytest.mark.parametrize("first", range(FIRST_WITH_PEOPLE, FIRST_WITH_PEOPLE + 75, 25))
+def test_seeds_keep_every_promise_when_callers_share_users_and_have_their_own_pythons(first):
     assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
 
 

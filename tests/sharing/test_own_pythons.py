@@ -4,7 +4,6 @@ import ast
 import contextlib
 import os
 import secrets
-import shutil
 import signal
 import subprocess
 import sys
@@ -66,6 +65,7 @@ class Site:
             meanwhile()
             return ast.literal_eval(process.stdout.readline())
 
+        assert evaluate("True")  # it has connected
         return evaluate
 
 
@@ -143,7 +143,7 @@ def test_a_python_with_another_release_of_treefold_is_not_started(site, tmp_path
 def test_a_node_that_lacks_the_callers_python_uses_its_own_if_the_builds_are_the_same(site, tmp_path):
     site.node()
     caller = site.caller(environment := Environment(tmp_path / "laptop"))
-    shutil.rmtree(environment.folder)
+    os.remove(environment.python)
     assert caller("call(lambda _: {__import__('sys').prefix})") == {sys.prefix}
 
 

@@ -260,6 +260,9 @@ def test_a_refusal_that_the_caller_would_not_meet_is_not_swallowed(folder):
             if look is not from_settings:
                 with pytest.raises(treefold.EnvironmentMismatch, match="no permission"):
                     cluster.map_reduce(lambda _, look=look: look(), max, range(2), on_error=lambda *_: 0)
+        os.chmod("statics", 0o755)
+        with pytest.raises(treefold.EnvironmentMismatch, match=r"to write .*statics.* under the node's account, root"):
+            cluster.map_reduce(lambda item: Path(f"statics/{item}.out").write_text("1"), max, range(2))
 
 
 def with_a_checkpoint(cluster, folder):

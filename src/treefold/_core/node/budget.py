@@ -12,7 +12,7 @@ from ..messages import JobId
 from .commands import Spill, Task, ValueId
 from .holds import Holds
 from .job import NodeJob
-from .ledger import HEADROOM, Ledger
+from .ledger import HEADROOM, Ledger, least_bytes
 from .workers import WorkerState, WorkerTable
 
 ALLOCATION_RATE = 8e9  # bytes a second: about the most that one worker can touch
@@ -267,6 +267,16 @@ class MemoryBudget:
             f"{task.describe(job.admit.first)} needs {format_size(nbytes)} or more beside"
             f" {format_size(sum(job.admit.buffer_sizes))} of inputs,"
             f" and the node has {format_size(self._usable)} for jobs"
+        )
+
+    def lacks_room_for_python(self, job: NodeJob) -> str:
+        """Its driver has seen to the rest, but cannot know what a further zygote takes."""
+        nbytes = self._interpreters.size_of(job.admit.python)
+        if not nbytes or nbytes + least_bytes(job.admit) <= self._usable:
+            return ""
+        return (
+            f"the caller's own Python takes {format_size(nbytes)} beside the {format_size(least_bytes(job.admit))}"
+            f" that the job needs, and the node has {format_size(self._usable)} for jobs"
         )
 
     def _overflow(self) -> int:

@@ -27,6 +27,9 @@ class Interpreters:
     def bytes_to_start(self, python: str) -> int:
         return 0 if python in self._sizes else self.size_of(python)
 
+    def idle_bytes(self) -> int:
+        return sum(self._sizes[python] for python in self._idle_since)
+
     def leaving_bytes(self, staying: Iterable[str]) -> int:
         """What can be had once only workers of these are left."""
         return sum(self._sizes[python] for python in self._sizes.keys() - staying) if self._sizes else 0

@@ -406,6 +406,8 @@ class Scheduler:
         job.need = next(stages, None) or self._needs.recall(driver, admit)
         job.worker_bytes = job.need.expected_bytes(admit)
         self.jobs[admit.job] = job
+        if why := self.budget.lacks_room_for_python(job):
+            self.job_failed(job.id, Failure("memory", why))
         current = {job.admit.environment for job in self.jobs.values() if job.driver == driver}
         self.workers.end_all(lambda worker: worker.driver == driver and worker.environment not in current)
 

@@ -26,6 +26,7 @@ from treefold._pack.working_folder import Found, Look, Standpoint, find, standpo
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, glob_under_way
 from treefold._system.file_stamps import server_of
+from treefold._system.interpreter import account_name
 from treefold._tracing import tracing
 from treefold._worker.checks import untraced_programs
 from treefold._worker.checks.births import behind_links, birth_of, birth_of_contents, inode_of
@@ -248,6 +249,12 @@ class Looks:
                     self._passed[theirs, look] = found
                 return ""
             found = found if is_lost else find(path, look)
+        if found.kind == "no permission":
+            return (
+                f"fn or op has no permission to {look if look in _ACCESS.values() else 'look at'} {theirs!r} on this "
+                f"node, although the caller has. Workers run under the node's account, {account_name(os.geteuid())}. "
+                "Give that account the right, as through a group that you share, or use a folder that is open to it."
+            )
         return self._describe(theirs, how)
 
     def _how_it_differs(
@@ -310,7 +317,7 @@ class Looks:
         return whole, is_beneath and self._folder != "/"  # A container's working folder often is that.
 
     def _describe(self, path: str, how: str) -> str:
-        cause = "lacks" if missing_folder else "has other files or rights in"
+        cause = "lacks" if missing_folder else "has other files in"
         return (
             f"fn or op looked at {path!r}, which {how}: it {cause} the caller's working folder, {self._folder}. "
             "Run from a folder that the nodes share, or pass what the files hold."
