@@ -1,7 +1,5 @@
 """A key that keeps its hash in a field is found in every process, although their strings have other hashes."""
 
-import sys
-
 import pytest
 from program_tables import Program, table
 
@@ -46,7 +44,6 @@ CLASSES = {
         "self._hash = None", "self._hash = self._hash or hash((self.station, self.gain)); return self._hash"
     ),
     "in a cached property": channel(members="_hash = functools.cached_property(lambda self: hash(self.station))"),
-    "of numbers": channel("self._hash = hash((gain, 0.5, 7)); self.station = 0"),
     "that is a long number of its own": channel("self.number = 2**60 + gain", "return hash(self.number)"),
     "in a frozen dataclass": """
 @dataclasses.dataclass(frozen=True)
@@ -64,14 +61,7 @@ class Channel:
     "of numbers and its class's tag": channel(
         "self.station = 0; self._hash = hash((gain, self.TAG))", members="TAG = 'channel'"
     ),
-    "of numbers, beside other texts": channel(
-        "assert gain < 9, 'gain'; self._hash = hash((gain, 7)); self.station = 0"
-    ),
-    "of some numbers, beside a name": channel("self._hash = hash((round(gain, ndigits=3), 7))"),
-    "of some numbers, by a method": channel(
-        "self.note = None; self._hash = hash(self.key())", members="def key(self): return round(self.gain), 7"
-    ),
-    "of some numbers, by a variable": channel("key = (round(gain), 7); self._hash = hash(key)"),
+    "of numbers, beside a text": channel("self._hash = hash((gain,))"),
     "that is only a field's name": channel(
         "self.hash, self.size = 'c0ffee', 5 * 10**9", "return hash((self.station, self.size))"
     ),
@@ -111,21 +101,6 @@ def test_a_key_that_keeps_its_hash_is_found(check, program):
 
 @table(
     {
-        "nodes that know their parents and children": """
-            class Node:
-                def __init__(self, name, parent=None):
-                    self.name, self.parent, self.children = name, parent, []
-                    self._hash = hash((name, parent))
-                    if parent:
-                        parent.children.append(self)
-                def __hash__(self):
-                    return self._hash
-                def __eq__(self, other):
-                    return (self.name, self.parent) == (other.name, other.parent)
-            line = Node("line", Node("survey"))
-            items = [Node(f"shot {shot}", line) for shot in range(COUNT)]
-            fn = lambda node: [node in {Node("shot 1", Node("line", Node("survey")))}]
-        """,
         "objects that equal only themselves": """
             class Station:
                 def __init__(self, name):
@@ -142,7 +117,29 @@ def test_other_keys_that_keep_their_hashes(check, program):
     check.same(program)
 
 
-@pytest.mark.skipif(not sys.flags.hash_randomization, reason="workers have this process's hash seed")
+@table(
+    {
+        "nodes that know their parents and children": """
+            class Node:
+                def __init__(self, name, parent=None):
+                    self.name, self.parent, self.children = name, parent, []
+                    self._hash = hash((name, parent))
+                    if parent:
+                        parent.children.append(self)
+                def __hash__(self):
+                    return self._hash
+                def __eq__(self, other):
+                    return (self.name, self.parent) == (other.name, other.parent)
+            line = Node("line", Node("survey"))
+            items = [Node(f"shot {shot}", line) for shot in range(COUNT)]
+            fn = lambda node: [node in {Node("shot 1", Node("line", Node("survey")))}]
+        """,
+    }
+)
+def test_one_whose_hash_leads_back_to_it_is_refused(check, program):
+    check.refused(program, treefold.NotSerializable, "a Node keeps its hash in a field")
+
+
 @pytest.mark.parametrize(
     "text",
     [
@@ -155,6 +152,8 @@ def test_other_keys_that_keep_their_hashes(check, program):
         channel("self.station = 0; self._hash = hash((type(self), gain + 1))"),
         channel("self.station, self.depth = 0, math.nan; self._hash = hash((self.depth, gain + 1))"),
         channel("name = station; self._hash = hash((gain + 1, name))"),
+        channel("self.station = None; self._hash = hash((self.station, gain + 1))"),
+        channel("self._hash = hash((round(gain, ndigits=3), 7))"),
     ],
     ids=[
         "a method's result",
@@ -166,14 +165,10 @@ def test_other_keys_that_keep_their_hashes(check, program):
         "its class",
         "a NaN",
         "a parameter by another name",
+        "None",
+        "numbers that are no fields",
     ],
 )
 def test_one_whose_hash_cannot_be_worked_out_again_is_refused(check, text):
     program = Program(text + LOOKING_UP)
     check.refused(program, treefold.NotSerializable, "a Channel keeps its hash in a field")
-
-
-def test_one_that_hashes_none_is_found_or_refused(check):
-    """Before Python 3.12, the hash of None is its address."""
-    text = channel("self.station = None; self._hash = hash((self.station, gain + 1))")
-    check.same(Program(text + LOOKING_UP), unless=treefold.NotSerializable)

@@ -94,21 +94,16 @@ MEMBERS = {
         """,
         "fn = lambda i: [physics.Run(name='a').gain, physics.Shot('x').axis]\nfn(0)",
     ),
-    "limits that differ by order or time": program(
+    "options that have grown since the import": program(
         """
-        # needs: pydantic attrs
-        import attrs, datetime, pydantic, random
-        KINDS, AXES = "|".join(random.Random().sample("abcdefghijkl", 12)), ["x"]
-        class Run(pydantic.BaseModel):
-            kind: str = pydantic.Field(pattern=f"^(?:{KINDS})$")
-            fired: datetime.datetime = pydantic.Field(le=datetime.datetime.now())
+        # needs: attrs
+        import attrs
+        AXES = ["x"]
         @attrs.define
         class Shot:
-            kind: str = attrs.field(validator=attrs.validators.matches_re(KINDS))
             axis: str = attrs.field(validator=attrs.validators.in_(AXES))
         """,
-        "physics.AXES.append('z')\n"
-        "fn = lambda i: [physics.Run(kind='a', fired='2020-01-01T00:00').kind, physics.Shot('b', 'x').kind]",
+        "physics.AXES.append('z')\nfn = lambda i: [physics.Shot('x').axis]",
     ),
     "default of a pydantic model": program(
         """
@@ -306,6 +301,18 @@ def test_a_modules_class_is_as_the_caller_has_it(check, program):
 )
 def test_a_class_that_the_import_makes_otherwise_is_refused(check, program, word):
     refused_in_a_script(check, program, f"`physics.Solver` has other .*{word}")
+
+
+@table(
+    {
+        "time": program(
+            f"import time\n{MODEL}    begun: float = pydantic.Field(0, le=time.time())",
+            "fn = lambda i: physics.Solver().begun",
+        )
+    }
+)
+def test_a_limit_from_the_clock_is_refused(check, program):
+    check.refused(program, treefold.NotSerializable, "has other limits for `begun`")
 
 
 @table(HOOKS)

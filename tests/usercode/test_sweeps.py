@@ -1,4 +1,4 @@
-"""A sweep of submitted jobs is refused only if a job's last step reads what was swept."""
+"""A sweep of submitted jobs is refused only if a job's last step reads a global that was swept."""
 
 import importlib
 import operator
@@ -29,8 +29,8 @@ MODEL = """
     ("factor", "is_refused"),
     [
         ("1", False),
-        ("options.fixed", False),
-        ("table['fixed']", False),
+        ("options.fixed", True),
+        ("table['fixed']", True),
         ("(options.swept + 1)", True),
         ("(table['swept'] + 1)", True),
         ("(vars(options)['swept'] + 1)", True),

@@ -1,13 +1,11 @@
 """The user's globals and class attributes as they were at `submit`, whose caller goes on and may change them."""
 
-import argparse
 import contextlib
 import functools
 import re
 import sys
 import types
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from itertools import islice
 from typing import Any
 
 from treefold._errors import InputChanged
@@ -22,9 +20,8 @@ from treefold._pack.packages import SCRIPT, is_library_module, is_user_module
 from treefold._pack.pickling import DeferredCall
 from treefold._pack.reach import Owner, Reach, label
 from treefold._pack.snapshot import Frozen, Snapshot
-from treefold._pack.variables import is_plain_user_class
 from treefold._python.containers import attributes as attributes_of
-from treefold._python.mentions import mentions, names_in, parts_read
+from treefold._python.mentions import mentions, names_in
 from treefold._python.objects import is_immutable, is_larger, referents, walk
 
 LARGEST_UNNAMED_BYTES = 4 * LARGE_BYTES
@@ -50,7 +47,6 @@ class GlobalsAtSubmit:
         self._copies: dict[tuple[Owner, str], Frozen | DeferredCall] = {}
         self._digests: dict[tuple[Owner, str], bytes] = {}
         self._entries: dict[Any, Frozen | DeferredCall] = {}
-        self._part_digests: dict[tuple[Owner, str], dict[str, bytes]] = {}
         self._lent: dict[tuple[Owner, str], Frozen] = {}
         """Unchanged ones that have been given as themselves, so that they are still what other objects hold."""
         spaces = own_spaces() | {space: held for space, held in reach.spaces.items() if not is_library_module(space)}
@@ -90,9 +86,7 @@ class GlobalsAtSubmit:
             if str(name).startswith("__") or not _may_change(value := self._bound[owner].get(name)):
                 continue
             if (key := (owner, name)) in self._sent:
-                if is_small := not is_larger(value, LARGEST_UNNAMED_BYTES):
-                    self._part_digests[key] = {step: self._digest(part) for step, part in _parts_of(value).items()}
-                if is_small or key in self._of_op():
+                if not is_larger(value, LARGEST_UNNAMED_BYTES) or key in self._of_op():
                     self._digests[key] = self._digest(value)
             elif is_larger(value, LARGEST_UNNAMED_BYTES):
                 self._copies[key] = left_out(owner, name, value)
@@ -156,15 +150,8 @@ class GlobalsAtSubmit:
             live = vars(owner) if isinstance(owner, type) else self._spaces[owner]
             names = attributes & bound.keys() if owner in owners else set()
             if live is namespace:
-                names |= {name for name in facts.globals if not self._reads_only_the_same(code, owner, name, live)}
+                names |= {*facts.globals}
             yield from ((owner, name) for name in names if self._differs(owner, name, live.get(name, _ABSENT)))
-
-    def _reads_only_the_same(self, code: types.CodeType, owner: Owner, name: str, live: dict[str, Any]) -> bool:
-        """A sweep may change one field of an object of options, and the code read another."""
-        if not ((then := self._part_digests.get((owner, name))) and (read := parts_read(code, name))):
-            return False
-        now = _parts_of(live.get(name))
-        return all(part in then and part in now and self._digest(now[part]) == then[part] for part in read)
 
     def _differs(self, owner: Owner, name: str, now: Any) -> bool:
         key, then = (owner, name), self._bound[owner].get(name, _ABSENT)
@@ -190,19 +177,6 @@ class _View(Mapping[str, Any]):
 
     def __len__(self) -> int:
         return len(self._names)
-
-
-def _parts_of(value: Any) -> dict[str, Any]:
-    """Of a small dict or plain object, named as by `parts_read`."""
-    kind: Any = type(value)
-    if kind is dict:
-        parts = {f"[{key}": part for key, part in islice(value.items(), _MOST_LOOKED_AT) if type(key) is str}
-    elif kind in (types.SimpleNamespace, argparse.Namespace) or is_plain_user_class(kind):
-        own = islice(attributes_of(value).items(), _MOST_LOOKED_AT)
-        parts = {f".{name}": part for name, part in own if not isinstance(getattr(kind, name, None), property)}
-    else:
-        parts = {}
-    return parts
 
 
 def _may_change(value: Any) -> bool:

@@ -22,7 +22,7 @@ from treefold._call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_
 from treefold._call.restoring import Saved, is_drawn_from, restore
 from treefold._call.surroundings import PICKLING_COST, MappedWhileDrawn, Surroundings
 from treefold._errors import InputChanged, InputTooLarge, JobError, JobTimeout
-from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
+from treefold._pack.arrays import LARGE_BYTES, large_read_only_map
 from treefold._pack.pickling import is_library_function
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._pack.variables import is_a_generator
@@ -31,7 +31,7 @@ from treefold._python.iterators import STORED, code_of, names_in, runs_no_code
 from treefold._python.objects import ATOMS, CONSTANTS, is_immutable, is_larger, referents, walk
 from treefold._python.references import other_references
 from treefold._values.arrays import Array, bases_of
-from treefold._values.forms import ArrayForm
+from treefold._values.forms import ArrayForm, view_key
 from treefold._values.ownership import holds_only_private_parts
 
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
@@ -133,7 +133,7 @@ class _Spool:
         last, digest = self._version_of(array), digest_of(array)
         if last is None or last.digest != digest:
             *_, owner = (each for each in bases_of(array) if isinstance(each, np.ndarray))
-            self._versions[_key(array)] = _Version(digest, weakref.ref(owner))
+            self._versions[view_key(array)] = _Version(digest, weakref.ref(owner))
         else:
             last.reread_bytes = _within_limit(last.reread_bytes + array.nbytes)
         return digest
@@ -142,7 +142,7 @@ class _Spool:
         """Once the iterator has ended nothing changes, so an array that many items hold is read once."""
         if array.nbytes < LARGE_BYTES:
             return digest_of(array)
-        if (known := self._final.get(key := _key(array))) is None or known[0]() is None:
+        if (known := self._final.get(key := view_key(array))) is None or known[0]() is None:
             known = self._final[key] = weakref.ref(array), digest_of(array)
         return known[1]
 
@@ -163,12 +163,12 @@ class _Spool:
 
     def forget(self, array: Array) -> int:
         """Drop the weak references to an array, which would count as holders. It gives the array's size."""
-        if version := self._versions.pop(_key(array), None):
+        if version := self._versions.pop(view_key(array), None):
             version.owner = version.live = lambda: None
         return array.nbytes
 
     def _version_of(self, array: Array) -> _Version | None:
-        version = self._versions.get(_key(array))
+        version = self._versions.get(view_key(array))
         return version if version and version.owner() is not None else None
 
     def _unless_unchanged(self, version: _Version, fetch: Callable[[], Array]) -> Array:
@@ -185,10 +185,6 @@ class _Spool:
         if zlib.crc32(memory.data) != checksum:  # Pages whose write-back has failed read as zeros.
             raise JobError("the disk of the caller's $TMPDIR gave back other bytes than an item had")
         return form.over(memory)
-
-
-def _key(array: Array) -> object:
-    return extent_of(array), array.shape, array.strides, array.dtype
 
 
 def _within_limit(reread_bytes: int) -> int:

@@ -101,7 +101,7 @@ class ItemPages:
     def __init__(
         self, items: Sequence[Any], shipment: Shipment, common: list[Any], workers: int, memory: int, snapshot: bool
     ) -> None:
-        self._items, self._shipment, self._common, self._snapshot = items, shipment, common, snapshot
+        self._items, self._shipment, self._snapshot = items, shipment, snapshot
         self._memory, self._workers = memory, max(workers, 1)
         self.parts: list[CodePart] = []
         """What the job's own pickle must be followed by, for the items' sake."""

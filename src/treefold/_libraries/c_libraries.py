@@ -12,9 +12,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from blake3 import blake3
 
-from treefold._libraries.open_files import mappings
 from treefold._libraries.row import InstancesOf, Recipe
 from treefold._system.file_stamps import times_at
+from treefold._system.memory_maps import memory_maps
 
 _RTLD_DI_LINKMAP, _PT_LOAD, _PT_GNU_RELRO, _PF_W = 2, 1, 0x6474E552, 2
 _PYTHONS_OWN = re.compile(r"(.*/lib[cm][.-][^/]*)?")
@@ -91,7 +91,7 @@ def _place_of(library: Any) -> tuple[str, int]:
     """Its file as it is named now, which is empty for the program itself, and where that is loaded."""
     link, loader = ctypes.POINTER(_LinkMap)(), ctypes.CDLL("libdl.so.2")
     loader.dlinfo(ctypes.c_void_p(library._handle), _RTLD_DI_LINKMAP, ctypes.byref(link))
-    path = next(path for start, stop, path in mappings() if start <= link.contents.inside < stop)
+    path = next(each.path for each in memory_maps() if link.contents.inside in each.addresses)
     return path if link.contents.name else "", link.contents.address
 
 
@@ -113,7 +113,8 @@ def _state_of(path: str, address: int) -> bytes:
         offset, size, count = struct.unpack("=32xQ14xHH", file.read(58))
         segments = [*struct.iter_unpack("=II8xQ16xQ8x", os.pread(file.fileno(), size * count, offset))]
     fixed_until = max((start + nbytes for kind, _, start, nbytes in segments if kind == _PT_GNU_RELRO), default=0)
-    edges, hasher = np.array([edge for each in mappings() for edge in each[:2]], np.uint64), blake3()
+    ends = [(each.addresses.start, each.addresses.stop) for each in memory_maps()]
+    edges, hasher = np.array(ends, np.uint64).ravel(), blake3()
     for kind, flags, start, nbytes in segments:
         stop = -(-(start + nbytes) // 8) * 8 if kind == _PT_LOAD and flags & _PF_W else 0
         for at in range(max(start, fixed_until) // 8 * 8, stop, _STEP_BYTES):

@@ -6,7 +6,7 @@ import os
 import re
 import struct
 
-from treefold._libraries.open_files import mappings
+from treefold._system.memory_maps import memory_maps
 
 _RUNTIME = re.compile(r".*/libgfortran[^/]*\.so\.5(\.\d+)*")
 """The layouts below are those of this version, which GCC has had since 8. A wheel may bring its own copy."""
@@ -17,7 +17,7 @@ _HAS_NUMBER, _HAS_FILE = 1 << 9, 1 << 14
 def runtimes() -> list[ctypes.CDLL]:
     """Those that are loaded."""
     found = []
-    for path in filter(_RUNTIME.fullmatch, {path for _, _, path in mappings()}):
+    for path in filter(_RUNTIME.fullmatch, {each.path for each in memory_maps()}):
         with contextlib.suppress(OSError):
             runtime = ctypes.CDLL(path, os.RTLD_NOLOAD)
             found += [runtime] * (hasattr(runtime, "_gfortran_st_inquire") and hasattr(runtime, "_gfortran_st_flush"))

@@ -6,7 +6,6 @@ import importlib
 import operator
 import os
 import pickle
-import re
 import sys
 import weakref
 from pathlib import Path
@@ -16,6 +15,7 @@ import numpy as np
 
 from treefold._libraries.row import InstancesOf, OpenFile
 from treefold._system.file_stamps import stamp_of
+from treefold._system.memory_maps import memory_maps
 
 _WRITABLE = (
     "it is open for writing, and a worker's writes would not reach it. Open it read-only, and return the values."
@@ -172,7 +172,7 @@ def _identify(segy_files: list[Any]) -> None:
     naming = collections.defaultdict(list)
     for file in filter(_is_open, segy_files):
         naming[_segy_files[file][0] if file in _segy_files else os.path.realpath(file._filename)].append(file)
-    held = [path for _, _, path in mappings()] + [os.path.realpath(each) for each in Path("/proc/self/fd").iterdir()]
+    held = [each.path for each in memory_maps()] + [os.path.realpath(each) for each in Path("/proc/self/fd").iterdir()]
     for path, files in naming.items():
         for file in files if held.count(path) >= len(files) else ():
             _segy_files.setdefault(file, (path, os.stat(path)))
@@ -186,9 +186,3 @@ def _is_open(file: Any) -> bool:
 
 def _open_segy(path: str, module: str, endian: str) -> Any:
     return importlib.import_module(module).open(path, ignore_geometry=True, endian=endian).xfd
-
-
-def mappings() -> list[tuple[int, int, str]]:
-    """The start, stop and file of each of this process's. A file that is removed or replaced gets " (deleted)"."""
-    lines = re.findall(rb"^(\w+)-(\w+) (?:\S+ +){4}(.*)", Path("/proc/self/maps").read_bytes(), re.MULTILINE)
-    return [(int(start, 16), int(stop, 16), os.fsdecode(path)) for start, stop, path in lines]

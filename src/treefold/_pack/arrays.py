@@ -11,7 +11,6 @@ import re
 import weakref
 from collections.abc import Callable, Sequence
 from operator import attrgetter
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,6 +20,7 @@ from treefold._native.kernels import describe
 from treefold._pack.buffers import Buffer, Gapped, concatenated, memory_of
 from treefold._pack.footprints import Footprint, byte_at, have_gaps
 from treefold._python.references import have_other_references
+from treefold._system.memory_maps import MemoryMap, memory_maps
 from treefold._values.arrays import ALIGNMENT, Array, Index, bases_of, owner_of
 from treefold._values.forms import ArrayForm
 from treefold._values.forms import extent_of as extent_of
@@ -32,7 +32,6 @@ _LARGE_MAP_BYTES = 16 << 20
 MOST_KEPT_BYTES = 8 << 20
 """Of the arrays that one cache or kernel reads."""
 _C_CONTIGUOUS, _OWNS_DATA, _WRITABLE = 0x1, 0x4, 0x400
-_SHARED_WITH_A_FILE = re.compile(rb"^(\w+)-(\w+) rw.s \w+ \S+ \d+ +(?!/dev/zero )(/.*)", re.MULTILINE)
 _have_files = weakref.WeakKeyDictionary[mmap.mmap, bool]()
 _ROW = np.dtype(
     [(name, np.int64) for name in ("low", "high", "number", "offset", "home", "home_offset", "home_bytes", "cost")]
@@ -49,14 +48,14 @@ class WritableMaps:
     """This process's writable maps of files, as they are when it is first asked."""
 
     @functools.cached_property
-    def _lines(self) -> list[tuple[range, bytes]]:
-        lines = _SHARED_WITH_A_FILE.findall(Path("/proc/self/maps").read_bytes())
-        return [(range(int(start, 16), int(stop, 16)), path) for start, stop, path in lines]
+    def _maps(self) -> list[MemoryMap]:
+        of_files = (each for each in memory_maps(only_shared=True) if re.match("/(?!dev/zero )", each.path))
+        return [each for each in of_files if each.is_writable]
 
     @functools.cached_property
     def _named(self) -> list[range]:
         """A library's map of a deleted file is only memory that it shares with other processes."""
-        return [addresses for addresses, path in self._lines if not path.endswith(b" (deleted)")]
+        return [each.addresses for each in self._maps if not each.path.endswith(" (deleted)")]
 
     def hold(self, array: Array) -> bool:
         """Whether writing to it changes a file. A large result, for one, lies in a map that has none."""
@@ -67,7 +66,7 @@ class WritableMaps:
         if not isinstance(owner, mmap.mmap):  # A tensor, for one, hides what it lies in.
             return any(extent_of(whole)[0] in addresses for addresses in self._named)
         if owner not in _have_files:
-            _have_files[owner] = any(extent_of(whole)[0] in addresses for addresses, _ in self._lines)
+            _have_files[owner] = any(extent_of(whole)[0] in each.addresses for each in self._maps)
         return _have_files[owner]
 
 

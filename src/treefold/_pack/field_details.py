@@ -2,10 +2,8 @@
 
 import copy
 import dataclasses
-import datetime
 import enum
 import re
-import time
 import types
 import typing
 from typing import Any
@@ -17,13 +15,10 @@ from treefold._pack.model_defaults import is_plain
 from treefold._pack.packages import top_of
 from treefold._python.containers import attributes
 from treefold._python.objects import ATOMS
-from treefold._system.environment import STARTED_AT_NS
 
 _Details = dict[str, tuple[list[Any], dict[Any, Any]]]
 """By field: its default in a list, if that travels, and the entries of its metadata that do."""
 _DEEPEST = 12
-_IN_A_GROUP = re.compile(r"(\((?:\?:|\?P<\w+>)?|^)((?:\\.|[^()\\])+)(?=\)|$)")
-"""In a pattern: an opening bracket and all that it holds, if that has no group of its own."""
 
 
 def details_of(kind: type) -> _Details:
@@ -71,27 +66,12 @@ def limits_of(kind: type) -> dict[str, str]:
 
 def _limits_in(rule: Any, label: str = "", depth: int = 0) -> set[str]:
     """A set, since `typing` gives `Literal[1, 2]` for `Literal[2, 1]` if it has seen that first."""
-    if type(rule) in ATOMS or type(rule) is re.Pattern:
-        return {label + _text_of(rule, label)}
+    if type(rule) in ATOMS:
+        return {label + repr(rule)}
+    if type(rule) is re.Pattern:  # Its `repr` is cut short.
+        return {f"{label}{rule.pattern!r} with flags {rule.flags}"}
     parts = _parts_of(rule) if depth < _DEEPEST else []
     return {limit for name, part in parts for limit in _limits_in(part, name or label, depth + 1)}
-
-
-def _text_of(limit: Any, label: str) -> str:
-    """Each import has its own time, and its own order for alternatives that it joins from a set."""
-    if type(limit) is re.Pattern:
-        return f"{_text_of(limit.pattern, 'pattern=')} with flags {limit.flags}"
-    if type(limit) is str and label == "pattern=":
-        limit = _IN_A_GROUP.sub(lambda group: group[1] + "|".join(sorted(re.split(r"(?<!\\)\|", group[2]))), limit)
-    return "the time of the import" if type(limit) is datetime.datetime and _is_from_the_clock(limit) else repr(limit)
-
-
-def _is_from_the_clock(limit: datetime.datetime) -> bool:
-    """As `now` or `utcnow` gave it in this process. A time that was typed has whole seconds."""
-    if not (limit.microsecond and datetime.MINYEAR < limit.year < datetime.MAXYEAR):
-        return False
-    readings = limit, limit.replace(tzinfo=limit.tzinfo or datetime.UTC)
-    return any(STARTED_AT_NS / 1e9 - 1 <= each.timestamp() <= time.time() + 1 for each in readings)
 
 
 def _parts_of(rule: Any) -> list[tuple[str, Any]]:

@@ -7,6 +7,7 @@ import contextlib
 import functools
 import inspect
 import itertools
+import numbers
 import operator
 import types
 import weakref
@@ -18,9 +19,8 @@ import numpy as np
 from treefold._errors import NotSerializable
 from treefold._pack.packages import is_library_module
 from treefold._python.containers import attributes
-from treefold._python.hashed_values import CONTENT, Hashed, find_hashed, unsteady_parts
 from treefold._python.mentions import Mentions, arguments_of, mentions
-from treefold._python.objects import CONSTANTS, compares_by_identity, walk
+from treefold._python.objects import compares_by_identity, walk
 from treefold._python.reductions import reduction_of
 
 _LEAST_HASH = 1 << 32  # A smaller number is no hash of a string.
@@ -32,7 +32,6 @@ _Recipe = tuple[_Combine, tuple[int, ...]]
 
 _fields = weakref.WeakKeyDictionary[type, frozenset[str]]()
 _tags = weakref.WeakKeyDictionary[type, list[str]]()
-_hashed = weakref.WeakKeyDictionary[type, Hashed]()
 _last_recipes = weakref.WeakKeyDictionary[type, _Recipe]()
 
 
@@ -104,12 +103,6 @@ def _find_tags(kind: Any) -> list[str]:
     return [*dict.fromkeys(part for part in parts if type(part) is str)]
 
 
-def _hashed_by(kind: Any) -> Hashed:
-    if kind not in _hashed:
-        _hashed[kind] = find_hashed(kind, _keepers(kind), dict(_methods(kind)))
-    return _hashed[kind]
-
-
 def _may_hash_as_it_loads(kind: Any) -> bool:
     """Not if its `__setstate__` is a dataclass's, or only fills its `__dict__`."""
     if (restore := getattr(kind, "__setstate__", None)) is None:
@@ -157,7 +150,7 @@ def recipes_to_save(obj: Any) -> dict[str, tuple[str, tuple[int, ...]]]:
         kept = _Hash(obj, number)
         if (recipe := kept.recipe()) is None:
             found |= {name: (show.__name__, ())} if (show := kept.showing()) else {}
-        elif [*unsteady_parts(kept.terms_of(recipe))]:
+        elif not _hashes_alike_everywhere(kept.terms_of(recipe)):
             found[name] = next(how for how, combine in _COMBINES.items() if combine is recipe[0]), recipe[1]
     return found
 
@@ -185,7 +178,7 @@ class _Hash:
     def __init__(self, obj: Any, number: int) -> None:
         self._obj, self._number, kept = obj, number, _kept_in(obj)
         self._fields = {name: value for name, value in attributes(obj).items() if name not in kept}
-        self._fields.update((CONTENT, base(obj)) for base in (dict, tuple, list, frozenset) if isinstance(obj, base))
+        self._fields.update(("", base(obj)) for base in (dict, tuple, list, frozenset) if isinstance(obj, base))
 
     def recipe(self) -> _Recipe | None:
         kind, terms = type(self._obj), self._terms
@@ -217,36 +210,23 @@ class _Hash:
 
     def __reduce__(self) -> Any:
         obj, kind = self._obj, type(self._obj)
-        if (recipe := self.recipe()) is not None:
-            combine, used = recipe[0], self.terms_of(recipe)
-            if not _leads_to(obj, used) or not _leads_to(obj, used := _with_stand_ins(used)):
-                return combine, (used,)
+        # A term that leads back to the object, as a node's parent does, would be half built when it is hashed.
+        if (recipe := self.recipe()) and not _leads_to(obj, terms := self.terms_of(recipe)):
+            return recipe[0], (terms,)
         if show := self.showing():
             return hash, (show(obj),)
-        if _may_hash_as_it_loads(kind) or not (samples := _hashed_by(kind).unsteady(kind, self._fields)):
-            return int, (self._number,)
-        return _if_hashed_alike, (self._number, samples, hash(samples), kind.__qualname__)
+        return (int, (self._number,)) if _may_hash_as_it_loads(kind) else (_refuse, (kind.__qualname__,))
 
 
-class _StandIn:
-    """It has the hash of an object that may be half built when that is needed, as a node's parent is."""
-
-    def __init__(self, number: Any) -> None:
-        self._number = number
-
-    def __hash__(self) -> int:
-        return int(self._number)
-
-
-def _with_stand_ins(term: Any) -> Any:
-    if type(term) is tuple:
-        return tuple(map(_with_stand_ins, term))
-    is_kept = not compares_by_identity(term) and (kept := _kept_in(term)) and hash(term) in kept.values()
-    return _StandIn(_Hash(term, hash(term))) if is_kept else term
+def _hashes_alike_everywhere(term: Any) -> bool:
+    """A NaN's hash is its address, as `None`'s was before Python 3.12."""
+    if isinstance(term, tuple | frozenset):
+        return all(map(_hashes_alike_everywhere, term))
+    return isinstance(term, numbers.Number) and term == term
 
 
 def _leads_to(obj: Any, terms: Any) -> bool:
-    return any(part is obj for part in walk([terms], ends=(*CONSTANTS, _StandIn), most=_MOST_WALKED))
+    return any(part is obj for part in walk([terms], most=_MOST_WALKED))
 
 
 def _hashable_forms(value: Any) -> Iterator[Any]:
@@ -284,11 +264,9 @@ _COMBINES: dict[str, _Combine] = {"one": _of_the_first, "tuple": hash, "xor": _o
 _SHOWS: dict[str, Callable[[Any], str]] = {"repr": repr, "str": str}
 
 
-def _if_hashed_alike(number: int, samples: tuple[Any, ...], their_hash: int, kind: str) -> int:
-    if hash(samples) != their_hash:
-        raise NotSerializable(
-            f"a {kind} keeps its hash in a field, and strings, classes, None and NaN have other hashes in each "
-            "process, so it would not be found as a key. Work the hash out in __hash__ each time, or give the class a "
-            "__reduce__ that calls its constructor."
-        )
-    return number
+def _refuse(kind: str) -> int:
+    raise NotSerializable(
+        f"a {kind} keeps its hash in a field, and strings, classes, None and NaN have other hashes in each "
+        "process, so it might not be found as a key. Work the hash out in __hash__ each time, or give the class a "
+        "__reduce__ that calls its constructor."
+    )

@@ -3,12 +3,10 @@
 import contextlib
 import mmap
 import os
-import re
 import secrets
 import time
 from collections.abc import Callable
-from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from blake3 import blake3
@@ -18,22 +16,11 @@ from treefold._pack.arrays import extent_of, large_read_only_map
 from treefold._pack.file_versions import FileVersions
 from treefold._pack.pickling import DeferredCall, receive
 from treefold._system.file_stamps import is_in_memory, opened, stamp_of, with_any_ctime
+from treefold._system.memory_maps import MemoryMap, memory_maps
 from treefold._values.arrays import Array
 
-_SHARED_READ_ONLY = re.compile(rb"^(\w+)-(\w+) r--s (\w+) (\S+) (\d+) +(.*)", re.MULTILINE)
 _CLOCK_TICK_S = 0.02
 """A file's times are this coarse, so a write that follows another more closely leaves the stamp as it was."""
-
-
-class _Line(NamedTuple):
-    """What /proc/self/maps says of a shared, read-only map."""
-
-    offset: int
-    device: bytes
-    inode: bytes
-    """On some file systems these two are not what `stat` gives."""
-    path: bytes
-    is_also_writable: bool
 
 
 class MappedFiles:
@@ -83,27 +70,27 @@ class MappedFiles:
         return self._by_address[address][0]
 
     def _prove(self, whole: mmap.mmap, *, is_too_large: bool) -> tuple[DeferredCall, int] | None:
-        line = _line_of(whole)
+        path = os.fsencode((line := _line_of(whole)).path)
         # A submitted job's caller goes on, and a write through another map need not change the stamp.
-        if line.device in self._unshared_devices or (self._is_submitted and line.is_also_writable):
+        if line.device in self._unshared_devices or (self._is_submitted and _is_also_writable(line)):
             return None
-        with opened(line.path) as descriptor, mmap.mmap(descriptor, 1, access=mmap.ACCESS_READ) as again:
-            if _line_of(again)[1:3] != line[1:3]:  # Another file has taken its place.
+        with opened(path) as descriptor, mmap.mmap(descriptor, 1, access=mmap.ACCESS_READ) as again:
+            if _file_of(_line_of(again)) != _file_of(line):  # Another file has taken its place.
                 return None
             is_written = watch_writes(descriptor, whole)
             stamp = stamp_of(status := os.fstat(descriptor))
         tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds.
         time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
-        stamps = self._stamps_on_nodes(line.path)
+        stamps = self._stamps_on_nodes(path)
         # If no node answers and a copy would fit on none, the proof is left to the workers, which repeat it anyway.
         if stamps != {stamp} and (stamps or not is_too_large):
             self._unshared_devices.add(line.device)
             return None
-        if line.path not in self._versions.stamps:
-            self._versions.add(line.path, stamp, status.st_size)
-        self._by_address[address := _address(whole)] = whole, line.path
+        if path not in self._versions.stamps:
+            self._versions.add(path, stamp, status.st_size)
+        self._by_address[address := _address(whole)] = whole, path
         self._watches[address] = is_written
-        return DeferredCall(map_again, line.path, stamp, line.offset, len(whole), address), address
+        return DeferredCall(map_again, path, stamp, line.offset, len(whole), address), address
 
 
 def watch_writes(descriptor: int, whole: mmap.mmap) -> Callable[[], bool]:
@@ -142,17 +129,23 @@ def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -
 def place_in_its_file(whole: mmap.mmap) -> tuple[bytes, int]:
     """The file's path, and the address at which its first byte would be mapped."""
     line = _line_of(whole)
-    return line.path, _address(whole) - line.offset
+    return os.fsencode(line.path), _address(whole) - line.offset
 
 
 def _address(whole: Any) -> int:
     return extent_of(np.frombuffer(whole, np.uint8))[0]
 
 
-def _line_of(whole: mmap.mmap) -> _Line:
-    text, address = Path("/proc/self/maps").read_bytes(), _address(whole)
-    for start, stop, offset, device, inode, path in _SHARED_READ_ONLY.findall(text):
-        if int(start, 16) <= address < int(stop, 16):
-            is_also_writable = bool(re.search(rb" rw-s \w+ %s %s " % (device, inode), text))
-            return _Line(int(offset, 16) + address - int(start, 16), device, inode, path, is_also_writable)
+def _line_of(whole: mmap.mmap) -> MemoryMap:
+    for each in memory_maps(only_shared=True):
+        if _address(whole) in each.addresses and not each.is_writable:
+            return each
     raise ValueError("a private map need not hold what its file does")
+
+
+def _file_of(line: MemoryMap) -> tuple[bytes, bytes]:
+    return line.device, line.inode
+
+
+def _is_also_writable(line: MemoryMap) -> bool:
+    return any(each.is_writable and _file_of(each) == _file_of(line) for each in memory_maps(only_shared=True))

@@ -92,7 +92,8 @@ def check_shape(kind: type, left: Collection[str], callers: dict[str, str]) -> N
             raise NotSerializable(
                 f"the class `{kind.__module__}.{kind.__qualname__}` has other {_WORDS.get(part, part)} in a worker's "
                 f"import, {here[:200]}, than in the caller, {callers[part][:200]}. If its file was edited, reload the "
-                "module. If it depends on what was set before the import, build it in a function."
+                "module. If it depends on the time, a set's order or what was set before the import, build it in a "
+                "function."
             )
 
 

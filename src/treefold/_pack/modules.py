@@ -16,9 +16,9 @@ from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
-from treefold._libraries.open_files import mappings
 from treefold._pack.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
 from treefold._python.mentions import all_code, mentions
+from treefold._system.memory_maps import memory_maps
 from treefold._system.waiting import renew_after_fork
 
 
@@ -199,7 +199,9 @@ def _read(name: str, spec: ModuleSpec) -> _Entry:
         if path and file.is_compiled and re.search(rb"\$\{?ORIGIN", file.content):
             file = file._replace(libraries=_libraries_beside(path))
         if path and file.is_compiled and file.is_loaded:  # A reload does not load a new build.
-            file = file._replace(is_edited=f"{os.path.realpath(path)} (deleted)" in {each[2] for each in mappings()})
+            file = file._replace(
+                is_edited=f"{os.path.realpath(path)} (deleted)" in {each.path for each in memory_maps()}
+            )
         if path and not file.is_compiled:
             code = compile(file.content, path, "exec", dont_inherit=True)
             imports, defined = mentions(code, False).absolute_imports(spec.parent), set(all_code(code))

@@ -6,14 +6,15 @@ import inspect
 import itertools
 import re
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
-from treefold._python.finalizers import is_users_function
 from treefold._python.mentions import all_code, mentions
 from treefold._python.objects import compares_by_identity, is_immutable, reachable, referents, walk
+from treefold._python.reached import reached_from
+from treefold._python.users_code import is_users_function
 
 _LOOK_UPS = frozenset(
     {"id", "hash", "set", "frozenset", "dict", "fromkeys", "Counter", "defaultdict", "unique", "groupby", "countOf"}
@@ -31,34 +32,12 @@ def may_compare_objects(roots: list[Any], fields: set[str]) -> bool:
 
     A step like `a.grid.dx == b.grid.dx` does not count. `fields` gets its `dx`, for `hold_only_data`.
     """
-    names, members = set[str](), list[tuple[str, Any]]()
-
-    def parts_of(part: Any) -> Iterable[Any]:
-        if _is_the_users(part):
-            names.update((facts := mentions(part.__code__)).names | facts.strings)
-            held = referents(*part.__closure__ or ())
-            return [*map(part.__globals__.get, facts.globals), *held, *(part.__defaults__ or ())]
-        if type(part) is functools.partial:
-            return [part.func, *part.args, *part.keywords.values()]
-        if type(part) in (types.MethodType, staticmethod, classmethod, property):
-            return referents(part)
-        if issubclass(type(part), type | types.ModuleType):
-            owners = part.__mro__ if issubclass(type(part), type) else [part]
-            members.extend(each for owner in owners for each in [*vars(owner).items()])
-        return [type(part)] if type(part) is not type else []
-
-    seen: dict[int, Any] = {}
-    while new := {id(each): each for each in walk(roots, parts_of, ends=()) if id(each) not in seen}:
-        if any(_goes_by_identity(each, fields) for each in new.values()):
-            return True
-        seen |= new
-        roots = [each for name, each in members if id(each) not in seen and _may_be_used(name, each, names)]
-    return False
+    return any(_goes_by_identity(each, fields) for each in reached_from(roots, _OPERATOR.fullmatch)[1])
 
 
 def tables_named_by(function: Any) -> Iterator[tuple[str, Any]]:
     """The sets and dicts among the globals and the closure of a function of the user's."""
-    if _is_the_users(function):
+    if is_users_function(function):
         code = function.__code__
         named = {name: function.__globals__.get(name) for name in sorted(mentions(code).globals)}
         cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
@@ -66,21 +45,12 @@ def tables_named_by(function: Any) -> Iterator[tuple[str, Any]]:
         yield from ((name, each) for name, each in named.items() if issubclass(type(each), set | frozenset | dict))
 
 
-def _is_the_users(function: Any) -> bool:
-    return is_users_function(function) and not str(function.__module__).startswith("treefold.")
-
-
-def _may_be_used(name: str, member: Any, names: set[str]) -> bool:
-    is_special = bool(_OPERATOR.fullmatch(str(name))) and _is_the_users(member)
-    return is_special or (name in names and type(member) is not types.BuiltinFunctionType)
-
-
 def _goes_by_identity(part: Any, fields: set[str]) -> bool:
     if issubclass(type(part), dict):
         return any(map(compares_by_identity, walk([*itertools.islice(dict.keys(part), 1)])))
     if type(part) in (types.BuiltinFunctionType, types.MethodWrapperType):
         return part.__name__ in _LOOK_UPS - {"add"}
-    return _is_the_users(part) and any(_compares(each, fields) for each in all_code(part.__code__))
+    return is_users_function(part) and any(_compares(each, fields) for each in all_code(part.__code__))
 
 
 def hold_only_data(values: list[Any], fields: set[str]) -> bool:

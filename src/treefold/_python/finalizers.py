@@ -2,23 +2,13 @@
 
 import ctypes
 import gc
-import sysconfig
 import threading
-import types
 from typing import Any
 
-_STANDARD_LIBRARY = (sysconfig.get_path("stdlib"), "<frozen ")
+from treefold._python.users_code import is_users_function
+
 _lock = threading.RLock()
 _call_finalizer = ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyObject_CallFinalizer", ctypes.pythonapi))
-
-
-def is_users_function(function: Any) -> bool:
-    if type(function) is not types.FunctionType:
-        return False
-    file, home = function.__code__.co_filename, function.__globals__
-    if file.startswith("<") and dict.get(home, "__name__") != "__main__":  # A library may generate its code.
-        file = str(dict.get(home, "__file__"))
-    return not (file.startswith(_STANDARD_LIBRARY) or "site-packages" in file or "dist-packages" in file)
 
 
 def has_users_finalizer(kind: type) -> bool:

@@ -15,9 +15,10 @@ import numpy as np
 
 from treefold._libraries import table as libraries
 from treefold._python.containers import attributes
-from treefold._python.finalizers import has_users_finalizer, is_users_function, never_finalize
+from treefold._python.finalizers import has_users_finalizer, never_finalize
 from treefold._python.mentions import mentions
 from treefold._python.objects import HEAP_TYPE
+from treefold._python.users_code import is_users_function
 
 _ARRAY_HOOKS = ("__reduce__", "__reduce_ex__", "__setstate__")
 _PICKLING_HOOKS = (*_ARRAY_HOOKS, "__getstate__", "__getnewargs_ex__")

@@ -14,10 +14,10 @@ import numpy as np
 
 from treefold._libraries.cupy import is_cupy_array
 from treefold._libraries.torch import is_tensor
-from treefold._python.finalizers import is_users_function
 from treefold._python.mentions import mentions
 from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, is_immutable, is_larger, referents, walk
 from treefold._python.reductions import fill, reduction_of
+from treefold._python.users_code import is_users_function
 from treefold._values.views import Views
 
 _NEVER_COPIED = (*CONSTANTS, types.BuiltinFunctionType, types.CodeType, property, weakref.ref)

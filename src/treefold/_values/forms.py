@@ -21,6 +21,11 @@ def extent_of(array: Array) -> tuple[int, int, int]:
     return first - before, first - before + nbytes, first
 
 
+def view_key(array: Array) -> object:
+    """Equal for two arrays that show the same memory in the same way."""
+    return extent_of(array), array.shape, array.strides, array.dtype
+
+
 def _extent(shape: Index, strides: Index, itemsize: int) -> tuple[int, int]:
     """The first element's distance from the lowest address, and the bytes from there to the highest."""
     reaches = [(size - 1) * stride for size, stride in zip(shape, strides, strict=True)]

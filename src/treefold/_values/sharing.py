@@ -1,7 +1,6 @@
 """What one value holds in two places: an object, or the memory of arrays."""
 
 import functools
-import sys
 from typing import Any
 
 import numpy as np
@@ -9,6 +8,7 @@ from blake3 import blake3
 
 from treefold._libraries.torch import memory_of_tensor
 from treefold._python.objects import ATOMS, CONSTANTS, is_immutable, referents, shows_all_its_state
+from treefold._python.users_code import is_of_a_package
 from treefold._values.compare import digest
 from treefold._values.views import sharing_groups
 
@@ -88,5 +88,4 @@ def _met_twice(value: Any, widest: int) -> dict[int, Any]:
 @functools.lru_cache(maxsize=256)
 def _is_one_part(kind: type) -> bool:
     """A library's object is, since its methods know what it holds twice, as a graph does each edge."""
-    file = str(getattr(sys.modules.get(kind.__module__), "__file__", ""))
-    return ("/site-packages/" in file or "/dist-packages/" in file) and not issubclass(kind, _COLLECTIONS)
+    return is_of_a_package(kind) and not issubclass(kind, _COLLECTIONS)

@@ -8,7 +8,7 @@ import numpy as np
 
 from treefold._native.kernels import describe
 from treefold._values.arrays import Array
-from treefold._values.forms import extent_of
+from treefold._values.forms import extent_of, view_key
 
 _NEIGHBOURS = 64
 _MOST_WORK: Any = 10_000
@@ -29,7 +29,7 @@ class Views:
             if stop - start <= _MOST_SPARSENESS * sum(each.nbytes for each in group):
                 memory = np.zeros(stop - start, np.uint8)
                 for array, (_, _, first) in zip(group, extents, strict=True):
-                    self._places[_key(array)] = memory, first - start
+                    self._places[view_key(array)] = memory, first - start
                     self.copy_of(array)[...] = array
 
     def __bool__(self) -> bool:
@@ -37,15 +37,11 @@ class Views:
 
     def place_of(self, array: Array) -> tuple[Any, ...] | None:
         """The arguments from which `np.ndarray` makes its copy."""
-        place = self._places.get(_key(array)) if self._places else None
+        place = self._places.get(view_key(array)) if self._places else None
         return place and (array.shape, array.dtype, *place, array.strides)
 
     def copy_of(self, array: Array) -> Any:
         return (place := self.place_of(array)) and np.ndarray(*place)
-
-
-def _key(array: Array) -> object:
-    return extent_of(array), array.shape, array.strides, array.dtype
 
 
 def sharing_groups(arrays: list[Array]) -> list[list[Array]]:

@@ -8,7 +8,7 @@ import sys
 from collections.abc import Container
 from typing import NamedTuple
 
-from treefold._libraries.open_files import mappings
+from treefold._system.memory_maps import memory_maps
 
 _NOT_DATA = ("/proc/", "/sys/", f"{sys.prefix}/lib/")
 Descriptors = dict[int, os.stat_result]
@@ -54,7 +54,7 @@ def is_new(fd: int, status: os.stat_result, before: Descriptors) -> bool:
 def new_handles(before: Descriptors, now: Descriptors) -> list[Handle]:
     """Sockets, and files of data. A memory map has nothing to lose, and is left out."""
     new = {fd: status for fd, status in now.items() if is_new(fd, status, before)}
-    mapped = {path for _, _, path in mappings()} if new else ()
+    mapped = {each.path for each in memory_maps()} if new else ()
     handles = []
     for fd, status in new.items():
         with contextlib.suppress(OSError):
