@@ -30,6 +30,9 @@ _STATUS_TIMEOUT_S = 5
 
 def main(argv: Sequence[str] | None = None) -> int:
     argv = sys.argv[1:] if argv is None else list(argv)
+    if argv[:1] == ["up"] and "--sbatch" in argv[:-1]:  # argparse would take a value such as --exclusive for its own
+        at = argv.index("--sbatch")
+        argv = [*argv[:at], f"--sbatch={argv[at + 1]}", *argv[at + 2 :]]
     args = _parser(with_demo_options=argv[:1] == ["demo"]).parse_args(argv)
     if getattr(args, "no_guard", False):
         os.environ[NO_GUARD] = "1"
@@ -58,6 +61,10 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
 
     up = command("up", "start a cluster and keep it until Ctrl-C")
     _add_cluster_options(up)
+    up.add_argument("--adapt", type=_bounds, metavar="MIN:MAX", help="run a head, and get nodes from Slurm on demand")
+    up.add_argument(
+        "--sbatch", type=shlex.split, metavar="OPTIONS", help='for each node of --adapt, such as "--exclusive -t 240"'
+    )
     up.set_defaults(run=_up)
 
     node = command("node", "run one node in the foreground")
@@ -70,6 +77,9 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
         "--rack", default="", metavar="NAME", help="the same for all nodes that share an uplink; default: Slurm's"
     )
     node.add_argument("--supervised", action="store_true", help=argparse.SUPPRESS)
+    node.add_argument("--most-nodes", type=int, default=0, help=argparse.SUPPRESS)  # these three are for --adapt
+    node.add_argument("--on-demand", type=float, help=argparse.SUPPRESS)
+    node.add_argument("--sums-resident-sizes", action="store_true", help=argparse.SUPPRESS)
     node.add_argument(
         "--workers", type=_count_or_0, metavar="N", help="0 makes it a head node; default: one for each core"
     )
@@ -139,6 +149,13 @@ def _count_or_0(text: str) -> int:
     return 0 if text == "0" else _count(text)
 
 
+def _bounds(text: str) -> tuple[int, int]:
+    least, _, most = text.partition(":")
+    if not (least.isdecimal() and most.isdecimal() and max(int(least), 1) <= int(most)):
+        raise argparse.ArgumentTypeError(f"{text!r} is not the fewest and the most nodes: write such as 0:100")
+    return int(least), int(most)
+
+
 def _size(text: str) -> int:
     try:
         return parse_size(text)
@@ -161,6 +178,12 @@ def _run(args: argparse.Namespace) -> int:
 
 
 def _up(args: argparse.Namespace) -> int:
+    if args.adapt:
+        from treefold._driver.adapter import up_adapting
+
+        return up_adapting(args)
+    if args.sbatch is not None:
+        raise ValueError("--sbatch needs --adapt MIN:MAX")
     from treefold._launch.commands import up
 
     return up(args)
@@ -175,8 +198,9 @@ def _node(args: argparse.Namespace) -> int:
     from treefold._launch.slurm_job import own_machine, own_rack
     from treefold._node.daemon import run_node
     from treefold._node.footprint import count_shared_pages
+    from treefold._node.on_demand import OnDemand
 
-    if machine and machine.sums_resident_sizes:
+    if args.sums_resident_sizes or (machine and machine.sums_resident_sizes):
         count_shared_pages()
     use_own_cores()  # numpy may have loaded OpenMP
     for name in BINDING_VARIABLES:
@@ -199,6 +223,8 @@ def _node(args: argparse.Namespace) -> int:
         rack=args.rack or own_rack(),
         on_ready=lambda address: supervised.announce(address, own_machine() if machine else ""),
         stop_fd=0 if args.supervised else None,
+        most_nodes=args.most_nodes,
+        on_demand=args.on_demand and OnDemand(args.on_demand),
     )
     return 0
 

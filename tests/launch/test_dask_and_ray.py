@@ -308,3 +308,27 @@ def test_bad_options_are_named(options, message):
 
 def test_a_logged_request_hides_the_key():
     assert KEY not in repr(checked_request(KEY, 2, "8GB", None).on("node1", 4, 0))
+
+
+def grow_from_no_workers(folder):
+    import distributed
+
+    def meet(item):
+        (folder / str(os.getppid())).touch()
+        time.sleep(0.06)
+        wait_until(lambda: len(os.listdir(folder)) == 3)
+        return item
+
+    with distributed.LocalCluster(n_workers=0, threads_per_worker=1, host=LOOPBACK, dashboard_address=None) as pool:
+        pool.adapt(minimum=0, maximum=3, interval="200ms")
+        with distributed.Client(pool) as client:
+            with treefold.Cluster.from_dask(client) as cluster:
+                total, nodes = cluster.map_reduce(meet, operator.add, range(32)), len(cluster.status())
+            wait_until(lambda: not client.nthreads())
+    return total, nodes
+
+
+def test_an_adaptive_dask_cluster_grows_while_items_wait_and_shrinks_afterwards(tmp_path):
+    pytest.importorskip("distributed")
+    with fresh_site(1) as site:
+        assert site.driver().run(grow_from_no_workers, tmp_path) == (496, 3)

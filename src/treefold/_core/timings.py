@@ -122,6 +122,17 @@ LEAVE_OUT_S = 120.0
 FORGET_S = 86400.0
 """A node keeps the jobs of a silent driver for so long."""
 
+# Nodes on demand
+
+IDLE_NODE_S = 30.0
+"""A node is kept so long after it was last wanted. One that has lost its head stays so long after its last job."""
+MOST_NOTICE_S = 300.0
+"""A node is drained so long before its time limit, and its successor is asked for twice as long before."""
+UNHEARD_S = 300.0
+"""A batch job is cancelled once it has run for so long with no answer from its node."""
+FIRST_RESUBMIT_S, MOST_RESUBMIT_S = 5.0, 300.0
+"""The pause after a batch job has failed. It doubles until a node joins."""
+
 # Leaving
 
 LAST_RESULTS_S = 2.0

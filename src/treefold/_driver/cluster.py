@@ -134,10 +134,14 @@ class Cluster:
         connect_timeout: float = 60.0,
     ) -> Self:
         """Start a node on each machine of a Dask cluster, and hold `workers` of its threads, or all, until `close`."""
-        from .._launch.dask import dask_nodes
+        from .._launch.dask_growth import DaskGrowth
 
         request = checked_request(secrets.token_hex(32), workers, memory, ports)
-        return cls._owning(dask_nodes(client, request, connect_timeout), request.key, connect_timeout)
+        growth = DaskGrowth(client, request)
+        cluster = cls._owning(growth.first_nodes(connect_timeout), request.key, connect_timeout)
+        dial = functools.partial(cluster._loop.post, cluster._session.links.start_dialling)
+        cluster._resources.enter_context(growth.growing(cluster._session.heads.cores_wanted, dial))
+        return cluster
 
     @classmethod
     def from_ray(

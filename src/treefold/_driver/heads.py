@@ -72,6 +72,11 @@ class Heads:
                 why = f"the job was stopped with `treefold cancel`: it was cancelled by {message.by}"
                 fail(job, JobCancelled(why))
 
+    def cores_wanted(self) -> int:
+        """Beyond those that the nodes have. From any thread."""
+        cores = sum((need.items - _items_done(job)) * need.threads for job, need in self._calls.copy().items())
+        return max(cores - sum(link.facts.workers for link in [*self._links.by_node.values()]), 0)
+
     @property
     def are_alone(self) -> bool:
         """Whether a head answers, and there is no node."""
@@ -85,11 +90,14 @@ class Heads:
     def _tell(self) -> None:
         calls = [*itertools.islice(self._calls.copy().items(), MOST_CALLS_TOLD)] if self._links.heads else []
         for job, need in calls:
-            if progress := job._progress:
-                need.items_done = progress.items_done
+            need.items_done = _items_done(job)
         for head in self._links.heads.values():
             head.send(Demand([need for _, need in calls]))
         is_waiting = bool(calls) and self.are_alone
         if is_waiting and not self._has_warned:
             self._warn("the cluster has only its head at present, so jobs wait for nodes to join it")
         self._has_warned = is_waiting
+
+
+def _items_done(job: Job[Any]) -> int:
+    return job._progress.items_done if job._progress else 0

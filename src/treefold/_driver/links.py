@@ -151,7 +151,7 @@ class Links:
         self._tried: set[str] = set()
         self.errors: dict[str, Exception] = {}
         for seed in seeds:
-            self._start_dialling(seed)
+            self.start_dialling(seed)
 
     def connected(self) -> list[Link]:
         return [link for link in self.by_node.values() if link.control]
@@ -269,7 +269,7 @@ class Links:
             return ClusterUnreachable(f"only {count} of {least} nodes answered within {timeout_s:g} s. {causes}")
         return ClusterUnreachable(f"no treefold node answered at {', '.join(self._seeds)}. {causes}")
 
-    def _start_dialling(self, address: str) -> None:
+    def start_dialling(self, address: str) -> None:
         if address not in self._tasks:
             self._tasks[address] = task = self._loop.create_task(self._keep_connected(address))
             task.add_done_callback(lambda done: done.cancelled() or done.result())  # to the loop's exception handler
@@ -297,7 +297,7 @@ class Links:
             self.errors.pop(address, None)
             if link and link.dialled == address and link.is_reached_by_chance(facts):
                 link.dialled = link.reached = link.facts.address
-                self._start_dialling(link.dialled)
+                self.start_dialling(link.dialled)
             self._forget_nodes_at(address, but=facts.node)
             link = (self.by_node if facts.workers else self.heads).setdefault(facts.node, Link(address, facts))
             link.names.add(address)
@@ -427,7 +427,7 @@ class Links:
             self._members = members
             known = {other.facts.address for other in self.all().values()}
             for address in set(members.addresses) - known:
-                self._start_dialling(address)
+                self.start_dialling(address)
         if members.checksum == self._members.checksum:
             self._listed_at.update(dict.fromkeys(self._members.addresses or [], self._loop.time()))
 

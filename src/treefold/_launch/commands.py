@@ -22,10 +22,9 @@ from treefold._system.signals import ignore_batch_warnings
 def up(args: argparse.Namespace) -> int:
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.default_int_handler)
-    launches = choose_launches(args, _say)
+    launches = choose_launches(args, say)
     with contextlib.suppress(KeyboardInterrupt), _cluster(launches, find_or_create_key()) as nodes:
-        _say(f"the key is in {key_source()}. Ctrl-C stops the cluster. To use it from another shell:")
-        print(f"export TREEFOLD_CLUSTER={shlex.quote(nodes.address)}", flush=True)
+        say_how_to_connect(nodes.address)
         nodes.wait()
         raise ClusterUnreachable("every node has stopped")
     return 0
@@ -37,7 +36,7 @@ def run(args: argparse.Namespace) -> int:
     key = new_key()  # nobody else needs it, so nobody else can use these nodes
     ignore_batch_warnings()  # they are for the script, and would end ssh
     variables = report_variables(args.report)
-    with _cluster(choose_launches(args, _say), key) as nodes:
+    with _cluster(choose_launches(args, say), key) as nodes:
         return run_script(argv, {"TREEFOLD_CLUSTER": nodes.address, "TREEFOLD_KEY": key, **variables})
 
 
@@ -46,14 +45,19 @@ def _cluster(launches: list[Launch], key: str) -> Iterator[NodeGroup]:
     """Goes on with the nodes that start, and names the rest."""
     _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))  # each node takes two pipes
-    with contextlib.closing(NodeGroup(launches, key, on_exit=_say)) as nodes:
+    with contextlib.closing(NodeGroup(launches, key, on_exit=say)) as nodes:
         for failure in nodes.failures:
-            _say(failure)
+            say(failure)
         if not nodes.addresses:
             raise ClusterUnreachable("no node started")
-        _say(f"started {len(nodes.addresses)} of {count(sum(len(each.nodes) for each in launches), 'node')}")
+        say(f"started {len(nodes.addresses)} of {count(sum(len(each.nodes) for each in launches), 'node')}")
         yield nodes
 
 
-def _say(message: str) -> None:
+def say_how_to_connect(address: str) -> None:
+    say(f"the key is in {key_source()}. Ctrl-C stops the cluster. To use it from another shell:")
+    print(f"export TREEFOLD_CLUSTER={shlex.quote(address)}", flush=True)
+
+
+def say(message: str) -> None:
     sys.stderr.write(f"treefold: {message}\n")

@@ -96,8 +96,7 @@ class _Machine:
         for address, each in self.workers.items():
             free = each.free_threads(len(tasks_on[address]))
             threads += [(thread >= free, each.is_paused, thread, address) for thread in range(each.threads)]
-        host = LOOPBACK if self.name.startswith("inproc:") else get_address_host(self.name)
-        request = self._request.on(host, len(threads), sum(limits) if all(limits) else 0)
+        request = self._request.on(host_of(self.name), len(threads), sum(limits) if all(limits) else 0)
         for *_, address in sorted(threads)[: request.workers]:
             node = None if self._tasks else request
             self._tasks += [
@@ -106,10 +105,9 @@ class _Machine:
 
 
 @contextlib.contextmanager
-def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterator[list[str]]:
-    if not isinstance(client, Client) or client.asynchronous:
-        raise TypeError(f"from_dask needs a distributed.Client that is not asynchronous, not {client!r}")
-    prefix, everyone = f"{_PREFIX}{secrets.token_hex(8)}", [*client.nthreads()]
+def dask_nodes(client: Client, everyone: list[str], request: NodeRequest, timeout_s: float) -> Iterator[list[str]]:
+    """On these workers."""
+    prefix = f"{_PREFIX}{secrets.token_hex(8)}"
     answers = _ask_each(client, everyone, max(timeout_s, STOP_S), _describe, on_error="return")
     sizes = {address: each for address, each in answers.items() if not isinstance(each, BaseException)}
     machines = [_Machine(client, f"{prefix}-{at}", each, request) for at, each in enumerate(_by_machine(sizes))]
@@ -144,6 +142,10 @@ def dask_nodes(client: Client, request: NodeRequest, timeout_s: float) -> Iterat
             machine.release()
         if client.status == "running" and not client.asynchronous:  # it is in Dask's own thread, if collected there
             all(_polls(client, [*sizes], prefix, STOP_S))  # what cannot answer stops its node when it can
+
+
+def host_of(worker: str) -> str:
+    return LOOPBACK if worker.startswith("inproc:") else str(get_address_host(worker))
 
 
 def _by_machine(sizes: dict[str, Any]) -> list[dict[str, _Worker]]:

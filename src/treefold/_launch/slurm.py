@@ -76,7 +76,7 @@ def slurm_launches(node: NodeOptions, say: Callable[[str], None]) -> list[Launch
 
     So machines that differ in that number get separate steps.
     """
-    if sums := _sums_resident_sizes():
+    if sums := sums_resident_sizes():
         say(
             "this site's Slurm counts a job's inputs once for each worker, though a machine holds one copy. Nodes "
             "count alike so as not to be killed, and may run fewer items at once. Ask for more memory, or ask the "
@@ -90,7 +90,7 @@ def slurm_launches(node: NodeOptions, say: Callable[[str], None]) -> list[Launch
     return [_step(machines, task, f"--gres=gpu:{gpus}" if gpus else none) for gpus, machines in by_gpus.items()]
 
 
-def _sums_resident_sizes() -> bool:
+def sums_resident_sizes() -> bool:
     settings = dict(re.findall(r"^(\w+) += (.*)$", tool_output(["scontrol", "show", "config"]).lower(), re.MULTILINE))
     parameters = settings.get("jobacctgatherparams", "")
     kills = "linux" in settings.get("jobacctgathertype", "") and "overmemorykill" in parameters

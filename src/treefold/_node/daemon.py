@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from .._core.messages import Peer
+from .._core.messages import Admit, Peer
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, PEER_UNUSED_S
 from .._evidence.states import state_of
 from .._libraries.arithmetic import dispatch, processor
@@ -66,6 +66,7 @@ from .client import Client
 from .head import Head
 from .listener import Listener
 from .membership import Membership
+from .on_demand import OnDemand
 from .runtime import Runtime
 
 SWEEP_S, JOINING_POLL_S = 1.0, 0.005
@@ -85,6 +86,8 @@ def run_node(
     rack: str,
     on_ready: Callable[[str], None],
     stop_fd: int | None,
+    most_nodes: int = 0,
+    on_demand: OnDemand | None = None,
 ) -> None:
     """Serve until SIGINT, or until `stop_fd` reaches its end. After SIGTERM it first hands over its finished work."""
     raise_descriptor_limit()
@@ -93,7 +96,9 @@ def run_node(
 
     async def serve(listener: socket.socket) -> None:
         stopped, bugs = _watch_for_the_end(stop_fd)
-        with contextlib.closing(_Node(listener, key, workers, memory, rack, stopped.set)) as node:
+        with contextlib.closing(
+            _Node(listener, key, workers, memory, rack, stopped.set, most_nodes, on_demand)
+        ) as node:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, node.leave)
             for number in BATCH_WARNINGS:
                 asyncio.get_running_loop().add_signal_handler(number, node.warn_drivers)
@@ -142,8 +147,17 @@ def _watch_for_the_end(stop_fd: int | None) -> tuple[asyncio.Event, list[BaseExc
 
 class _Node:
     def __init__(
-        self, listener: socket.socket, key: str, workers: int, memory: int, rack: str, on_left: Callable[[], None]
+        self,
+        listener: socket.socket,
+        key: str,
+        workers: int,
+        memory: int,
+        rack: str,
+        on_left: Callable[[], None],
+        most_nodes: int,
+        on_demand: OnDemand | None,
     ) -> None:
+        self._on_demand = on_demand
         self._listener, self._workers, self._memory, self._rack = listener, workers, memory, rack
         self._keys = credentials(key)
         self._id, self._processor = secrets.token_hex(8), processor()
@@ -155,7 +169,7 @@ class _Node:
         self._stampers = Threads(MOST_STAMPERS, "treefold-stamp")
         size = NodeSize(workers, memory, len(self._runtime.gpus)) if workers else None
         self._membership = Membership(Pool(self._dial), self._locate, size)
-        self._head = None if workers else Head(self._runtime.clients, 0)
+        self._head = None if workers else Head(self._runtime.clients, most_nodes)
         self._finds_its_address = False
         self._connections = Listener(
             listener,
@@ -259,6 +273,12 @@ class _Node:
         self._peers.sweep(PEER_UNUSED_S if self._runtime.clients else 0.0)
         for client in self._runtime.clients.values():
             client.pool.sweep(DRIVER_UNUSED_S)
+        if self._on_demand:
+            scheduler, clients = self._runtime.scheduler, self._runtime.clients
+            if scheduler.workers.busy or not all(clients[job.driver].is_silent() for job in scheduler.jobs.values()):
+                self._on_demand.note_use()
+            if self._on_demand.should_leave(has_head=self._membership.reaches_a_given_seed):
+                self.leave()
 
     def _drop_idle_connections(self) -> None:
         self._connections.drop_idle()
@@ -318,6 +338,8 @@ class _Node:
                 (self._head or runtime).cancel(message.call, hello.owner)
             elif client := runtime.clients.get(driver):
                 client.heard_at = self._loop.time()
+                if self._on_demand and isinstance(message, Admit):
+                    self._on_demand.note_use()
                 if isinstance(message, Received):
                     client.outbox.received(message.number)
                 elif not isinstance(message, Demand):
@@ -338,4 +360,5 @@ class _Node:
 
     def _overview(self) -> dict[str, Any]:
         facts = {"workers": self._workers, "memory_bytes": self._memory, "processor": self._processor}
+        facts |= self._on_demand.facts() if self._on_demand else {}
         return facts | self._runtime.overview() | ({"calls": self._head.calls()} if self._head else {})

@@ -54,6 +54,10 @@ class Membership:
         with self._lock:
             return bool(self._given.intersection(self._lists) - self._tried)
 
+    @property
+    def reaches_a_given_seed(self) -> bool:
+        return bool(self._given - self._failing)
+
     def _add_seed(self, seed: str) -> None:
         """The latest that fails makes room, since the first seeds are the likeliest to come back."""
         with self._lock:

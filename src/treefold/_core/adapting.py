@@ -1,0 +1,148 @@
+"""How many nodes a cluster asks its batch system for, and which it gives back. Each node is one batch job."""
+
+from collections import deque
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from math import ceil, inf
+from typing import NamedTuple
+
+from .node.gpus import slots_of
+from .timings import FIRST_RESUBMIT_S, MOST_NOTICE_S, MOST_RESUBMIT_S, UNHEARD_S
+
+BatchId = str
+
+
+class BatchJob(NamedTuple):
+    is_running: bool = False
+    limit_s: float = inf
+    ends_at: float = inf
+
+    def notices_left(self, now: float) -> float:
+        """Its time left, as a multiple of what a node is given to finish its items and hand over its work."""
+        return (self.ends_at - now) / min(self.limit_s / 4, MOST_NOTICE_S)
+
+
+class NodeUse(NamedTuple):
+    workers: int
+    gpus: int
+    is_in_use: bool
+    """It runs an item, or has the results of some."""
+    idle_s: float
+    """Since it last had a job, however short."""
+    is_leaving: bool
+
+
+class Unbegun(NamedTuple):
+    """A call's items that no node has begun."""
+
+    items: int
+    threads: int
+    gpus: float
+
+
+@dataclass
+class Changes:
+    submit: int = 0
+    drain: list[BatchId] = field(default_factory=list)
+    withdraw: list[BatchId] = field(default_factory=list)
+    """To be cancelled unless they have started meanwhile."""
+    unheard: list[BatchId] = field(default_factory=list)
+    """To be cancelled, since their nodes do not answer."""
+    failed: list[BatchId] = field(default_factory=list)
+    """These have ended before their nodes joined."""
+
+
+class Adapting:
+    def __init__(self, least: int, most: int, idle_s: float, workers: int | None) -> None:
+        """`workers` is for each node, if the user has said so."""
+        self._least, self._most, self._idle_s = least, most, idle_s
+        self._size = workers or 1, 0
+        """The workers and GPUs of the last node to join."""
+        self._levels: deque[tuple[float, int]] = deque()
+        """How many nodes it has lately wanted, and when."""
+        self._heard_at: dict[BatchId, float] = {}
+        """Or when it was last seen not to run."""
+        self._joined: set[BatchId] = set()
+        self._given_up: set[BatchId] = set()
+        self._called_at = self._submit_at = -inf
+        self._pause_s = FIRST_RESUBMIT_S
+
+    def could_not_start(self, now: float) -> None:
+        self._submit_at, self._pause_s = now + self._pause_s, min(2 * self._pause_s, MOST_RESUBMIT_S)
+
+    def decide(
+        self, batch: Mapping[BatchId, BatchJob], nodes: Mapping[BatchId, NodeUse], calls: Sequence[Unbegun], now: float
+    ) -> Changes:
+        """`nodes` are those that answer."""
+        nodes = {job: node for job, node in nodes.items() if job in batch}
+        changes = self._review(batch, nodes, now)
+        self._called_at = now if calls else self._called_at
+        kept = sorted(batch.keys() - self._given_up, key=lambda job: (batch[job].ends_at, job))
+        lasting = [job for job in kept if batch[job].notices_left(now) > 2]
+        staying = [job for job in kept if job in nodes]
+        level = self._level(sum(nodes[job].is_in_use for job in staying), calls, len(kept), now)
+        if now >= self._submit_at:
+            # After a failure it tries few, but not just one, which might always get the same bad machine.
+            trials = max(len(staying), 2) - (len(kept) - len(staying)) if self._pause_s > FIRST_RESUBMIT_S else level
+            changes.submit = max(min(level - len(lasting), trials), 0)
+
+        changes.drain = _to_retire({job: batch[job].notices_left(now) for job in staying}, level)
+        staying = staying[len(changes.drain) :]
+        # Calls that are too short to be seen keep one node.
+        needed = max(self._peak(), any(nodes[job].idle_s < self._idle_s for job in staying))
+        idle = [job for job in staying if not nodes[job].is_in_use][: max(len(staying) - needed, 0)]
+        changes.drain += idle
+        # A place in the queue costs nothing, and the next call of a loop will want it.
+        if idle or now >= self._called_at + self._idle_s:
+            queued = [job for job in lasting if not batch[job].is_running and job not in self._joined]
+            changes.withdraw = queued[::-1][: max(len({*lasting} - {*idle}) - needed, 0)]
+        self._given_up.update(changes.drain)
+        for job in changes.withdraw:
+            del self._heard_at[job]  # so that its end is no failure
+        return changes
+
+    def _review(self, batch: Mapping[BatchId, BatchJob], nodes: Mapping[BatchId, NodeUse], now: float) -> Changes:
+        changes = Changes(failed=sorted(self._heard_at.keys() - batch.keys() - self._joined - self._given_up))
+        if changes.failed:
+            self.could_not_start(now)
+        for job in sorted(nodes.keys() - self._joined):
+            self._submit_at, self._pause_s = now, FIRST_RESUBMIT_S
+            if nodes[job].workers > self._size[0]:  # it has asked for too many
+                self._levels.clear()
+            self._size = nodes[job].workers, nodes[job].gpus
+        self._joined = (self._joined & batch.keys()) | nodes.keys()
+        self._heard_at = {
+            job: self._heard_at.get(job, now) if state.is_running and job not in nodes else now
+            for job, state in batch.items()
+        }
+        changes.unheard = [job for job, at in self._heard_at.items() if now >= at + UNHEARD_S]
+        leaving = (job for job, node in nodes.items() if node.is_leaving)
+        self._given_up = (self._given_up & batch.keys()) | {*changes.unheard, *leaving}
+        return changes
+
+    def _level(self, in_use: int, calls: Sequence[Unbegun], present: int, now: float) -> int:
+        """It at most doubles at each look, so a call that ends in seconds does not start hundreds of nodes."""
+        workers, gpus = self._size
+        more = sum(call.items / max(slots_of(workers, gpus, call.threads, call.gpus), 1) for call in calls)
+        while self._levels and self._levels[0][0] <= now - self._idle_s:
+            self._levels.popleft()
+        level = max(min(in_use + ceil(more), max(2 * present, self._peak(), 1), self._most), self._least)
+        self._levels.append((now, level))
+        return level
+
+    def _peak(self) -> int:
+        return max((level for _, level in self._levels), default=0)
+
+
+def _to_retire(notices_left: dict[BatchId, float], level: int) -> list[BatchId]:
+    """The first few of these nodes, which are in the order of their time limits.
+
+    A node goes once its successor is there. On a full cluster that can start only on a machine which another has left.
+    So half of them then go first, and leave their work with the rest, who later leave it with the successors.
+    """
+    has_heir, retired = max(notices_left.values(), default=0) > 2, list[BatchId]()
+    for job, left in notices_left.items():
+        others = len(notices_left) - len(retired) - 1
+        if (left <= 2 and others >= level) or (left <= 1 and 2 * others >= level) or (left <= 0.5 and has_heir):
+            retired.append(job)
+    return retired

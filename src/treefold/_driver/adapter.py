@@ -1,0 +1,135 @@
+"""`treefold up --adapt`. It watches the cluster as any caller can, and carries out what `_core/adapting` decides."""
+
+import argparse
+import contextlib
+import signal
+import sys
+import time
+from collections import Counter
+from typing import Any, NoReturn
+
+from .._core.adapting import Adapting, BatchId, BatchJob, NodeUse, Unbegun
+from .._core.timings import IDLE_NODE_S
+from .._errors import ClusterUnreachable
+from .._launch.commands import say, say_how_to_connect
+from .._launch.group import NodeGroup
+from .._launch.head import batch_node_command, head_launch
+from .._launch.key import find_or_create_key
+from .._launch.slurm_queue import SlurmQueue
+from .._launch.supervised import LOOPBACK, NodeOptions, without_key
+from .._report.words import count, first_few
+from .._wire.addresses import join_address, split_address
+from .._wire.protocol import Drain
+from .cluster import Cluster
+
+LOOK_S = 1.0
+SQUEUE_S = 10.0  # or when a node comes or goes. Slurm's manual asks programs to call it sparingly.
+_Row = dict[str, Any]
+
+
+def up_adapting(args: argparse.Namespace) -> int:
+    """After Ctrl-C no Slurm job stays. After any other end, nodes that run go on until they are idle."""
+    if args.nodes or args.hosts or args.ssh or args.launcher:
+        raise ValueError("--adapt gets its nodes from Slurm, so it takes no --nodes, --hosts, --ssh or --launcher")
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    (least, most), key = args.adapt, find_or_create_key()
+    node = NodeOptions(args.python or sys.executable, args.workers, args.memory, args.ports)
+    with contextlib.closing(NodeGroup([head_launch(args.ports, most)], key, on_exit=say)) as head:
+        if head.failures:
+            raise ClusterUnreachable(head.failures[0])
+        command = batch_node_command(node, head.address, IDLE_NODE_S)
+        queue = SlurmQueue(f"treefold-{head.address}", args.sbatch or [], command)
+        try:
+            with Cluster(join_address(LOOPBACK, split_address(head.address)[1]), key=key) as cluster:
+                say_how_to_connect(head.address)
+                Adapter(cluster, queue, Adapting(least, most, IDLE_NODE_S, args.workers), key).run()
+        except KeyboardInterrupt:
+            queue.cancel(only_pending=False)
+            return 0
+        except BaseException:
+            queue.cancel(only_pending=True)
+            raise
+
+
+class Adapter:
+    def __init__(self, cluster: Cluster, queue: SlurmQueue, adapting: Adapting, key: str) -> None:
+        self._cluster, self._queue, self._adapting, self._key = cluster, queue, adapting, key
+        self._batch: dict[BatchId, BatchJob] = {}
+        self._listed_at = 0.0
+        self._listed_with: set[BatchId] | None = None
+        """The nodes that answered then. None if the list may be wrong."""
+        self._drained: set[BatchId] = set()
+
+    def run(self) -> NoReturn:
+        last_error = ""
+        while True:
+            try:
+                self._look()
+            except OSError as error:  # Slurm may be restarting, or the user be at a limit.
+                self._listed_with = None
+                if last_error != (last_error := str(error)):
+                    say(f"{error}\n  It is tried again.")
+            time.sleep(LOOK_S)
+
+    def _look(self) -> None:
+        rows, now, queue = self._cluster.status(), time.monotonic(), self._queue
+        own = {row["batch_job"]: row for row in rows if "batch_job" in row}
+        if own.keys() != self._listed_with or (self._batch and now >= self._listed_at + SQUEUE_S):
+            self._batch, self._listed_at, self._listed_with = queue.jobs(now), now, {*own}
+        changes = self._adapting.decide(self._batch, {job: _use(row) for job, row in own.items()}, _unbegun(rows), now)
+        if changes.failed:
+            lines = [f"Slurm job {first_few(changes.failed)} ended before its node joined"]
+            say(without_key("\n  ".join(lines + queue.last_words(changes.failed[0])), self._key))
+        if changes.drain:
+            say(f"draining {first_few([own[job]['address'] for job in changes.drain])}")
+        self._drain(changes.drain, own)
+        if changes.unheard:
+            say(f"cancelling Slurm job {first_few(changes.unheard)}, whose node does not answer")
+        for jobs in filter(None, (changes.withdraw, changes.unheard)):
+            self._listed_with = None
+            queue.cancel(*jobs, only_pending=jobs is changes.withdraw)
+        if changes.submit:
+            self._submit(changes.submit, now)
+
+    def _drain(self, jobs: list[BatchId], own: dict[BatchId, _Row]) -> None:
+        """Each is told until it has gone, since a connection may break."""
+        for job in self._drained - self._batch.keys():
+            self._queue.drop_log(job)
+        self._drained = (self._drained & self._batch.keys()) | {*jobs}
+        addresses = {own[job]["address"] for job in self._drained & own.keys()}
+        for link in [*self._cluster._session.links.by_node.values()]:
+            if link.facts.address in addresses:
+                self._cluster._loop.post(link.send, Drain())
+
+    def _submit(self, number: int, now: float) -> None:
+        jobs = []
+        try:
+            for _ in range(number):
+                jobs.append(self._queue.submit())
+        except OSError:
+            self._adapting.could_not_start(now)
+            raise
+        finally:
+            self._batch |= dict.fromkeys(jobs, BatchJob())
+            if jobs:
+                say(f"asked Slurm for {count(len(jobs), 'node')}: job {first_few(jobs)}")
+
+
+def _use(row: _Row) -> NodeUse:
+    """What it has done for a silent caller does not keep a node, or a closed laptop would keep hundreds."""
+    is_in_use = any(job["running"] or (job["items_done"] and not job["caller_silent"]) for job in row["jobs"])
+    return NodeUse(row["workers"], row["gpus"], is_in_use, row["idle_s"], row["leaving"])
+
+
+def _unbegun(rows: list[_Row]) -> list[Unbegun]:
+    running = Counter[str]()
+    for job in (job for row in rows for job in row.get("jobs", ())):
+        running[job["id"]] += job["running"]
+    least = not any(row.get("workers") for row in rows)  # A call whose items are all done may yet need a merge.
+    return [
+        Unbegun(max(call["items"] - call["items_done"] - running[call["id"]], least), call["threads"], call["gpus"])
+        for row in rows
+        for call in row.get("calls", ())
+        if not call["caller_silent"]
+    ]

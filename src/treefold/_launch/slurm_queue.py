@@ -1,0 +1,77 @@
+"""Slurm jobs that each run one node. All have one name, by which a restarted head finds them again."""
+
+import contextlib
+import os
+import re
+import shlex
+from collections.abc import Sequence
+from math import inf
+from pathlib import Path
+
+from treefold._core.adapting import BatchId, BatchJob
+from treefold._launch.tools import tool_output
+
+# Those of a job that this process is in would pass for the node's, and the others would hide jobs or ask questions.
+_UNWANTED_VARIABLES = re.compile(r"SLURM_(?!CONF|CLUSTERS$|JWT$)|SLURMD_|SQUEUE_|SCANCEL_|SBATCH_(WAIT|ARRAY_INX)$")
+_REFUSED_OPTIONS = re.compile(r"-[aJMNW]|--(array|job-name|clusters?|nodes|wait|wrap|test-only)(=|$)")
+_LAST_WORDS_LINES = 10
+
+
+class SlurmQueue:
+    def __init__(self, name: str, options: Sequence[str], node: Sequence[str]) -> None:
+        """`options` are the user's, for sbatch. It raises if Slurm would refuse them."""
+        if refused := next(filter(_REFUSED_OPTIONS.match, options), None):
+            raise ValueError(f"--sbatch cannot have {refused}: treefold names and submits one job for each node")
+        self._own = [f"--name={name}", f"--user={os.getuid()}"]
+        self._environment = {key: value for key, value in os.environ.items() if not _UNWANTED_VARIABLES.match(key)}
+        self._folder = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state").absolute() / "treefold"
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # After --wrap, sbatch refuses a stray word among the options, and does not take it for a script.
+        self._sbatch = ["sbatch", "--parsable", f"--job-name={name}", "--nodes=1", f"--wrap=exec {shlex.join(node)}"]
+        self._sbatch += ["--no-requeue", f"--chdir={self._folder}", "--output=node-%j.log", *options]
+        self._run("sbatch", "--test-only", *self._sbatch[1:])
+
+    def submit(self) -> BatchId:
+        printed = self._run(*self._sbatch)
+        if not (numbers := re.findall(r"^(\d+)(?:;.*)?$", printed, re.MULTILINE)):  # A site may add a banner.
+            raise OSError(f"sbatch printed no job's number: {printed!r}")
+        return str(numbers[-1])
+
+    def jobs(self, now: float) -> dict[BatchId, BatchJob]:
+        lines = self._run("squeue", "--all", "--noheader", "--format=%i %T %l %M", *self._own).splitlines()
+        return {
+            job: _running(limit, used, now) if state == "RUNNING" else BatchJob()
+            for job, state, limit, used in map(str.split, lines)
+            if state != "COMPLETING"
+        }
+
+    def cancel(self, *jobs: BatchId, only_pending: bool) -> None:
+        """With no `jobs`, all of them."""
+        self._run("scancel", "--quiet", *self._own, *["--state=PENDING"] * only_pending, *jobs)
+
+    def last_words(self, job: BatchId) -> list[str]:
+        try:
+            return self._log(job).read_text(errors="replace").splitlines()[-_LAST_WORDS_LINES:]
+        except OSError:
+            return [f"It has written no {self._log(job)}. Was it cancelled, or does its machine lack that folder?"]
+
+    def drop_log(self, job: BatchId) -> None:
+        with contextlib.suppress(OSError):
+            self._log(job).unlink()
+
+    def _log(self, job: BatchId) -> Path:
+        return self._folder / f"node-{job}.log"
+
+    def _run(self, *command: str) -> str:
+        return tool_output(command, environment=self._environment)
+
+
+def _running(limit: str, used: str, now: float) -> BatchJob:
+    limit_s = _seconds(limit) or inf
+    return BatchJob(True, limit_s, now + limit_s - _seconds(used))
+
+
+def _seconds(text: str) -> int:
+    """squeue writes [[days-]hours:]minutes:seconds. A word, such as UNLIMITED, gives 0."""
+    parts = reversed(re.findall(r"\d+", text))
+    return sum(int(part) * unit for part, unit in zip(parts, (1, 60, 3600, 86400), strict=False))

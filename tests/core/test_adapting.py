@@ -1,0 +1,114 @@
+"""The decisions of `up --adapt`, against a batch system on virtual time."""
+
+import itertools
+import random
+from math import inf
+
+import pytest
+
+from treefold._core.adapting import Adapting, BatchJob, NodeUse, Unbegun
+from treefold._core.timings import IDLE_NODE_S, UNHEARD_S
+
+
+class Site:
+    """A job starts after `wait_s` if a machine is free. Its node joins 5 s later, and takes 20 s to drain."""
+
+    def __init__(self, least, most, machines=1000, wait_s=2, limit_s=inf, fate="joins"):
+        self.adapting, self.numbers = Adapting(least, most, IDLE_NODE_S, None), itertools.count()
+        self.machines, self.wait_s, self.limit_s, self.fate = machines, wait_s, limit_s, fate
+        self.queued, self.started, self.drained, self.staying = {}, {}, {}, []
+        self.now = self.submitted = self.timed_out = 0
+        self.called_at = -inf
+
+    def run(self, seconds, items=0):
+        """With a call that always has so many items left. Gives the number of working nodes in each second."""
+        return [self._look(items) for _ in range(seconds)]
+
+    def _look(self, items):
+        self.now += 1
+        self._schedule()
+        joined = [job for job, at in self.started.items() if self.now >= at + 5 and self.fate == "joins"]
+        self.staying = [job for job in joined if job not in self.drained]
+        self.called_at = self.now if items else self.called_at
+        busy, idle_s = {*self.staying[: -(-items // 32)]}, self.now - self.called_at
+        nodes = {job: NodeUse(32, 0, job in busy, idle_s, job in self.drained) for job in joined}
+        batch = {job: BatchJob(True, self.limit_s, at + self.limit_s) for job, at in self.started.items()}
+        calls = [Unbegun(max(items - 32 * len(busy), 0), 1, 0)] * bool(items)
+        changes = self.adapting.decide(batch | dict.fromkeys(self.queued, BatchJob()), nodes, calls, self.now)
+        self.queued |= {f"{next(self.numbers):06}": self.now for _ in range(changes.submit)}
+        self.submitted += changes.submit
+        self.drained |= dict.fromkeys(changes.drain, self.now)
+        for job in changes.withdraw:
+            del self.queued[job]
+        for job in changes.unheard:
+            del self.started[job]
+        return len(self.staying)
+
+    def _schedule(self):
+        for job, at in [*self.started.items()]:
+            is_late = self.now >= at + self.limit_s
+            if is_late or self.now >= self.drained.get(job, inf) + 20 or self.fate == "fails":
+                self.timed_out += is_late
+                del self.started[job]
+        for job, at in [*self.queued.items()]:
+            if self.now >= at + self.wait_s and len(self.started) < self.machines:
+                self.started[job] = self.now
+                del self.queued[job]
+
+
+def test_it_grows_to_the_most_within_seconds_and_shrinks_to_the_fewest():
+    site = Site(2, 300)
+    assert site.run(20, items=10**6)[-1] == site.submitted == 300
+    counts = site.run(60)
+    assert (counts[25], counts[-1], len(site.started), site.submitted) == (300, 2, 2, 300)
+
+
+def test_a_short_call_of_many_items_starts_few_nodes():
+    site = Site(1, 300)
+    site.run(20), site.run(2, items=10**6), site.run(60)
+    assert (site.submitted, len(site.started)) == (4, 1)
+
+
+def test_once_it_knows_a_nodes_size_it_asks_only_for_what_the_items_need():
+    site = Site(0, 300)
+    site.run(60, items=100), site.run(60)
+    first = site.submitted
+    assert not site.started and site.run(60, items=100)[-1] == site.submitted - first == 4
+
+
+def test_a_loop_of_calls_keeps_its_nodes_and_its_places_in_the_queue():
+    site = Site(0, 8, machines=4)
+    for _ in range(5):
+        site.run(30, items=1000), site.run(10)
+    assert (site.submitted, len(site.started), len(site.queued)) == (8, 4, 4)
+    site.run(60)
+    assert not site.started and not site.queued
+
+
+@pytest.mark.parametrize(("machines", "fewest"), [(40, 20), (20, 10)])
+def test_nodes_are_replaced_before_their_time_limit(machines, fewest):
+    site = Site(0, 20, machines, limit_s=1800)
+    assert min(site.run(6000, items=10**6)[30:]) == fewest and not site.timed_out
+
+
+def test_jobs_that_fail_are_tried_less_and_less_often():
+    site = Site(0, 300, fate="fails")
+    site.run(3600, items=10**6)
+    assert 10 < site.submitted < 200
+
+
+def test_a_job_whose_node_never_answers_is_replaced():
+    site = Site(1, 1, fate="hangs")
+    site.run(int(UNHEARD_S) + 20)
+    assert (site.submitted, len(site.started)) == (2, 1)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_random_day_keeps_the_bounds_and_leaves_nothing_behind(seed):
+    draw = random.Random(seed)
+    least, most = draw.randrange(3), draw.randrange(3, 30)
+    site = Site(least, most, draw.randrange(4, 60), draw.choice([1, 40, 200]), draw.choice([3600, inf]))
+    for _ in range(30):
+        site.run(draw.choice([3, 50, 1000]), items=draw.choice([0, 5, 200, 10**6]))
+        assert len(site.staying) + len(site.queued) <= most * (1 if site.limit_s == inf else 2)
+    assert site.run(300)[-1] == least and not site.timed_out

@@ -1,0 +1,178 @@
+"""`treefold up --adapt` on a real Slurm."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+from sites import TREEFOLD, output, start_slurm, wait_until
+from users import PIPES, command_lines, treefold_runs_on
+
+from tests.sharing.gates import Gates
+from treefold._launch.slurm_queue import _seconds
+
+# The command, with nodes that are kept for less than half a minute.
+IMPATIENT = """
+import sys, treefold.__main__, treefold._driver.adapter as adapter
+adapter.IDLE_NODE_S, adapter.SQUEUE_S = 4.0, 2.0
+sys.exit(treefold.__main__.main())
+"""
+
+# It prints whether each call's sum has the tree's bits.
+CALLER = """
+import operator, pathlib, sys, time
+import numpy as np, treefold
+
+gates, count, calls = pathlib.Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
+
+def image(shot):
+    return np.random.default_rng(shot).standard_normal(50_000) * model[shot]
+
+def migrate(shot):
+    with open(gates / f"arrived {shot}", "a") as attempts:
+        attempts.write("x")
+    time.sleep(0.06)
+    while not ((gates / "open").exists() or (gates / f"open {shot}").exists()):
+        time.sleep(0.05)
+    return image(shot)
+
+for call in range(calls):
+    model = np.random.default_rng(call).standard_normal(200_000)
+    total = treefold.map_reduce(migrate, operator.add, range(count))
+    print(total.tobytes() == treefold.serial_map_reduce(image, operator.add, range(count)).tobytes())
+"""
+
+
+class Site:
+    def __init__(self, bed, machines, folder):
+        self.bed, self.folder = bed, folder
+        self.slurm = [*start_slurm(bed, [1] * machines, folder), f"XDG_STATE_HOME={folder}/state"]
+
+    def up(self, adapt, sbatch, *options):
+        # These variables would hide its jobs from squeue, and give its nodes no memory.
+        shell = [*self.slurm, "SQUEUE_PARTITION=other", "SLURM_MEM_PER_NODE=1", "env", "--default-signal"]
+        words = ["up", "--adapt", adapt, "--sbatch", sbatch, "--ports=7420", *options]
+        up = self.bed.popen(0, [*shell, sys.executable, "-c", IMPATIENT, *words], **PIPES)
+        assert up.stdout.readline() == "export TREEFOLD_CLUSTER=host0:7420\n", up.stderr.read()
+        return up
+
+    def call(self, user, items, calls=1, host=0):
+        gates, shell = Gates(self.folder / user), ["env", "TREEFOLD_CLUSTER=host0:7420", f"LOGNAME={user}"]
+        script = [sys.executable, "-c", CALLER, self.folder / user / "gates", items, calls]
+        caller = self.bed.popen(host, [*shell, *script], **PIPES)
+        caller.gates, caller.calls = gates, calls
+        return caller
+
+    def attempts(self, user):
+        return sum(len(path.read_text()) for path in (self.folder / user).glob("gates/arrived *"))
+
+    def queue(self, field="%T"):
+        lines = output(self.bed, 0, [*self.slurm, "squeue", "-h", "-tPENDING,RUNNING", f"--format={field}"])
+        return sorted(lines.splitlines())
+
+    def status(self):
+        return json.loads(output(self.bed, 0, [*TREEFOLD, "status", "--json", "host0:7420"]))
+
+
+@pytest.fixture
+def site(testbed, tmp_path):
+    return lambda machines, others=0: Site(testbed(1 + machines + others), machines, tmp_path)
+
+
+def finish(caller):
+    caller.gates.open_all()
+    printed, messages = caller.communicate()
+    assert printed == "True\n" * caller.calls, messages
+    return messages
+
+
+def read_until(up, words):
+    return next(line for line in up.stderr if words in line)
+
+
+def test_when_it_is_killed_its_nodes_finish_their_job_and_leave_slurm(site):
+    site = site(2)
+    up, caller = site.up("0:3", "--mem-per-cpu=1000"), site.call("ann", 16, calls=2)
+    wait_until(lambda: len(caller.gates.arrived()) >= 2 and site.queue() == ["PENDING", "RUNNING", "RUNNING"])
+    key = (site.folder / "config/treefold/key").read_text().strip()
+    assert key not in "".join(command_lines(site.bed, range(3)))
+    assert not any(key.encode() in path.read_bytes() for path in site.folder.glob("state/hash.*/job.*/*"))
+    up.kill()
+    wait_until(lambda: not any("--workers=0" in line for line in command_lines(site.bed, [0])))
+    assert "lost node" not in finish(caller)
+    wait_until(lambda: not site.queue() and not treefold_runs_on(site.bed, [1, 2]))
+
+
+def test_a_restart_keeps_the_nodes_and_ctrl_c_ends_them(site):
+    site = site(1)
+    up = site.up("2:2", "--exclusive", "--memory=1GB")
+    wait_until(lambda: len(site.status()) == 2 and site.queue() == ["PENDING", "RUNNING"])
+    [head] = [child for child in psutil.Process(up.pid).children() if "--workers=0" in child.cmdline()]
+    head.kill()
+    read_until(up, "the head at host0:7420 was started again")
+    up.terminate()
+    assert (up.wait(), site.queue("%i %T")) == (0, ["2 RUNNING"])  # The check of the options took a number.
+    up = site.up("1:1", "--exclusive", "--memory=1GB")
+    finish(site.call("ann", 4))
+    assert len(site.queue()) == 1
+    up.send_signal(signal.SIGINT)
+    assert (up.wait(), site.queue()) == (0, [])
+    wait_until(lambda: not treefold_runs_on(site.bed, [0, 1]))
+
+
+def test_on_a_full_cluster_nodes_are_replaced_before_their_time_limit_and_no_work_is_lost(site):
+    site = site(2)
+    up, caller = site.up("0:2", "--time=1 --mem=1000"), site.call("ann", 4000)
+    read_until(up, "asked Slurm")
+
+    def first_nodes_have_gone():
+        caller.gates.open(caller.gates.arrived())
+        return not {"2", "3"} & {*site.queue("%i")}
+
+    wait_until(first_nodes_have_gone)
+    ended = output(site.bed, 0, [*site.slurm, "squeue", "-h", "-tall", "-j2,3", "--format=%T"]).split()
+    assert {*ended} <= {"COMPLETED", "COMPLETING"} and len(ended) == 2
+    caller.kill()
+    messages = caller.communicate()[1]
+    assert "has left" in messages and "lost node" not in messages
+    wait_until(lambda: not site.queue())
+    assert site.attempts("ann") == len(caller.gates.arrived()) > 10
+
+
+def test_bad_options_are_refused_at_once_and_a_node_that_cannot_start_is_named(site, tmp_path):
+    site = site(1)
+    for sbatch, error in {"-p nowhere": "nvalid partition", "stray": "not permitted", "-N 4": "cannot have -N"}.items():
+        up = site.bed.popen(0, [*site.slurm, *TREEFOLD, "up", "--adapt=1:1", "--sbatch", sbatch], **PIPES)
+        printed, messages = up.communicate()
+        assert (up.returncode, printed, site.queue()) == (1, "", []) and error in messages
+
+    text = "it's $(touch ran); `touch ran` %j"
+    (python := tmp_path / text).write_text("#!/bin/sh\necho not mounted; exit 3")
+    python.chmod(0o755)
+    up = site.up("1:1", f'--comment "{text}"', "--python", python)
+    read_until(up, "ended before its node joined")
+    assert up.stderr.readline() == "  not mounted\n"
+    assert text in output(site.bed, 0, [*site.slurm, "squeue", "-h", "-tall", "--format=%k"]).splitlines()
+    assert not [*tmp_path.rglob("ran")] and not os.path.exists("ran")
+
+
+@pytest.mark.parametrize(
+    ("options", "error"),
+    [
+        ("--adapt 3:2", "the fewest and the most"),
+        ("--adapt 0:0", "the fewest and the most"),
+        ("--sbatch --exclusive", "needs --adapt"),
+        ("--adapt 0:2 --nodes 2", "takes no --nodes"),
+    ],
+)
+def test_options_that_make_no_sense_are_refused(options, error):
+    done = subprocess.run([*TREEFOLD, "up", *options.split()], **PIPES)
+    assert done.returncode and error in done.stderr
+
+
+def test_squeues_times():
+    times = {"0:07": 7, "59:00": 3540, "4:00:01": 14401, "2-01:00:00": 176400, "UNLIMITED": 0}
+    assert {text: _seconds(text) for text in times} == times
