@@ -11,7 +11,7 @@ from treefold._launch.supervised import NodeOptions
 
 SOLVER = "import ctypes\nctypes.CDLL(None).creat(b'results', 0o644)\ndef solve(shot): return shot"
 PRELUDE = """
-import operator, pathlib, numpy as np
+import collections, functools, operator, pathlib, numpy as np
 from treefold import map_reduce, serial_map_reduce
 def optional(shot):
     try:
@@ -25,8 +25,16 @@ REPEATED = {
     "caught import": "found = map_reduce(optional, operator.add, range(8))",
     "trial": "found = map_reduce(int, lambda a, b: int(str(a + b)), range(8))",
     "serial trial": "found = serial_map_reduce(int, lambda a, b: int(str(a + b)), range(8))",
+    "trial of a value's method": "class Pick(int):\n    __gt__ = lambda a, b: int(a) > b\n"
+    "(found,) = map_reduce(lambda shot: (Pick(shot),), max, range(29))",
+    "cached call": "gain = functools.cache(lambda: 28); gain(); found = map_reduce(lambda _: gain(), max, [0])",
 }
 NOT_REPEATED = """
+model = functools.cache(lambda: {"speeds": np.ones(3), "spacing": 5}); model()
+assert map_reduce(lambda shot: model()["speeds"], np.add, range(8))[0] == 8
+assert map_reduce(lambda shot: (shot % 5, str(shot)), max, range(8)) == (4, "4")
+assert map_reduce(lambda shot: collections.Counter([shot % 2]), operator.add, range(8)) == {0: 4, 1: 4}
+assert serial_map_reduce(lambda shot: np.full(3, 2.0), np.multiply, range(8))[0] == 256
 assert map_reduce(lambda shot: np.full(3, shot / 2), lambda a, b: a + b, range(8))[0] == 14
 assert map_reduce(int, lambda a, b: int(str(a + b)), range(8), check_op=False) == 28
 assert serial_map_reduce(float, operator.add, range(8), initial=0) == 28

@@ -1,7 +1,8 @@
-"""The ops that are known at sight, whatever values they get. Only `plan` asks."""
+"""The ops that are known at sight, whatever values they get."""
 
 import operator
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,6 +10,7 @@ import numpy as np
 from treefold._ops.gathering import Gathering
 from treefold._ops.stacking import stacker_of
 from treefold._python.closed_code import body_of
+from treefold._python.objects import walk
 from treefold._values.add import add
 from treefold._values.in_place import Op
 
@@ -69,3 +71,19 @@ def recognise(op: object) -> KnownOp:
     if known := _KNOWN.get(_identity(op)):
         return known
     return KnownOp(None, "end to end", stack) if (stack := stacker_of(op)) else KnownOp()
+
+
+_BUILT_IN = [max, min, *vars(operator).values(), *(each for each in vars(np).values() if type(each) is np.ufunc)]
+_CONTAINERS = frozenset({tuple, list, set, frozenset, dict, Counter})
+
+
+def runs_no_users_code(op: object, values: list[Any]) -> bool:
+    """Whether `op`, the values and all their parts are Python's or numpy's own, so that no file can be written."""
+    if not (recognise(op).listed or any(op is each for each in _BUILT_IN)):
+        return False
+    parts = walk(values, _elements, ends=())
+    return all(type(each) in _CONTAINERS or (type(each) is np.ndarray and not each.dtype.hasobject) for each in parts)
+
+
+def _elements(part: Any) -> Iterable[Any]:
+    return () if type(part) is np.ndarray else [*part, *part.values()] if isinstance(part, dict) else part

@@ -1,9 +1,9 @@
 """Finds an `op` whose tree has another value than the serial loop, by trying both on copies of a few values."""
 
 import contextlib
-import functools
 import reprlib
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,6 +12,7 @@ from treefold._core.tree import Span, children, floor_power_of_two
 from treefold._errors import NotAssociative
 from treefold._libraries.torch import is_tensor
 from treefold._ops.initial import NO_INITIAL, columns_and_leaves, number_type, numeric_parts
+from treefold._ops.known_ops import runs_no_users_code
 from treefold._ops.variants import at_their_limit, counting, is_narrow, nudged, widened
 from treefold._python.objects import is_larger
 from treefold._tracing.write_guard import Unguarded, without_writes
@@ -29,6 +30,15 @@ _MOST_PLACED = 1 << 20  # A larger array is never sorted.
 
 Operand = Callable[[], Any]
 """It gives a new copy of one value."""
+
+
+@dataclass(eq=False)
+class _Copies:
+    copy: Callable[[Any], Any]
+    value: Any
+
+    def __call__(self) -> Any:
+        return self.copy(self.value)
 
 
 class FirstValue(NamedTuple):
@@ -88,12 +98,12 @@ class Trial:
         self._nudging: np.random.Generator | None = None
 
     def operand(self, value: Any) -> Operand:
-        return functools.partial(self._ownership.copy, value)
+        return _Copies(self._ownership.copy, value)
 
     def on_values(self, values: list[Operand]) -> None:
         if len(values) < (2 if self._initial else _FEWEST_VALUES):
             return
-        with _only_a_difference_counts(), _without_writes():
+        with _only_a_difference_counts(), self._without_writes(values):
             result, narrow = self._loop(values), dict[str, Any]()
             serial, types = _Described(result), _types_in(result)
             del result
@@ -119,7 +129,7 @@ class Trial:
             def grouped() -> Any:
                 return self._apply(self._loop(values[:1]), self._tree(values[1:]))
 
-            with _only_a_difference_counts(), _without_writes():
+            with _only_a_difference_counts(), self._without_writes(values):
                 self._compare(_Described(self._loop(values)), lambda: self._loop(values), grouped, values)
 
     def on_a_pair(self, left: Operand, right: Operand, *, are_unlike: bool = False) -> None:
@@ -134,7 +144,7 @@ class Trial:
         def grouped() -> Any:
             return self._apply(values[0](), self._tree(values[1:]))
 
-        with _only_a_difference_counts(), _without_writes():
+        with _only_a_difference_counts(), self._without_writes(values):
             serial = _Described(self._loop(values))
             # An `op` that joins tables may treat a repeated one in its own way.
             if serial.is_array or serial.is_shaped_like(_Described(values[0]())):
@@ -144,6 +154,13 @@ class Trial:
                     # The last two never meet in the job, and may be no case for `op`, as two weights of 0 are not.
                     if _count_nans(self._tree(values[1:])) <= _count_nans(self._tree(values[:2])):
                         raise
+
+    def _without_writes(self, values: list[Operand]) -> contextlib.AbstractContextManager[None]:
+        operands = [each.value if type(each) is _Copies else each for each in self._initial + values]
+        if runs_no_users_code(self._op, operands):
+            return contextlib.nullcontext()
+        what = "op is to be tried on copies of its values"
+        return without_writes(what, _would_write, "check_op=False skips the trial. ")
 
     def _compare(self, serial: "_Described", loop: Operand, grouped: Operand, values: list[Operand]) -> None:
         tree = _Described(grouped())
@@ -257,10 +274,6 @@ class Trial:
             return values[0]()
         (_, split), _ = children((0, len(values)))
         return self._apply(self._tree(values[:split]), self._tree(values[split:]))
-
-
-def _without_writes() -> contextlib.AbstractContextManager[None]:
-    return without_writes("op is to be tried on copies of its values", _would_write, "check_op=False skips the trial. ")
 
 
 def _would_write(path: str) -> NotAssociative:
