@@ -74,17 +74,22 @@ def test_a_short_job_shows_no_bar(monkeypatch):
     assert screen.getvalue() == ""
 
 
-def test_a_line_from_a_worker_goes_above_the_bar(monkeypatch):
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_a_line_from_a_worker_goes_above_the_bar(monkeypatch, is_wrapped):
+    """The user's wrapper may also write to a file, so it gets no tag."""
     screen = stderr_is(Terminal, monkeypatch)
+    if not is_wrapped:
+        monkeypatch.setattr(sys, "__stderr__", screen)
     with progress_sink(None) as sink:
         sink(replace(HALFWAY, phase="waiting", waiting_for="memory"))
         OutputPrinter().write("n1", 2, "careful\n")
         line, bar = screen.visible_lines()
-    assert line == "[n1] careful" and bar.endswith("waiting for memory")
+    assert line == ("careful" if is_wrapped else "[n1] careful") and bar.endswith("waiting for memory")
 
 
 def test_a_folded_repeat_does_not_redraw_the_bar(monkeypatch):
     screen, printer = stderr_is(Terminal, monkeypatch), OutputPrinter()
+    monkeypatch.setattr(sys, "__stderr__", screen)
     with progress_sink(None) as sink:
         sink(HALFWAY)
         printer.write("n1", 2, "careful\n")

@@ -48,7 +48,8 @@ class OutputPrinter:
 
     def write(self, node: str, stream: int, text: str) -> None:
         if (file := sys.stdout if stream == 1 else sys.stderr) is not None and not is_the_console(file):
-            file.write(text)
+            with bars_hidden():  # It may lead to the console too.
+                file.write(text)
             return
         with self._lock:
             for line in text.removesuffix("\n").split("\n"):
