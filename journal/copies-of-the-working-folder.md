@@ -28,6 +28,8 @@ Birth times are needed only for other workers' files. The job's start is taken l
   The read is dropped if the thread's next call empties the file and the kernel's count of its bytes read has not moved.
 - **A shared disk is not always proved shared,** as when the caller serves it. An input that has changed passes if the caller sees the same inode with the same new ctime, in the file or in the folder that it has left.
 - **`setup=` was not checked at all.** Checking all of a job's loading was tried, and refused a job whose node merely had an old text of a module. Only `setup` was added.
+- **Nor was a module that only `fn` imports,** though its values stand. Its top level now counts as `fn` does. The test for that found a needless refusal: the worker resolved each path
+  before it told the tracer of the look, so its own `lstat` was compared, even for a module's text. The tracer resolves it now.
 
 ## What it costs
 

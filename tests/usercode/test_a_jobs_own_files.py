@@ -123,6 +123,26 @@ def test_what_setup_reads_is_compared_too(on_a_copy, copy):
             on_a_copy.map_reduce(abs, max, range(2), setup=setup)
 
 
+@pytest.mark.parametrize("way", ["pathlib.Path('gain').read_text()", "numpy.loadtxt('gain')"])
+def test_so_is_what_a_module_reads_that_only_fn_imports(on_a_copy, copy, monkeypatch, way):
+    """The copy's text of a module is never used, so that may differ or be missing."""
+
+    def fn(_):
+        import late_gains
+
+        return late_gains.GAIN
+
+    Path("late_gains.py").write_text(f"import colorsys, late_helper, numpy, pathlib\nGAIN = int({way})")
+    Path("late_helper.py").write_text("open('other').close(); open('log', 'a').close()")
+    Path("log").touch()
+    (copy / "late_gains.py").write_text("GAIN = 2")
+    monkeypatch.syspath_prepend(os.getcwd())
+    assert on_a_copy.map_reduce(fn, max, range(2)) == 5
+    make_stale(copy)
+    with pytest.raises(treefold.EnvironmentMismatch, match="other contents"):
+        on_a_copy.map_reduce(fn, max, range(2))
+
+
 def test_an_input_that_is_gone_as_the_task_ends_is_refused_with_the_remedy(on_a_copy, copy):
     with pytest.raises(treefold.EnvironmentMismatch, match=r"gain.*`cp` for `mv`"):
         run(on_a_copy, "cat gain; mv gain done")

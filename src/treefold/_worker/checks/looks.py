@@ -28,7 +28,7 @@ from treefold._python.frames import callers, glob_under_way
 from treefold._system.file_stamps import server_of
 from treefold._system.interpreter import account_name
 from treefold._tracing import tracing
-from treefold._worker.checks import untraced_programs
+from treefold._worker.checks import import_guard, untraced_programs
 from treefold._worker.checks.births import behind_links, birth_of, birth_of_contents, inode_of
 from treefold._worker.checks.unseen_looks import UnseenLook, UnseenLooks, version_of
 from treefold._worker.checks.untraced_programs import is_shown
@@ -171,7 +171,7 @@ class Looks:
             self._settled.add(key)
             pattern = pickle.dumps(glob_under_way()) if look == "list" and is_left_to_check else b""
             left = UnseenLook(theirs, look, True, pattern) if is_left_to_check else None
-            tracing.tell_if_traced("tell", "settle", key[0], [key[1], os.path.realpath(path)], look, left)
+            tracing.tell_if_traced("tell", "settle", key[0], theirs, look, left)
 
     def _check_the_unseen(self) -> None:
         looks: list[UnseenLook] = []
@@ -333,7 +333,11 @@ def _is_a_librarys(path: str, *, may_be_hidden: bool) -> bool:
 
 
 def _is_importing() -> bool:
-    return any(module.startswith("importlib") and name == "_find_and_load" for module, name in callers())
+    """The top level of a user's module that only workers import does not count, since its values stand."""
+    guard = import_guard.of_this_thread()
+    top_level = (guard.module, "<module>") if guard and not guard.is_callers else None
+    frames = itertools.takewhile(lambda each: each != top_level, callers())
+    return any(module.startswith("importlib") and name == "_find_and_load" for module, name in frames)
 
 
 def _is_the_users(path: str, look: Look, *, may_be_a_librarys: bool) -> bool:
@@ -341,6 +345,8 @@ def _is_the_users(path: str, look: Look, *, may_be_a_librarys: bool) -> bool:
     if _is_importing():
         return False
     for module, name in [(module, name) for module, name in callers() if module != __name__]:
+        if module == import_guard.__name__ and look in ("stat", "lstat"):
+            return False
         if top_of(module) not in sys.stdlib_module_names:
             if top_of(module) == "treefold" and not module.startswith(("treefold._ops", "treefold._libraries")):
                 continue

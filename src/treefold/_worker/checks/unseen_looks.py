@@ -43,9 +43,10 @@ class UnseenLooks:
         self._just_opened: dict[int, tuple[UnseenLook, str, bytes]] = {}
         """By thread, a file that its last call has opened for update, and how much the thread had read by then."""
 
-    def settle(self, thread: int, paths: Sequence[str], look: str, left_to_check: UnseenLook | None) -> None:
+    def settle(self, thread: int, path: str, look: str, left_to_check: UnseenLook | None) -> None:
         """Python has seen this look, which the thread is about to make."""
-        self._settled.update((thread, path, each) for path in paths for each in (look, "stat", "lstat"))
+        names = os.path.normpath(path), os.path.realpath(path)  # In the worker, that would be a look of its own.
+        self._settled.update((thread, name, each) for name in names for each in (look, "stat", "lstat"))
         if left_to_check:
             self._keep(left_to_check)
 
