@@ -232,6 +232,13 @@ def test_compiled_code_may_add_to_a_log_and_the_import_leaves_no_thread_traced(o
     assert (Path("log").read_text(), Path("result").read_text()) == ("old new new ", "")
 
 
+def test_a_traced_import_leaves_no_audit_hook_to_slow_fn(module):
+    loaded = module("np.savetxt(name := f'{os.getpid()}', [1]); os.remove(name)")
+    with treefold.Cluster.local(workers=1) as cluster:
+        assert cluster.map_reduce(lambda _: loaded.shoot(import_guard._add_the_hook.cache_info().misses), max, [0]) == 0
+    assert not [each for each in os.listdir() if each.isdigit()]
+
+
 @pytest.mark.parametrize("start", ["os.system({!r})", "subprocess.run({!r}, shell=True)"])
 def test_a_program_that_the_import_starts_can_remove_and_empty_nothing(cluster, module, start):
     loaded, before = import_and_save(module, start.format("(rm -f a; echo >b) 2>/dev/null"))

@@ -28,9 +28,6 @@ class AnyWrite:
         self._temporary: set[str] = set()
         self._first_refused = ""
 
-    def spare(self, *paths: str) -> None:
-        """What an import may change is nothing that this code may."""
-
     def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
         for path in self.changed_by(thread, call, arguments):
             if os.path.dirname(path) in self._temp_folders and not os.path.lexists(path):

@@ -31,14 +31,12 @@ class Damage:
     def __init__(self, thread: int, free_starts: tuple[str, ...]) -> None:
         self._importer, self._free_starts = thread, free_starts
         self._settings = os.path.realpath(os.path.expanduser("~")) + "/."
-        self._own: set[str] = set()
+        self.own: set[str] = set()
+        """What the import has made."""
         self._sizes: dict[str, int] = {}
         """Of the files that it has opened for writing. It may add to them, and change what it has added."""
         self._refusals: dict[str, bool] = {}
         """Whether each is to fail the job. A program tells of its own failures, and a library needs no cache."""
-
-    def spare(self, *paths: str) -> None:
-        self._own.update(paths)
 
     def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The call will fail too.
@@ -74,7 +72,7 @@ class Damage:
 
     def _must_stay(self, thread: int, path: str) -> bool:
         """A program may not remove or empty a lock file either, since one such as `uv.lock` holds data."""
-        if path in self._own or not is_precious(path, self._free_starts):
+        if path in self.own or not is_precious(path, self._free_starts):
             return False
         return not (_HOLDS_NO_DATA.search(path) and self._is_ours(thread))
 
@@ -83,14 +81,14 @@ class Damage:
 
     def _note_made(self, path: str) -> None:
         if not os.path.lexists(path):
-            self._own.add(path)
+            self.own.add(path)
 
     def _opened(self, thread: int, path: str, flags: int) -> str:
         if flags & os.O_CREAT:
             self._note_made(path)
         if _HOLDS_NO_DATA.search(path):
             if flags & os.O_EXCL:  # Another worker may give the lock up before the call.
-                self._own.add(path)
+                self.own.add(path)
             return path if flags & os.O_TRUNC and self._must_stay(thread, path) and os.path.getsize(path) else ""
         if flags & os.O_EXCL or not (os.path.isfile(path) and self._must_stay(thread, path)):
             return ""
@@ -99,14 +97,14 @@ class Damage:
     def _renamed(self, thread: int, old: str, new: str, *, may_replace: bool) -> str:
         victim = next((each for each in (old, new)[: 1 + may_replace] if self._must_stay(thread, each)), "")
         if not victim and not os.path.lexists(new):
-            self._own |= {new, *(new + each.removeprefix(old) for each in self._own if each.startswith(f"{old}/"))}
+            self.own |= {new, *(new + each.removeprefix(old) for each in self.own if each.startswith(f"{old}/"))}
         return victim
 
     def _written(self, thread: int, call: str, arguments: Sequence[int]) -> str:
         path = path_of(thread, descriptor := descriptor_in(call, arguments))
         if path.endswith("-wal") and call in WRITES and self._sizes.get(database := path.removesuffix("-wal")):
             return database  # What is added to SQLite's log changes the database.
-        if not (size := self._sizes.get(path)) or path in self._own:
+        if not (size := self._sizes.get(path)) or path in self.own:
             return ""
         if call == "mmap":  # Processes share memory by /dev/shm.
             is_harmful = arguments[2] & mmap.PROT_WRITE and arguments[3] & mmap.MAP_SHARED and "/dev/shm/" not in path

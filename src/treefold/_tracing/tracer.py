@@ -131,8 +131,12 @@ class SystemCallTracer:
         return bool(self._threads[thread])
 
     def spare(self, thread: int, *paths: str) -> None:
-        if guard := self._threads.get(thread):
-            guard.spare(*paths)
+        """What an import may change is nothing that other guarded code may."""
+        if isinstance(guard := self._threads.get(thread), Damage):
+            guard.own.update(paths)
+
+    def is_spared(self, thread: int, path: str) -> bool:
+        return isinstance(guard := self._threads.get(thread), Damage) and path in guard.own
 
     def end_guard(
         self, thread: int, key: object, staying: Collection[int], outer: Orders | None

@@ -13,6 +13,7 @@ from typing import Any
 
 from treefold._python.contexts import around_users_code
 from treefold._supervision.orphans import unmark
+from treefold._system.descriptors import is_open_as
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._tracing.system_calls import MACHINES, install_filter, names_of_calls
 from treefold._tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
@@ -93,11 +94,7 @@ class _Link:
 
     def _own_pipes(self) -> list[int]:
         """User code may have closed them, and opened files under the same numbers."""
-        own = []
-        for descriptor, status in self._pipes.items():
-            with contextlib.suppress(OSError):
-                own += [descriptor] * os.path.samestat(os.fstat(descriptor), status)
-        return own
+        return [descriptor for descriptor, status in self._pipes.items() if is_open_as(descriptor, status)]
 
     def _close(self) -> None:
         for descriptor in self._own_pipes():

@@ -22,16 +22,18 @@ _commands: set[tuple[str, ...]] = set()
 
 
 def install() -> None:
-    """An audit hook slows all code, so a worker gets it only as it prepares its first program."""
+    """Not by an audit hook, which would slow all code."""
     popen: Any = subprocess.Popen
-    get_handles, add_hook = popen._get_handles, functools.cache(lambda: sys.addaudithook(_audit))
+    execute = popen._execute_child
 
-    @functools.wraps(get_handles)
-    def with_the_hook(*arguments: Any) -> Any:
-        add_hook()
-        return get_handles(*arguments)
+    @functools.wraps(execute)
+    def note_and_execute(process: Any, command: Any, program: Any, *rest: Any, **options: Any) -> Any:
+        with contextlib.suppress(OSError, LookupError, TypeError, ValueError, AttributeError):
+            folder, variables = rest[3:5]
+            _note(program or command[0], command, folder, variables)
+        return execute(process, command, program, *rest, **options)
 
-    popen._get_handles = with_the_hook
+    popen._execute_child = note_and_execute
 
 
 def take() -> set[str]:
@@ -41,12 +43,6 @@ def take() -> set[str]:
         with contextlib.suppress(OSError, SyntaxError, ValueError, RecursionError):
             found |= _imports_of(*_commands.pop())
     return found
-
-
-def _audit(event: str, arguments: tuple[Any, ...]) -> None:
-    if event == "subprocess.Popen":
-        with contextlib.suppress(OSError, TypeError, ValueError, AttributeError):
-            _note(*arguments)
 
 
 def _note(program: Any, command: Any, folder: Any, variables: Any) -> None:

@@ -1,7 +1,7 @@
 """A worker's import of a user's module leaves the files that exist as they are.
 
-Wrappers skip what the caller's import has done already. Python's audit hook sees whatever gets past those, and refuses.
-So does a tracer, for compiled code and other programs. Without one, the import itself is refused.
+Wrappers skip what the caller's import has done already, and a tracer refuses whatever gets past those. Python's audit
+hook does so where the tracer cannot: on a node that runs unguarded, and in a thread or fork that outlives the import.
 """
 
 import contextlib
@@ -25,6 +25,7 @@ from treefold._pack.packages import is_library_module, top_of
 from treefold._python.frames import callers
 from treefold._supervision.tempfolder import devitos_caches
 from treefold._system import appending
+from treefold._system.descriptors import is_open_as
 from treefold._system.file_stamps import times_at
 from treefold._system.libc import memfd_create
 from treefold._tracing import tracing
@@ -105,7 +106,8 @@ class ImportGuard:
         self._key = os.urandom(8)
 
     def is_precious(self, path: str) -> bool:
-        return path not in self._made and is_precious(path, self._free_starts)
+        was_there = path not in self._made and is_precious(path, self._free_starts)
+        return was_there and not tracing.tell_if_traced("is_spared", path)
 
     def note_made(self, path: str) -> None:
         if not os.path.lexists(path):
@@ -122,12 +124,15 @@ class ImportGuard:
             outer = tracing.ask("guard", (self._key, Damage, self._free_starts))
         except OSError as error:
             refuse_unless_vouched_for(f"each worker has to import `{self.module}`", error)
+            _add_the_hook()
         return outer
 
     def stop_tracing(self, outer: Orders | None) -> None:
-        staying = [thread.native_id for thread, guard in [*_guards.items()] if guard is self]
+        staying = [thread for thread, guard in [*_guards.items()] if guard is self]
+        if any(each.is_alive() for each in staying):
+            _add_the_hook()
         with contextlib.suppress(OSError, JobError):
-            for path, is_grave in tracing.ask("end_guard", self._key, staying, outer):
+            for path, is_grave in tracing.ask("end_guard", self._key, [each.native_id for each in staying], outer):
                 self.refuse(path) if is_grave else self.held.append(path)
 
     def refuse(self, path: str) -> None:
@@ -156,6 +161,7 @@ class ImportGuard:
                     if real in _unwritten:
                         os.close(_unwritten[real][2])
                     _unwritten[real] = self.module, times_at(real), os.dup(fd)
+                    _add_the_hook()
             else:
                 return _os_open(real, flags & ~os.O_TRUNC | os.O_APPEND)
         if flags & os.O_APPEND or not self.is_callers:
@@ -176,7 +182,7 @@ class ImportGuard:
 
         def if_still_open() -> None:
             with contextlib.suppress(OSError):
-                if os.path.samestat(os.fstat(fd), status):
+                if is_open_as(fd, status):
                     action()
 
         self.afterwards.callback(if_still_open)
@@ -244,6 +250,12 @@ def _end(guard: ImportGuard, outer: ImportGuard | None, orders: Orders | None, f
     flush()
     guard.stop_tracing(orders)
     guard.afterwards.close()
+
+
+@functools.cache
+def _add_the_hook() -> None:
+    """It cannot be removed, and it slows `id()`, and so `copy.deepcopy` and much else."""
+    sys.addaudithook(_audit)
 
 
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:
@@ -396,12 +408,11 @@ def _stop_skipping() -> None:
     """A fork, such as a pool's, never sees the import end. It must refuse, or it would drop `fn`'s writes."""
     if guard := of_this_thread():
         guard.is_importing = False
+        _add_the_hook()
 
 
 @functools.cache
 def _install() -> None:
-    """An audit hook cannot be removed, so only a worker that imports a user's module has it."""
-    sys.addaudithook(_audit)
     os.register_at_fork(after_in_child=_stop_skipping)
     vars(os).update({name: _Wrapper(getattr(os, name), each) for name, each in _IN_AN_IMPORT.items()})
     start_thread = threading.Thread.start
