@@ -1,4 +1,4 @@
-"""Each worker's first item fills a cache, so a fill that draws must reach neither the value nor that item's draws."""
+"""Each worker's first item fills a cache, so a fill that draws may neither use that item's seed nor move its draws."""
 
 import functools
 import operator
@@ -53,6 +53,10 @@ REFUSED = {
     "property that keeps an array": program("return np.random.rand(3)", SEEDED + READS, "cached_property"),
     "keeps what another cache drew": program("return [*inner(-1)]", SEEDED + "return holder.made()[:]") + INNER,
     "property that keeps what a cache drew": program("return [*inner(-1)]", SEEDED + READS, "cached_property") + INNER,
+    "keeps nothing, after the item's draws": program(NET, SEEDED + "return [np.random.rand() + holder.made().sum()]"),
+    "property that keeps nothing": program(NET, SEEDED + READS, "cached_property"),
+    "calls a cache that keeps nothing": program("return [*inner()]", SEEDED + "return holder.made()[:]")
+    + f"@functools.cache\ndef inner(): {NET}",
     "entries that seed share another": program("return np.random.rand(3)", "return [*outer(i % 2 + 99)]")
     + "@functools.cache\ndef outer(key): np.random.seed(key); return holder.made()",
 }
@@ -73,7 +77,6 @@ RIGHT = {
     + "inner, outer = functools.cache(lambda: draw()), functools.cache(lambda: seed(7) or inner())\n"
     + "fn = lambda i: [outer()]",
     "draws nothing": program("return np.ones(3)", SEEDED + DRAWS_AFTER),
-    "keeps nothing, after the item's draws": program(NET, SEEDED + "return [np.random.rand() + holder.made().sum()]"),
     "seeds before the item does": program(OWN_SEED, "holder.made(); " + SEEDED + DRAWS_AFTER),
     "seeds and puts the state back": program(
         "state = np.random.get_state(); np.random.seed(7); x = np.random.rand(3); np.random.set_state(state); return x",
@@ -83,9 +86,6 @@ RIGHT = {
     "an entry for each item": program("return np.random.rand()", SEEDED + "return [holder.made(i)]"),
     "a draw after the item's entry": program("return np.random.rand()", SEEDED + OWN_ENTRY),
     "the item's entry seeds": program("np.random.seed(key); return np.random.rand()", OWN_ENTRY),
-    "property that keeps nothing": program(NET, SEEDED + READS, "cached_property"),
-    "calls a cache that keeps nothing": program("return [*inner()]", SEEDED + "return holder.made()[:]")
-    + f"@functools.cache\ndef inner(): {NET}",
     "seeds and calls another": INNER + f"@functools.cache\ndef outer(): {SEEDS_INNER}\nfn = lambda i: outer()[:]",
     "filled before the job": program(NET, SEEDED + DRAWS_AFTER) + "holder.made()",
 }
@@ -101,18 +101,17 @@ def net():
 def fn(i):
     torch.manual_seed(i)
     noise = torch.randn(2)
-    return [net()(noise).item()]
-"""
-RECURRENT = """
-# needs: torch
-import torch
-@functools.cache
-def net():
-    return torch.nn.GRU(2, 1).requires_grad_(False).apply(lambda made: [each.fill_(1) for each in made.parameters()])
-def fn(i):
-    torch.manual_seed(i)
-    noise = torch.randn(1, 2)
-    return [net()(noise)[0].item()]
+    return [(captured or net())(noise).item()]
+captured = None
+def program(run):
+    global captured
+    if run is treefold.map_reduce:
+        try:
+            sys.exit(f"got {run(fn, operator.add, range(COUNT))}")
+        except treefold.ImpureFunction as error:
+            assert "cache of `net`" in str(error) and "Call it before the job" in str(error), error
+    captured = net()
+    return run(fn, operator.add, range(COUNT))
 """
 
 
@@ -131,9 +130,8 @@ def test_a_draw_after_the_entry_of_an_item_that_comes_twice_is_refused(check):
     check.refused(Program(text), treefold.ImpureFunction, "Filling the cache of `made`")
 
 
-@table({"network": NETWORK, "recurrent": RECURRENT})
-def test_a_network_whose_weights_are_loaded_keeps_no_draw(script, program):
-    script(program)
+def test_a_network_that_is_built_from_an_items_seed_is_refused_until_it_is_captured(script):
+    script(Program(NETWORK))
 
 
 def test_a_fill_that_keeps_its_draws_in_a_file_is_refused(tmp_path):

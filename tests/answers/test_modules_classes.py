@@ -340,7 +340,7 @@ BASE = Grid(1)
 def test_so_it_is_if_it_has_read_the_global_that_holds_its_object(check, program):
     refused_in_a_script(check, program, "reads `physics.BASE`, which holds its object")
     check._replace(folder=check.folder / "same").same(
-        program._replace(text=program.text.replace("spacing = 4", "name = 4"))
+        program._replace(text=program.text.replace("spacing = 4", "spacing = 1"))
     )
 
 

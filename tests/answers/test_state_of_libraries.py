@@ -131,18 +131,6 @@ PROGRAMS = {
             del math.depth
             return found
     """,
-    "shims that the caller has run": """
-        import fractions
-        def fn(i):
-            if not hasattr(np, "twice"):
-                np.twice = lambda x: 2 * x
-            if not hasattr(np, "thrice"):
-                setattr(np, "thrice", lambda x: 3 * x)
-            if not hasattr(fractions.Fraction, "top"):
-                fractions.Fraction.top = lambda self: self.numerator
-            return np.twice(i) + np.thrice(i) + fractions.Fraction(i).top()
-        fn(0)
-    """,
     "linecache": """
         import linecache
         def program(run):
@@ -181,6 +169,7 @@ fn = lambda i: {use}
 """
 PATCHES = {
     "new function": ("numpy", "np.twice = lambda x: 2 * x", "numpy.twice", "np.twice(i)"),
+    "shim": ("numpy", "if not hasattr(np, 'twice'): np.twice = lambda x: 2 * x", "twice", "patch() or np.twice(i)"),
     "function": ("numpy", "np.median = lambda x: 7", "numpy.median", "np.median([i])"),
     "alias": ("numpy", "np.median = np.nanmax", "numpy.median", "np.median([i, np.nan])"),
     "mock": ("time", "mock.patch('time.ctime', return_value='x').start()", "time.ctime", "time.ctime(i)"),

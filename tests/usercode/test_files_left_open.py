@@ -362,6 +362,7 @@ class Picks:
 HANDLERS = {
     "method": lambda own: atexit.register(own.finish),
     "closure": lambda own: atexit.register(lambda: own.finish()),
+    "beside an open file": lambda own: atexit.register(lambda: io.StringIO().write("done")),
     "a library's": lambda own: atexit.register(np.save, "picks", own.lines),
 }
 

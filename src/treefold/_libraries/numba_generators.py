@@ -122,11 +122,15 @@ class NumbasGenerators:
         return ctypes.c_int32.from_address(self._engine.get_global_value_address(name))
 
     def begin_item(self) -> None:
+        """No earlier seed counts from now on."""
         self._item.value = self._item.value + 1 if self._item.value < _LAST_ITEM else 2
 
     @contextlib.contextmanager
     def apart(self, on_use: Callable[[], object]) -> Iterator[None]:
-        """A state that is not used meanwhile gets the item's number back, and so its seed."""
+        """No seed of this thread's serves into or out of the block. It calls `on_use` if that has seeded or drawn.
+
+        A draw from such a seed gives other numbers, so it must lead to a refusal. An unused state gets its seed back.
+        """
         item, states = self._item.value, [_State.from_address(get()) for get in self._getters]
         drawn, seeded = self.drawn(), [each for each in states if each.stamp == item]
         for each in seeded:
@@ -144,6 +148,7 @@ class NumbasGenerators:
 
     @contextlib.contextmanager
     def kept(self) -> Iterator[None]:
+        """This thread's states are afterwards as they were."""
         saved = {get(): ctypes.string_at(get(), ctypes.sizeof(_State)) for get in self._getters}
         try:
             yield
@@ -152,6 +157,7 @@ class NumbasGenerators:
                 ctypes.memmove(address, state, len(state))
 
     def drawn(self) -> set[str]:
+        """Those that have had an unseeded draw, by the name of the module that a user draws from."""
         return {name for name, flag in self._drawn.items() if flag.value}
 
     def set_drawn(self, names: set[str]) -> None:

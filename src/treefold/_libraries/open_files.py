@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.row import InstancesOf, OpenFile
+from treefold._system.descriptors import open_paths
 from treefold._system.file_stamps import stamp_of
 from treefold._system.memory_maps import memory_maps
 
@@ -121,7 +122,7 @@ def _open_netcdf(path: str, how: tuple[tuple[bool, ...], ...]) -> Any:
 
 
 def _descriptors_of(path: str) -> list[int]:
-    return [int(each.name) for each in Path("/proc/self/fd").iterdir() if os.path.realpath(each) == path]
+    return [descriptor for descriptor, each in open_paths().items() if each == path]
 
 
 def _open_hdf5_files() -> set[str]:
@@ -172,7 +173,7 @@ def _identify(segy_files: list[Any]) -> None:
     naming = collections.defaultdict(list)
     for file in filter(_is_open, segy_files):
         naming[_segy_files[file][0] if file in _segy_files else os.path.realpath(file._filename)].append(file)
-    held = [each.path for each in memory_maps()] + [os.path.realpath(each) for each in Path("/proc/self/fd").iterdir()]
+    held = [each.path for each in memory_maps()] + [*open_paths().values()]
     for path, files in naming.items():
         for file in files if held.count(path) >= len(files) else ():
             _segy_files.setdefault(file, (path, os.stat(path)))

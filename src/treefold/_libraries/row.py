@@ -1,8 +1,9 @@
 """What can be known about a library. Each field has the value for one that needs nothing."""
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Set
-from contextlib import AbstractContextManager
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
+
+from treefold._libraries.numba_generators import NumbasGenerators
 
 Reducer = Callable[[Any], Any]
 WhatCounts = Callable[[], object]
@@ -32,27 +33,6 @@ class GlobalGenerator(NamedTuple):
     """Their function that sets its whole state, to what `save` gives."""
     save: Callable[[], object]
     tell_seed: str = ""
-
-
-class CompiledGenerators(Protocol):
-    """Global generators that keep watch themselves."""
-
-    def begin_item(self) -> None:
-        """No earlier seed counts from now on."""
-
-    def apart(self, on_use: Callable[[], object]) -> AbstractContextManager[None]:
-        """No seed of this thread's serves into or out of the block. It calls `on_use` if that has seeded or drawn.
-
-        A draw from such a seed gives other numbers, so it must lead to a refusal.
-        """
-
-    def kept(self) -> AbstractContextManager[None]:
-        """This thread's states are afterwards as they were."""
-
-    def drawn(self) -> set[str]:
-        """Those that have had an unseeded draw, by the name of the module that a user draws from."""
-
-    def set_drawn(self, names: set[str]) -> None: ...
 
 
 class OpenFile(NamedTuple):
@@ -102,7 +82,7 @@ class Library(NamedTuple):
     """It adapts the module to a worker."""
     global_generator: Callable[[Any], Mapping[str, GlobalGenerator]] | None = None
     """Its global generators, by the name of the module that a user draws from."""
-    compiled_generators: Callable[[Any], CompiledGenerators] | None = None
+    compiled_generators: Callable[[Any], NumbasGenerators] | None = None
     has_own_pool: bool = False
     """Whether it has a thread pool that threadpoolctl cannot see, with `get_num_threads` and `set_num_threads`."""
     is_compiler: bool = False

@@ -3,12 +3,12 @@
 import contextlib
 import functools
 import sys
-from collections.abc import Callable, Iterable, Set
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping, Set
+from typing import Any, TypeVar
 
 import numpy as np
 
-from treefold._libraries import stores
+from treefold._libraries import lazy, numba, open_files, stores, torch
 from treefold._libraries.c_libraries import reopen_function, reopen_library
 from treefold._libraries.cachetools import reduce_cached_method
 from treefold._libraries.cffi import redeclare, reopen_cffi_function, reopen_cffi_library
@@ -20,50 +20,17 @@ from treefold._libraries.extensions import accessors, hdf5_filters
 from treefold._libraries.file_events import adapt_h5py, adapt_segyio
 from treefold._libraries.flags import get_flags, reduce_flags, set_flags
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
-from treefold._libraries.lazy import (
-    archive_on_disk,
-    decimal_settings,
-    devito_data,
-    devito_parameters,
-    never_written,
-    units_of_a_fits_file,
-    unread_xarray_data,
-)
+from treefold._libraries.lazy import never_written
 from treefold._libraries.measures import measures_of_expression, measures_of_shape
-from treefold._libraries.numba import (
-    adapt_numba,
-    cannot_gain_loops,
-    mark_of_numbas_array,
-    numbas_compiled_versions,
-    recipe_of_numba_kernel,
-    reduce_typed_dict,
-    reduce_typed_list,
-)
 from treefold._libraries.numba_generators import NumbasGenerators
-from treefold._libraries.open_files import (
-    refuse_hdf5_identifier,
-    reopen_hdf5,
-    reopen_hdf5_attributes,
-    reopen_netcdf,
-    reopen_segy,
-)
 from treefold._libraries.pydantic import reduce_validated_call
-from treefold._libraries.row import Library, Recipe
+from treefold._libraries.row import Library, Recipe, Reducer
 from treefold._libraries.toolz import reduce_curry
-from treefold._libraries.torch import (
-    get_torch,
-    mark_of_tensor,
-    reduce_tensor,
-    reload_script_function,
-    set_torch,
-    set_torch_in_thread,
-    torchs_generator,
-    view_of_tensor,
-)
 from treefold._libraries.xarray_datasets import essence_of_dataset, reduce_dataset
 from treefold._libraries.xarray_files import close_xarrays_files, essence_of_file_manager, reduce_file_manager
 
 _PLAIN = Library()
+_Entry = TypeVar("_Entry")
 
 
 def row_of(module: object) -> Library:
@@ -80,41 +47,40 @@ def recipe_of_kernel(obj: Any) -> Recipe | None:
     return next(filter(None, (recipe_of(obj) for recipe_of in _KERNEL_FINDERS)), None)
 
 
-@functools.lru_cache(maxsize=1024)
-def essence_for(kind: Any) -> Callable[[Any], Any] | None:
-    """It may give `NotImplemented`, as a reducer may."""
-    found = (row_of(each.__module__).essences.get(each.__name__) for each in kind.__mro__)
-    return (essence := next(filter(None, found), None)) and functools.partial(_if_it_fits, essence)
+def _entries(kind: type, column: Callable[[Library], Mapping[str, _Entry]]) -> list[_Entry]:
+    """What the table has for a class and its bases, nearest first."""
+    return [entry for each in kind.__mro__ if (entry := column(row_of(each.__module__)).get(each.__name__))]
 
 
-@functools.lru_cache(maxsize=1024)
-def reducer_for(kind: Any) -> Callable[[Any], Any] | None:
+def _nearest(functions: list[Any]) -> Reducer | None:
     """It may give `NotImplemented`, which leaves an object to its library."""
-    rows = [(row_of(each.__module__), each.__name__) for each in kind.__mro__]
-    found = (row.base_reducers[each] for row, each in rows if each in row.base_reducers)
-    reduce = rows[0][0].reducers.get(kind.__name__) or next(found, None)
-    return reduce and functools.partial(_if_it_fits, reduce)
+    return next((functools.partial(_if_it_fits, each) for each in functions if each), None)
 
 
 @functools.lru_cache(maxsize=1024)
-def lazy_for(kind: Any) -> Callable[[Any], Any] | None:
-    """It may give `NotImplemented`, as a reducer may."""
-    found = (row_of(each.__module__).lazy.get(each.__name__) for each in kind.__mro__)
-    return (lazy := next(filter(None, found), None)) and functools.partial(_if_it_fits, lazy)
+def essence_for(kind: Any) -> Reducer | None:
+    return _nearest(_entries(kind, lambda row: row.essences))
+
+
+@functools.lru_cache(maxsize=1024)
+def reducer_for(kind: Any) -> Reducer | None:
+    own = row_of(kind.__module__).reducers.get(kind.__name__)
+    return _nearest([own, *_entries(kind, lambda row: row.base_reducers)])
+
+
+@functools.lru_cache(maxsize=1024)
+def lazy_for(kind: Any) -> Reducer | None:
+    return _nearest(_entries(kind, lambda row: row.lazy))
 
 
 @functools.lru_cache(maxsize=1024)
 def lazy_fields_of(kind: Any) -> frozenset[str]:
-    return frozenset(
-        name for each in kind.__mro__ for name in row_of(each.__module__).lazy_fields.get(each.__name__, ())
-    )
+    return frozenset().union(*_entries(kind, lambda row: row.lazy_fields))
 
 
 @functools.lru_cache(maxsize=1024)
 def users_fields_of(kind: Any) -> frozenset[str]:
-    return frozenset(
-        name for each in kind.__mro__ for name in row_of(each.__module__).users_fields.get(each.__name__, ())
-    )
+    return frozenset().union(*_entries(kind, lambda row: row.users_fields))
 
 
 def _if_it_fits(reduce: Callable[[Any], Any], obj: Any) -> Any:
@@ -253,28 +219,28 @@ TABLE = {
     "linecache": Library(forget=_forget_lines),
     "filecmp": Library(forget=lambda filecmp: filecmp.clear_cache()),
     "numexpr": Library(on_import=adapt_numexpr),
-    "decimal": Library(lazy={"Context": decimal_settings}),
-    "zipfile": Library(lazy={"ZipFile": archive_on_disk}),
-    "tarfile": Library(lazy={"TarFile": archive_on_disk}),
-    "wave": Library(lazy={"Wave_write": archive_on_disk}),
+    "decimal": Library(lazy={"Context": lazy.decimal_settings}),
+    "zipfile": Library(lazy={"ZipFile": lazy.archive_on_disk}),
+    "tarfile": Library(lazy={"TarFile": lazy.archive_on_disk}),
+    "wave": Library(lazy={"Wave_write": lazy.archive_on_disk}),
     "tifffile": Library(lazy={"TiffFile": never_written}),
     "tables": Library(lazy={"File": never_written}),
-    "astropy": Library(lazy={"HDUList": units_of_a_fits_file}),
+    "astropy": Library(lazy={"HDUList": lazy.units_of_a_fits_file}),
     "pint": Library(lazy_fields={"GenericPlainRegistry": ["_units", "_units_casei"]}),  # It adds prefixed units.
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
     "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
     "mpmath": Library(lambda mpmath: mpmath.mp.prec, lambda mpmath, bits: setattr(mpmath.mp, "prec", bits)),
     "torch": Library(
-        get_torch,
-        set_torch,
-        set_torch_in_thread,
-        base_reducers={"Tensor": reduce_tensor},
-        handles={"ScriptFunction": reload_script_function},
+        torch.get_torch,
+        torch.set_torch,
+        torch.set_torch_in_thread,
+        base_reducers={"Tensor": torch.reduce_tensor},
+        handles={"ScriptFunction": torch.reload_script_function},
         lazy={"_TorchDynamoContext": never_written},
-        global_generator=torchs_generator,
+        global_generator=torch.torchs_generator,
         has_own_pool=True,
-        gpu_mark=mark_of_tensor,
-        gpu_view=view_of_tensor,
+        gpu_mark=torch.mark_of_tensor,
+        gpu_view=torch.view_of_tensor,
     ),
     "cupy": Library(reducers={"ndarray": reduce_cupy_array}, gpu_mark=mark_of_cupy_array, gpu_view=view_of_cupy_array),
     "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
@@ -296,7 +262,7 @@ TABLE = {
         base_reducers={"Dataset": reduce_dataset},
         essences={"CachingFileManager": essence_of_file_manager, "Dataset": essence_of_dataset}
         | dict.fromkeys(("SerializableLock", "CombinedLock"), type),
-        lazy={"MemoryCachedArray": unread_xarray_data, "CachingFileManager": never_written},
+        lazy={"MemoryCachedArray": lazy.unread_xarray_data, "CachingFileManager": never_written},
         users_fields=dict.fromkeys(("Dataset", "DataArray", "DataTree", "Variable"), ("_attrs", "_encoding", "_name")),
         after_job=close_xarrays_files,
         extensions=accessors,
@@ -319,8 +285,8 @@ TABLE = {
         base_reducers={"DiscreteFunction": reduce_devito_function},
         essences={"Operator": essence_of_operator},
         lazy={
-            "DiscreteFunction": devito_data,
-            "Operator": devito_parameters,
+            "DiscreteFunction": lazy.devito_data,
+            "Operator": lazy.devito_parameters,
             "Grid": never_written,
             "Dimension": never_written,
         },
@@ -349,15 +315,15 @@ TABLE = {
         gpu_mark=mark_of_jax_array,
     ),
     "numba": Library(
-        reducers={"List": reduce_typed_list, "Dict": reduce_typed_dict},
-        on_import=adapt_numba,
-        gpu_mark=mark_of_numbas_array,
+        reducers={"List": numba.reduce_typed_list, "Dict": numba.reduce_typed_dict},
+        on_import=numba.adapt_numba,
+        gpu_mark=numba.mark_of_numbas_array,
         compiled_generators=NumbasGenerators,
         has_own_pool=True,
         is_compiler=True,
-        recipe_of=recipe_of_numba_kernel,
-        can_be_kept=cannot_gain_loops,
-        compiled_versions=numbas_compiled_versions,
+        recipe_of=numba.recipe_of_numba_kernel,
+        can_be_kept=numba.cannot_gain_loops,
+        compiled_versions=numba.numbas_compiled_versions,
         only_peeks_at_modules=True,
     ),
     "zarr.core.config": Library(stores.get_zarr, stores.set_zarr),
@@ -368,13 +334,14 @@ TABLE = {
     "h5py": Library(
         stores.get_h5py,
         stores.set_h5py,
-        base_reducers={"ObjectID": refuse_hdf5_identifier},
-        handles=dict.fromkeys(("File", "Group", "Dataset"), reopen_hdf5) | {"AttributeManager": reopen_hdf5_attributes},
+        base_reducers={"ObjectID": open_files.refuse_hdf5_identifier},
+        handles=dict.fromkeys(("File", "Group", "Dataset"), open_files.reopen_hdf5)
+        | {"AttributeManager": open_files.reopen_hdf5_attributes},
         on_import=adapt_h5py,
         extensions=hdf5_filters,
     ),
     "segyio": Library(lazy={"SegyFile": never_written}, on_import=adapt_segyio),
-    "_segyio": Library(handles={"segyfd": reopen_segy}),
+    "_segyio": Library(handles={"segyfd": open_files.reopen_segy}),
     "ctypes": Library(handles={"CDLL": reopen_library, "PyDLL": reopen_library, "_FuncPtr": reopen_function}),
     "cffi": Library(
         handles={"FFI": redeclare, "FFILibrary": reopen_cffi_library},
@@ -384,6 +351,6 @@ TABLE = {
     "concurrent": Library(lazy={"Executor": never_written}),
     "logging": Library(fixed_classes=("Logger",)),
     "polars": Library(reducers={"DataFrame": reduce_polars_frame, "Series": reduce_polars_series}),
-    "netCDF4": Library(handles=dict.fromkeys(("Dataset", "Group", "Variable"), reopen_netcdf)),
+    "netCDF4": Library(handles=dict.fromkeys(("Dataset", "Group", "Variable"), open_files.reopen_netcdf)),
 }
 _KERNEL_FINDERS = [row.recipe_of for row in TABLE.values() if row.recipe_of]

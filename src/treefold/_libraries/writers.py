@@ -1,4 +1,4 @@
-"""Which libraries write files where Python's audit events do not show it."""
+"""The names by which code writes files, and the libraries that hold output back."""
 
 import sys
 from typing import Any
@@ -17,8 +17,6 @@ SAVERS = (
 """Code that names one of these is taken to write output, through Python or not."""
 _BUFFERING = frozenset({"gzip", "bz2", "lzma", "compression", "zipfile", "tarfile", "lz4", "scipy.io._netcdf"})
 """Their objects around one of Python's files complete it only as they are closed."""
-NATIVE_BUFFERING = frozenset({"h5py", "netCDF4", "tables", "pyarrow"})
-"""So do these, with descriptors of their own."""
 _PASSING_ON = ("_io", "io", "codecs", "logging", "tempfile", "tqdm", "scipy.io._fortran")
 """Their objects around one of Python's files hold nothing back."""
 

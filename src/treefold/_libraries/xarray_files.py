@@ -8,6 +8,7 @@ from typing import Any
 
 from treefold._errors import NotSerializable
 from treefold._libraries.netcdf_handles import descriptor_of
+from treefold._system.descriptors import is_open_as, open_paths
 
 _KEEP_A_DESCRIPTOR = ("netCDF4", "h5netcdf")
 
@@ -43,7 +44,7 @@ def _has_a_replaced_file_open(manager: Any) -> bool:
     if manager._key not in manager._cache or not (path := _path_in(manager._key)) or not os.path.isdir("/proc/self/fd"):
         return False
     if (descriptor := _descriptor_of(manager)) is not None:
-        return not _is_at(path, f"/proc/self/fd/{descriptor}")
+        return not _is_at(path, descriptor)
     return _seems_replaced(manager, path)
 
 
@@ -64,7 +65,7 @@ def _descriptor_of(manager: Any) -> int | None:
 
 def _seems_replaced(manager: Any, path: str) -> bool:
     """By all of this process's descriptors."""
-    links = _descriptors()
+    links = open_paths()
     has_the_old = f"{path} (deleted)" in links.values()
     if path not in links.values():
         is_on_disk = os.path.isfile(path) and not manager._kwargs.get("diskless")
@@ -80,16 +81,8 @@ def _path_in(key: Any) -> str:
     return os.path.realpath(source) if isinstance(source, str | os.PathLike) else ""
 
 
-def _descriptors() -> dict[str, str]:
-    links = {}
-    for each in (f"/proc/self/fd/{number}" for number in os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):
-            links[each] = os.readlink(each)
-    return links
-
-
-def _is_at(path: str, descriptor: str) -> bool:
+def _is_at(path: str, descriptor: int) -> bool:
     """It may have been opened by another hard link."""
     with contextlib.suppress(OSError):
-        return os.path.samefile(path, descriptor)
+        return is_open_as(descriptor, os.stat(path))
     return False

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from treefold._ops.bad_items import OnError
+from treefold._ops.initial import all_leaves
 from treefold._python.containers import children_of, container_kind, replace_leaves, with_children
 from treefold._python.notes import add_note
 
@@ -73,18 +74,15 @@ def _holds_a_lost_part(returned: Any, image: Any) -> bool:
     """Whether it holds, in any place, what looks like a sum onto a part of the image to which nothing was added."""
     if returned is None or returned is image:
         return False
-    arrays, parts = ([each for each in _leaves(value) if isinstance(each, np.ndarray)] for value in (returned, image))
+    arrays, parts = (
+        [each for each in all_leaves(value) if isinstance(each, np.ndarray)] for value in (returned, image)
+    )
     for array in arrays:
         alike = [part for part in parts if part.shape == array.shape]
         is_new = alike and array.ndim and not any(np.may_share_memory(array, part) for part in parts)
         if is_new and not any(part.any() for part in alike) and array.any():
             return True
     return False
-
-
-def _leaves(value: Any) -> list[Any]:
-    parts = children_of(value)
-    return [leaf for _, part in parts for leaf in _leaves(part)] if container_kind(value.__class__) else [value]
 
 
 def _is_new_image(returned: Any, image: Any) -> bool:

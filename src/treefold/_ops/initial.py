@@ -145,7 +145,7 @@ def sketch_of(initial: Any, most_bytes: int, *, is_tried: bool, is_joined: bool)
         initial = initial[:_SKETCHED_ENTRIES]
     flat: dict[int, Any] = {}  # It has each array, filled with its first element.
     # Inside a library's object an array may be structure, as an index is. Only its type matters to a known `op`.
-    for part in _leaves(initial) if is_tried else reachable(initial):
+    for part in all_leaves(initial) if is_tried else reachable(initial):
         if type(part) in (np.ndarray, np.memmap) and part.size and not part.dtype.hasobject:
             flat[id(part)] = np.broadcast_to(part.flat[:1].reshape(()), part.shape)
         elif is_tensor(part) and part.numel():
@@ -153,7 +153,8 @@ def sketch_of(initial: Any, most_bytes: int, *, is_tried: bool, is_joined: bool)
     return Ownership().copy(initial, flat) if flat and is_larger(initial, most_bytes) else initial
 
 
-def _leaves(value: Any) -> list[Any]:
+def all_leaves(value: Any) -> list[Any]:
+    """But for those of a container that holds only numbers and text."""
     found: list[Any] = []
     replace_leaves(value, lambda leaf: found.append(leaf) or leaf)  # type: ignore[func-returns-value]
     return found

@@ -39,8 +39,6 @@ from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loading.fetching import Ask
 from treefold._worker.loading.inputs import FileRange, read_extents
 from treefold._worker.loading.loaded import LoadedJob
-from treefold._worker.open_files import exit_handlers
-from treefold._worker.open_files.descriptors import descriptors
 from treefold._worker.open_files.left_open import LeftOpen
 
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
@@ -98,7 +96,7 @@ class Runner:
     def checking(self, workers_own: Collection[int], evidence: Check | None) -> Iterator[None]:
         """The checks that cover loading too. They spare the descriptors `workers_own`. `CheckedJob` has the others."""
         with (
-            self._noting_files(workers_own, has_checkpoint=bool(evidence)),
+            self.open_files.checking(workers_own, has_checkpoint=bool(evidence)),
             evidence or contextlib.nullcontext(),
             self.builds.checking(),
             import_checks.during_a_task(self._ask),
@@ -239,16 +237,3 @@ class Runner:
             )
             error._is_in_a_value = True
             raise error
-
-    @around_users_code
-    def _noting_files(self, workers_own: Collection[int], *, has_checkpoint: bool) -> Iterator[None]:
-        before = descriptors(but=workers_own)
-        try:
-            yield
-        finally:
-            with contextlib.suppress(OSError):  # fn may have used up the descriptors.
-                self.open_files.note(before, descriptors(but=workers_own))
-        self.open_files.flush_fortrans_units()
-        exit_handlers.refuse_writers()
-        if has_checkpoint:
-            self.open_files.refuse_a_checkpoint()

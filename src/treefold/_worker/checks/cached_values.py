@@ -89,9 +89,8 @@ class CachedValues:
         if not (names := self._lazy.unfilled(owner)):
             return get()
         before = dict(attributes(owner))
-        with generators.filling(f"{type(owner).__name__}.{min(names)}", [owner]) as examine:
+        with generators.filling(f"{type(owner).__name__}.{min(names)}", [owner]):
             result = get()
-            examine(result, functools.partial(_computed_again, owner, before, get))
         now = attributes(owner)
         for name in names:
             value, key = now.get(name, self), (id(owner), name)
@@ -176,25 +175,11 @@ def _compute(cache: Any, function: Any, arguments: tuple[Any, ...], keywords: di
             return calls.repeat(cache, key, Cached.of(cache, arguments, keywords), compute)
         finally:
             add_to_recursion_limit(-_FRAMES_OF_A_FILL)
-    with generators.filling(getattr(cache, "__name__", ""), (*arguments, *keywords.values())) as examine:
+    with generators.filling(getattr(cache, "__name__", ""), (*arguments, *keywords.values())):
         value = function(*arguments, **keywords)
-        examine(value, compute)
     if CachedValues.current:
         CachedValues.current.computed(cache, CacheEntry(arguments, keywords, value))
     return value
-
-
-def _computed_again(owner: Any, before: dict[str, Any], get: Callable[[], Any]) -> Any:
-    """A property's value, as if it had not been read. The object keeps its first one. It raises if it cannot."""
-    held, current = vars(owner), CachedValues.current
-    if not (added := {name: held.pop(name) for name in [*held] if name not in before}):
-        raise LookupError("The property keeps its value elsewhere.")
-    CachedValues.current = None
-    try:
-        return get()
-    finally:
-        CachedValues.current = current
-        held.update(added)
 
 
 class _Filling:

@@ -5,22 +5,17 @@ import ctypes
 import functools
 import pickle
 import random
-import secrets
 import threading
-import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
-from treefold._libraries.row import CompiledGenerators, GlobalGenerator
-from treefold._pack.snapshot import Snapshot
-from treefold._python.objects import is_immutable
-from treefold._tracing.write_guard import without_writes
+from treefold._libraries.numba_generators import NumbasGenerators
+from treefold._libraries.row import GlobalGenerator
 
 GLOBAL = "the global generator of "
 _MERSENNE_TWISTER_BYTES = 625 * 4
-_LEAST_TRIALS, _MOST_TRIALS, _TRIALS_S = 2, 32, 0.2
 
 
 def _numpy_state() -> bytes:
@@ -88,7 +83,7 @@ def _wrapped(function: Callable[..., Any], wrapper: Callable[..., Any]) -> Calla
 _generators: dict[str, _Generator] = {}
 _seeded: set[_Generator] = set()
 """By the running item."""
-compiled: dict[str, CompiledGenerators] = {}
+compiled: dict[str, NumbasGenerators] = {}
 """By library."""
 moving_fills: set[str] = set()
 """The caches whose filling has moved a seeded generator in this task."""
@@ -128,7 +123,7 @@ def is_counting() -> bool:
 def begin_task(*, are_distinct: bool = False) -> None:
     """`are_distinct` says that no two of the job's items are equal."""
     _counting.is_on, _counting.item, _counting.are_distinct = True, None, are_distinct
-    _counting.excusable, _counting.is_in_a_sole_entry = [], False
+    _counting.is_in_a_sole_entry = False
     moving_fills.clear()
     _seeded.clear()
     for each in _generators.values():
@@ -184,17 +179,15 @@ def _end_seeds_that_moved(before: dict[_Generator, object]) -> None:
 
 
 @contextlib.contextmanager
-def filling(cache: str, arguments: Sequence[Any]) -> Iterator[Callable[[Any, Callable[[], Any]], None]]:
+def filling(cache: str, arguments: Sequence[Any]) -> Iterator[None]:
     """The schedule decides which item fills a cache. So no seed serves across a fill that draws, in either direction.
 
-    An entry for the item itself may use the item's seed. So may one that keeps nothing of its draws, as a network
-    whose weights are then loaded: to show that, give the function that is yielded the value and what computes it.
-    Seeds do serve across an entry that no other item can ask for, and one that a cache with no arguments has seeded.
+    An entry for the item itself may use the item's seed. Seeds do serve across an entry that no other item can ask
+    for, and one that a cache with no arguments has seeded.
     """
     is_the_items = is_counting() and _counting.item in map(id, arguments)
     if not is_counting() or (is_the_items and _counting.are_distinct) or (_counting.is_in_a_sole_entry and _seeded):
-        with _inside_another_fill() as report:
-            yield report
+        yield
         return
     before = {each: (each.state, each.read()) for each in _seeded}
     innocent = [each for each in before if not each.was_used]
@@ -203,22 +196,16 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[Callable[[Any, Cal
         for each, (_, at_entry) in before.items():
             each.state = at_entry
 
-    def examine(value: Any, compute: Callable[[], Any]) -> None:
-        report(value, compute)
-        if (drawn := [each for each in excusable if each.look()]) and _is_the_same_for_any_seed(value, compute, drawn):
-            for each in drawn:
-                each.was_used, each.state = False, each.read()
-
-    outer, excusable = (_counting.excusable, _counting.is_in_a_sole_entry), innocent.copy()
+    was_in_a_sole_entry = _counting.is_in_a_sole_entry
     try:
-        with _inside_another_fill() as report, contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as stack:
             is_watched = _counting.item is not None  # If not, nothing would refuse the draws that `apart` alters.
             for own in compiled.values() if is_watched and not (is_the_items or _counting.is_in_a_sole_entry) else ():
                 stack.enter_context(own.apart(lambda: moving_fills.add(cache)))
-            _counting.excusable, _counting.is_in_a_sole_entry = outer[0] or excusable, not arguments
-            yield examine
+            _counting.is_in_a_sole_entry = not arguments
+            yield
     finally:
-        _counting.excusable, _counting.is_in_a_sole_entry = outer
+        _counting.is_in_a_sole_entry = was_in_a_sole_entry
         for each in {*before, *_seeded}:
             now = each.read()
             if each in before and now == before[each][1]:
@@ -230,48 +217,6 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[Callable[[Any, Cal
                 each.state = now
                 _seeded.discard(each)
                 moving_fills.add(cache)
-
-
-@contextlib.contextmanager
-def _inside_another_fill() -> Iterator[Callable[[Any, Callable[[], Any]], None]]:
-    """A trial of the outer fill would find this entry made. So if this keeps a draw, no such trial excuses it."""
-    excusable = _counting.excusable if is_counting() else []
-    at_entry = {each: each.read() for each in excusable if each not in _seeded}
-
-    def report(value: Any, compute: Callable[[], Any]) -> None:
-        drawn = [each for each, state in at_entry.items() if each.read() != state and each not in _seeded]
-        if drawn and not _is_the_same_for_any_seed(value, compute, drawn):
-            excusable[:] = [each for each in excusable if each not in drawn]
-
-    yield report
-
-
-def _digest_of(value: Any) -> bytes:
-    """Equal strings count as one. The first network of a kind shares its weights' names with Python's own table."""
-    return Snapshot(value, leave_out=lambda each: hash(each) if type(each) is str else None).digest()
-
-
-def _is_the_same_for_any_seed(value: Any, compute: Callable[[], Any], drawn: list[_Generator]) -> bool:
-    """A number or a name may come again by chance, so it is not tried."""
-    if is_immutable(value):
-        return False
-    digest, deadline = _digest_of(value), time.monotonic() + _TRIALS_S
-    for count in range(1, _MOST_TRIALS + 1):
-        with contextlib.ExitStack() as stack:
-            stack.enter_context(not_counted())
-            for each in drawn:
-                stack.enter_context(each.kept())
-                each.seed(secrets.randbits(32))
-            try:
-                with without_writes("a cached call is to be repeated", OSError):  # A file may keep the draws.
-                    again = compute()
-                if _digest_of(again) != digest:
-                    return False
-            except Exception:
-                return False
-        if count >= _LEAST_TRIALS and time.monotonic() > deadline:
-            break
-    return True
 
 
 def unseeded_draws() -> list[str]:

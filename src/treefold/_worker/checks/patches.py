@@ -10,7 +10,6 @@ from typing import Any
 from treefold._pack.identity import globals_of
 from treefold._pack.packages import is_library_module
 from treefold._pack.patches import USERS, Patch, describe
-from treefold._python.asker import asker_outside
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._worker.checks import generators
@@ -22,15 +21,13 @@ _ABSENT: Any = object()
 class _StandIn:
     """It leaves the library's own function to treefold, to imports, and to a later patch that wraps it."""
 
-    def __init__(self, owner: Any, name: str, own: Any, refuse: Callable[[], object], callers_own: str) -> None:
-        self._place, self._own, self._refuse, self._callers_own = (owner, name), own, refuse, callers_own
+    def __init__(self, owner: Any, name: str, own: Any, refuse: Callable[[], object]) -> None:
+        self._place, self._own, self._refuse = (owner, name), own, refuse
 
     def _use(self) -> Any:
         owner, name = self._place
         is_in_place = _held_by(owner).get(name, self if self._own is _ABSENT else None) is self
-        # A shim looks for the name only to add it, as it has in the caller.
-        is_a_shim = self._own is _ABSENT and asker_outside([__name__]).may_assign(name, self._callers_own)
-        if is_in_place and not is_a_shim and _is_for_the_user():
+        if is_in_place and _is_for_the_user():
             self._refuse()
         if self._own is _ABSENT:
             raise AttributeError(name)
@@ -105,7 +102,7 @@ def _stand_in_for(patch: Patch, job: LoadedJob, stack: contextlib.ExitStack) -> 
     )
     kind = type(own)
     if own is _ABSENT or kind is types.BuiltinFunctionType or (hasattr(kind, "__get__") and not _stores(own)):
-        stand_in: Any = _StandIn(owner, name, own, refuse, patch.description.removeprefix(USERS))
+        stand_in: Any = _StandIn(owner, name, own, refuse)
         if own is _ABSENT and not patch.kind:
             name, stand_in = "__getattr__", _asking(stand_in, name, _held_by(owner).get("__getattr__", _ABSENT))
         before = _held_by(owner).get(name, _ABSENT)

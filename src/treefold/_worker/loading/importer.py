@@ -70,10 +70,8 @@ def _contained(module: types.ModuleType, is_callers: bool) -> Iterator[None]:
     outer = import_guard.of_this_thread()
     with contextlib.ExitStack() as stack:
         stack.enter_context(import_checks.noting_a_refusal())
-        if not (outer and outer.is_callers):
-            stack.enter_context(
-                (leftovers.undoing_changes if is_callers else leftovers.noting_changes)(finder.settings)
-            )
+        if is_callers and not (outer and outer.is_callers):
+            stack.enter_context(leftovers.undoing_changes(finder.settings))
         if not outer:
             stack.enter_context(leftovers.noting_handles())
         if is_callers:

@@ -55,28 +55,28 @@ class _ProcessState:
         self._settings, self._variables = jobs | capture_settings(), dict(os.environ)
         self._had_come, self._settled = set(reads.callers), set(reads.settled)
 
-    def changed_settings(self) -> list[str]:
+    def _changed_settings(self) -> list[str]:
         now = capture_settings()
         return [name for name in now if name in self._settings and _differ(now[name], self._settings[name])]
 
-    def changed_variables(self) -> dict[str, str | None]:
+    def _changed_variables(self) -> dict[str, str | None]:
         """One that has come from the caller meanwhile is no change."""
         before = self._variables | {name: reads.callers[name] for name in reads.callers.keys() - self._had_come}
         return {name: before.get(name) for name in {*os.environ, *before} if os.environ.get(name) != before.get(name)}
 
     def restore(self) -> None:
-        global has_changed_settings
-        changed = self.changed_variables()
+        changed = self._changed_variables()
         # No job brings these, and the module may have chosen them for fn.
         standing = {name for name in changed if name == "TMPDIR" or name.endswith("_VISIBLE_DEVICES")}
         counts = {name: os.environ[name] for name in THREAD_VARIABLES if name in changed and name in os.environ}
         give_to_programs(counts)
-        has_changed_settings |= bool(standing or counts)
+        if standing or counts:
+            serve_no_other_job()
         swap_variables({name: value for name, value in changed.items() if name not in standing})
         reads.set_by_imports |= {*changed, *(reads.settled - self._settled - reads.callers.keys())}
         reads.settled &= self._settled | reads.callers.keys()
         reads.fetch_those_set_by_imports()
-        apply_settings(self._settings, self.changed_settings())
+        apply_settings(self._settings, self._changed_settings())
 
 
 def _differ(one: bytes, other: bytes) -> bool:
@@ -109,14 +109,3 @@ def undoing_changes(jobs: Settings) -> Iterator[None]:
         for number, handler in handlers.items() if threading.current_thread() is threading.main_thread() else ():
             if handler is not None and signal.getsignal(number) is not handler:
                 signal.signal(number, handler)
-
-
-@contextlib.contextmanager
-def noting_changes(jobs: Settings) -> Iterator[None]:
-    """For a module that only workers import."""
-    global has_changed_settings
-    before = _ProcessState(jobs)
-    try:
-        yield
-    finally:
-        has_changed_settings |= bool(before.changed_settings() or before.changed_variables())

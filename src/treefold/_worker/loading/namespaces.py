@@ -23,9 +23,8 @@ from treefold._pack.members import is_users_member
 from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_user_module
 from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, label
 from treefold._pack.variables import Variables
-from treefold._python.containers import attributes
 from treefold._python.frames import callers, callers_globals, running_code, running_globals
-from treefold._python.mentions import counted_in, mentions, nested_code, parts_read
+from treefold._python.mentions import counted_in, mentions, nested_code
 from treefold._python.objects import ATOMS, walk
 from treefold._python.reached import reach_of
 from treefold._values.sameness import are_same
@@ -370,18 +369,10 @@ class Namespaces:
 
 
 def _has_read_the_imports(name: str, value: Any, held: dict[str, Any]) -> bool:
-    """Whether an object in a global's new value has read, as it loaded, a part in which the old one differs."""
-
-    def part_of(whole: Any, part: str) -> Any:
-        return (whole if type(whole) is dict else attributes(whole)).get(part[1:], ABSENT)
-
+    """Whether an object in a global's new value has read the old one as it loaded, and that differs."""
     hooks = (getattr(type(each), "__setstate__", None) for each in walk([value], most=_MOST_LOOKED_AT))
     own = {each for each in hooks if type(each) is types.FunctionType and each.__globals__ is held}
-    reads = [parts_read(each.__code__, name) for each in own if name in reach_of(each)[0]]
-    if None in reads:  # It may have read any.
-        return not are_same(held.get(name), value)
-    parts = {part for each in reads for part in each or ()}
-    return not all(are_same(part_of(held.get(name), part), part_of(value, part)) for part in parts)
+    return any(name in reach_of(each)[0] for each in own) and not are_same(held.get(name), value)
 
 
 def _variables_of(space: Space, module: types.ModuleType) -> Variables:

@@ -8,6 +8,7 @@ import sys
 from collections.abc import Container
 from typing import NamedTuple
 
+from treefold._system.descriptors import is_open_as
 from treefold._system.memory_maps import memory_maps
 
 _NOT_DATA = ("/proc/", "/sys/", f"{sys.prefix}/lib/")
@@ -20,10 +21,7 @@ class Handle(NamedTuple):
     flags: int
 
     def is_open(self) -> bool:
-        try:
-            return os.path.samestat(os.fstat(self.fd), self.status)
-        except OSError:
-            return False
+        return is_open_as(self.fd, self.status)
 
     def path(self) -> str:
         return os.readlink(f"/proc/self/fd/{self.fd}")

@@ -14,6 +14,7 @@ from typing import Any
 
 from treefold._core.timings import CLOSING_S
 from treefold._python import collector
+from treefold._system.descriptors import is_open_as, open_paths
 
 _UNFED_S = 1.0  # Nothing shows that such a one has any output, and it may be a server that will never end.
 _fed: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -53,10 +54,7 @@ class Pipeline:
         """False if the worker has to end, since other descriptors led to the pipe, as its `stdout` may."""
         with contextlib.suppress(OSError, RuntimeError):
             self._input.close()
-        others = []
-        for fd in map(int, os.listdir("/proc/self/fd")):
-            with contextlib.suppress(OSError):
-                others += [fd] if os.path.samestat(os.fstat(fd), self._pipe) else []
+        others = [fd for fd in open_paths() if is_open_as(fd, self._pipe)]
         with open(os.devnull, "wb") as nowhere:
             for fd in others:
                 os.dup2(nowhere.fileno(), fd)

@@ -4,8 +4,8 @@ import contextlib
 import ctypes
 import io
 import stat
-import sys
 import time
+from collections.abc import Container, Iterator
 from typing import Any, ClassVar
 
 from treefold._errors import JobError
@@ -13,9 +13,10 @@ from treefold._libraries import fortran
 from treefold._libraries.writers import parquet_writers_class
 from treefold._pack.ignored_files import IgnoredFiles
 from treefold._python import collector, finalizers
+from treefold._python.contexts import around_users_code
 from treefold._system.libc import descriptors_of_c_streams
 from treefold._worker.open_files import exit_handlers, files
-from treefold._worker.open_files.descriptors import Descriptors, Handle, is_new, new_handles
+from treefold._worker.open_files.descriptors import Descriptors, Handle, descriptors, is_new, new_handles
 from treefold._worker.open_files.exit_handlers import has_a_librarys_close
 from treefold._worker.open_files.fed_programs import Pipeline, pipelines_fed_by
 from treefold._worker.open_files.held_back import (
@@ -66,7 +67,20 @@ class LeftOpen:
             and held.has_output()
         ]
 
-    def refuse_a_checkpoint(self) -> None:
+    @around_users_code
+    def checking(self, workers_own: Container[int], *, has_checkpoint: bool) -> Iterator[None]:
+        before, now = descriptors(but=workers_own), {}
+        try:
+            yield
+        finally:
+            with contextlib.suppress(OSError):  # fn may have used up the descriptors.
+                self._note(before, now := descriptors(but=workers_own))
+        self._flush_fortrans_units()
+        exit_handlers.refuse_writers(now)
+        if has_checkpoint:
+            self._refuse_a_checkpoint()
+
+    def _refuse_a_checkpoint(self) -> None:
         """A run that resumed after a kill would not write the lost output again."""
         if what := self.unfinished():
             raise JobError(
@@ -74,8 +88,7 @@ class LeftOpen:
                 "Close each file in the item that writes it, open it read-only, or list it in ignore_files=."
             )
 
-    def note(self, before: Descriptors, now: Descriptors) -> None:
-        """After a task."""
+    def _note(self, before: Descriptors, now: Descriptors) -> None:
         self._has_an_exit_handler |= bool(exit_handlers.of_the_task)
         exit_handlers.of_the_task.clear()
         self._files += (new := [each for each in new_handles(before, now) if each.is_a_file()])
@@ -90,7 +103,7 @@ class LeftOpen:
         for group in filter(None, (ignored, [each for each in outputs if each not in ignored])):
             self._buffered |= held_back_among(group)
 
-    def flush_fortrans_units(self) -> None:
+    def _flush_fortrans_units(self) -> None:
         """Only after a task that has returned. One that was left in mid-statement holds its unit's lock for ever."""
         for runtime in self._fortran_runtimes:
             for each in self._files:
@@ -140,7 +153,7 @@ class LeftOpen:
             *reversed(exit_handlers.closers),
             *(
                 each.close
-                for each in (*holders, *_parquet_writers(), *_committed_databases())
+                for each in (*holders, *_parquet_writers(), *exit_handlers.databases(in_transaction=False))
                 if has_a_librarys_close(each)
             ),
         ]:
@@ -170,11 +183,3 @@ def _flushed_streams() -> set[int]:
 def _parquet_writers() -> list[Any]:
     kind = parquet_writers_class()
     return [each for each in collector.instances_of(kind) if getattr(each, "is_open", False)] if kind else []
-
-
-def _committed_databases() -> list[Any]:
-    kind, found = getattr(sys.modules.get("sqlite3"), "Connection", None), []
-    for each in collector.instances_of(kind) if kind else ():
-        with contextlib.suppress(Exception):  # It is closed.
-            found += [] if each.in_transaction else [each]
-    return found
