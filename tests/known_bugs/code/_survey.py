@@ -2,16 +2,6 @@
 
 import json
 
-import numpy as np
-
-
-class Grid:
-    def __init__(self, spacing):
-        self.spacing, self.ratio = spacing, 1
-
-    def __setstate__(self, state):
-        vars(self).update(state, ratio=state["spacing"] / vars(BASE)["spacing"])
-
 
 class Encoder(json.JSONEncoder):
     gain = 1
@@ -21,4 +11,4 @@ class Encoder(json.JSONEncoder):
 
 
 json.registry = [Encoder]  # as a library's base class may note its subclasses
-BASE, SPEEDS = Grid(1), np.ones(1)
+SCALE = 1

@@ -6,4 +6,4 @@ import _survey
 from _compare import CONTROL, compare
 
 _survey.Encoder.gain = 1 if CONTROL else 5
-compare(lambda shot: _survey.SPEEDS.size * int(json.registry[0]().encode(shot)))
+compare(lambda shot: _survey.SCALE * int(json.registry[0]().encode(shot)))

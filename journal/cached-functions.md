@@ -1,0 +1,33 @@
+# A cached function runs in each worker, and all must agree
+
+**Problem.** A `functools` cache may hold a model, a library's set-up, a work folder for each process, or one output folder for all. At f0e4781, lists of words in the function's code decided which of the caller's entries travelled.
+Six kinds of wrong answer were left: workers shared a work folder, outputs went astray, a set-up was skipped, a pickle altered a value, a thread drew for a fill, and a generator began anew.
+
+| Option | Outcome |
+|---|---|
+| No entry travels (b040fc4) | An inversion [used its starting model in every iteration](bugs/cache-travelled-empty.md) |
+| Entries travel unless the code has certain words (f0e4781) | The six above |
+| More words, for temporary folders and clocks | [0 outputs of 40](bugs/cached-folder-in-tmpdir-was-shared.md) |
+| Run again what looks like a set-up | It made the output volume again: [1 trace of 40](bugs/cached-set-up-of-a-library-was-skipped.md) |
+| Run every call again, compare, and keep the worker's value | An object lost its identity: 0 for 4 |
+| The same, and let it append to files | A header was written three times |
+| **Run it again with all writes stopped, compare, and keep the caller's value unless it is a library's object** | Chosen. A prototype refused 26 of 67 tests of caches |
+
+By that rule alone, a cached `load_model()` would read 2 GB in each of 9,600 workers. So an entry that holds a numpy array outside any library's object travels as captured data, and is not computed again.
+What that call did to a library is then lost, as if the script had done it.
+
+Workers' own entries are compared too, by digests that go with a task's result. A lone worker has nobody to differ from, so its made-up name [is not noticed](open-bugs.md).
+
+**Cost.** Three alternating runs on four cores of a machine with a load of about 60 on 32. A call's time is the median of three.
+
+| | f0e4781 | Now |
+|---|---|---|
+| A repeated call of 8 items on 3 workers, with a cached model of 200 MB (ms) | 81, 89, 37 | 63, 76, 43 |
+| The same with a small cached dict, which workers make again (ms) | 23, 41, 30 | 34, 40, 34 |
+| One fill of an `lru_cache` of integers (µs) | 18, 22, 22 | 38, 26, 34 |
+| The same after `random.seed(item)` | 62, 63, 95 | 90, 105, 97 |
+| One fill of `cachetools.cached`, with a tuple | 11, 10, 12 | 42, 35, 40 |
+| The same with a list | 56, 49, 74 | 119, 92, 92 |
+
+The script `cache_fills_are_slow` compared the rows of each pair. It has gone because it passes, but only since the plain fill has become slower.
+A repeated call needs a tracer, so where `ptrace` is forbidden it is refused even in a script with no modules of its own.

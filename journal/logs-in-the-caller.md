@@ -1,0 +1,25 @@
+# Records and prints are handled in the caller
+
+**Problem.** Each worker imports the user's modules again, and so installs their log handlers again. At f0e4781 handlers were sorted into kinds, of which some stayed in the worker and some were left to the caller.
+A handler that kept its records in memory gave the script none, and one that `dictConfig` installed kept all records from the script's own. Rows that `fn` printed to a redirected `sys.stdout` came tagged, with equal ones folded.
+
+| Option | Outcome |
+|---|---|
+| All handlers run in workers | A log with mode `"w"` [was overwritten](bugs/workers-shared-a-modules-log-handlers.md) |
+| They run there, and the record is forwarded too | [16 rows for 8](bugs/own-handler-got-records-twice.md) |
+| They run in the caller, on records flattened to JSON | [0 rows of 8](bugs/own-handler-lost-its-rows.md) from a handler that reads a dict in `extra`, and from one that uses SQLite |
+| Sort them by kind (f0e4781) | The two losses above |
+| **They run in the caller, on pickled records, and their errors fail the job** | Chosen. A prototype passed all 20 test rows of modules' logs |
+
+The third option failed for two reasons, and the chosen one answers both. Each of `args`, `extra` and the context variables travels as its own pickle, with text in its place if that fails.
+And `logging` only prints a handler's error, so SQLite's refusal of another thread lost rows unnoticed: now it is the job's error.
+
+Records are forwarded from `Logger.callHandlers`, since `dictConfig` and `force=True` remove a forwarding handler. The import's handlers stay on their loggers but get nothing, since code that finds none may start the log anew.
+
+**What broke after the merge.**
+
+- To find the modules that hold a context variable, a worker read each module's `__dict__`. That fetched all the script's globals, and the record was lost where that raised. It now reads them without fetching.
+- A print to a user's wrapper of the terminal landed inside the progress bar, since only the console's lines cleared it.
+
+**Cost.** A handler that is tied to a thread, or is meant to raise into `fn`, must be installed in `setup=`. A log file no longer has the node's name in each line, unless its format asks for it.
+5,000 records from 3 workers to a file took 420, 417 and 412 ms at f0e4781, and now take 299, 316 and 252. Those are alternating runs, each the median of three calls, on four cores of a machine with a load of about 60 on 32.

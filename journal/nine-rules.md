@@ -1,0 +1,116 @@
+# Nine rules in place of guesses
+
+## The problem
+
+The README of f0e4781 listed 7 kinds of lost data and 30 of wrong answer. Mending them one by one did not converge. Each cure guessed what a program meant, to spare it a refusal,
+and the next tester found a program on the other side of the guess: [bugs/](bugs) has many such chains. The source had grown by 20,000 lines that way.
+
+The rules go by facts, and refuse by name where the facts do not decide. No rule got an exception to save a test.
+
+| | Rule | Remedy for its refusal |
+|---|---|---|
+| 1 | [Code that a loop would not run runs under the tracer](code-that-runs-again.md) | `--no-guard` |
+| 2 | [A module that only workers import binds its worker to one call](modules-that-only-workers-import.md) | Import it in the script |
+| 3 | [A save is used only if the files that its items left are unchanged](files-that-items-left.md) | `ignore_files=` |
+| 4 | [In a copy of the working folder, only a new or emptied file is the job's own](copies-of-the-working-folder.md) | `cp` for `mv`, or a shared folder |
+| 5 | [A cached function runs in each worker, and all must agree](cached-functions.md) | Capture the value, or `scratch=` |
+| 6 | [`op` may not change what a value holds twice](held-twice.md) | `.copy()` |
+| 7 | [An open file that cannot be flushed is unfinished](unfinished-files.md) | Close it, or `ignore_files=` |
+| 8 | [Records and prints are handled in the caller](logs-in-the-caller.md) | Install the handler in `setup=` |
+| 9 | [An item may not leave `os.environ` changed](left-variables.md) | `scratch=[os.environ]` |
+
+What no rule can see became [the contract's conditions A to E](../docs/contract.md#your-side).
+
+## Designs that failed
+
+**Send modules by value,** so that no worker imports the user's code. Of 18 ordinary modules, chosen to probe it and all right at f0e4781, four were silently wrong: a JAX pytree class (8 for 16),
+erfa's leap seconds (296 for 304), a YAML resolver and a SQLite adapter. Seven failed: a numba overload, a pandas accessor, msgspec, a C library's set-up, a CSV dialect, a colour map and a numpy shim.
+Dataclasses, enums, pydantic, attrs, plain numba, torch and loggers worked. What an import does to a library lies in no namespace.
+
+**Let the caller import what only `fn` imports.** It passed 93 of 101 tests of modules. But the import would run in another thread, without what `fn` had set up, and after the job's settings were taken,
+so a setting that it made would be lost. That was reasoned, and not run.
+
+**Start new workers for every call.** These are seconds for a repeated call of 8 items on 4 workers, on four cores of a very busy machine: medians of 3 calls, and of 38 and 18 in the first two columns.
+
+| | Tiny | Own module | scipy | torch | Devito | JAX | numba |
+|---|---|---|---|---|---|---|---|
+| f0e4781 | 0.03 | 0.03 | 0.04 | 0.07 | 0.12 | 0.13 | 0.04 |
+| New workers | 0.07 | 0.15 | 1.35 | 2.39 | 1.39 | 2.51 | 2.92 |
+| Forked from a zygote that has the library | | | 0.09 | 0.19 | 0.32 | 0.36 | 2.06 |
+
+Rule 2 ends the same listed bugs, and only the programs concerned pay. Only new workers would also end `librarys_cache_serves_a_later_job`.
+
+A fourth was only reasoned about: no `ptrace`, and a list of inputs from the user. A forgotten input would resume with old values. The tracer reports facts, and it was their interpretation that bred bugs.
+
+## What the prototype foretold
+
+A prototype of 335 lines ended all 7 losses and 22 of the wrong answers. Of 244 whole programs it newly refused 3, and made none wrong.
+
+The estimate was that the rules would delete 1,800 lines and add 500. That was wrong: their nine main commits deleted 3,125 lines of source and added 3,394.
+Rule 5, with the rollback after `verify=`, grew it by 657 lines, while rule 3 shrank it by 382 and rule 9 by 226.
+
+## What became of the 37
+
+A model developer who had written none of the rules ran the scripts of f0e4781's `tests/known_bugs` against the merged rules. L and W number that README's lines.
+"Passes" means that the script exits with 0, which some do after a refusal. "Refused" means that it ends in the rule's error, which it did not know.
+
+| | Kind | Scripts | Outcome | By |
+|---|---|---|---|---|
+| L1 | An import empties a file | `untraced_import_empties*` | Passes | 1 |
+| L2 | The trial of `op` writes | `op_reaches_its_writer*` | Passes | 1 |
+| L3 | An unknown library's buffer | `unknown_buffer*` | Passes. A few buffers are still unseen | 7 |
+| L4 | Rows that a `__del__` writes | `batch_that_leaves*` | Passes | 7 |
+| L5 | Results in a log | `rows_in_a_log*` | Refused | 3 |
+| L6 | A handler keeps records from the script's | `own_handler_keeps*` | Passes | 8 |
+| L7 | A handler in memory | `handler_in_memory*` | Passes | 8 |
+| W1 | A default in `os.environ` | `guarded_default*` | Passes | 9 |
+| W2 | An import reads a value | `new_worker_imports*` | Refused | 2 |
+| W3 | A module outlives a call | `next_call_takes*`, `second_import_repeats*` | Pass | 2 |
+| W4 | A cached output folder | `unfilled_output*`, `output_that_is_read_back*`, `program_writes_an_output*` | Refused. **Open if only one worker makes the name** | 5 |
+| W5 | A stale input is touched | `touched_input*` | Passes | 4 |
+| W6 | It is linked or staged | both `stale_input*` | Pass | 4 |
+| W7 | Plug-ins, the script's text, a later round's files | `unwatched_facts*`, `caller_reads_a_later*` | Pass. A folder's mtime is condition D | 3 |
+| W8 | Removed outputs | `script_lists_too_few*`, `finished_calls_purged*` | Refused | 3 |
+| W9 | A template, a cut table | `volume_from_a_template*`, `table_cut*` | Refused | 3 |
+| W10 | Short listings | `removal_near*`, `cleared_logs_in*` | Refused | 3 |
+| W11 | A joined table | `table_put_together*` | Refused | 3 |
+| W12 | Renamed folders | `redone_rounds*`, both `guarded_rename*` | Refused | 3 |
+| W13 | A signal cuts a call short | `traced_recvmsg*` | Still shows | E |
+| W14 | A stale copy without `ptrace` | `untraced_c_library*` | Refused | 1, then 4 |
+| W15 | A write that looks like a read | none | Unchanged | A |
+| W16 | A child's builds | `childs_build*` | Still shows | D |
+| W17 | `is` | `item_that_lies_deep*`, `op_changes_what*` | Still show | B, A |
+| W18 | A cached value arrives altered | `cached_value_arrives*` | Passes. A value with a numpy array is condition B | 5 |
+| W19 | A cached set-up is skipped | `cached_set_up*` | Passes. The same | 5 |
+| W20 | A cached work folder | `cached_work_folder*`, `compiled_code_shares*` | Pass | 5 |
+| W21 | `sys.stdout` is a file | `modules_redirected*` | Passes | 8 |
+| W22 | A cache draws in a thread | `cache_fill_draws*` | Passes | 5 |
+| W23 | A shared list, an iterator's change | `list_that_two_librarys*`, `iterator_undoes*` | Still show | A |
+| W24 | A generator in a cached value | `generator_inside*` | Passes | 5 |
+| W25 | A subclass of `Dataset` | `datasets_subclass*` | Passes | It gets `Dataset`'s reducer |
+| W26 | A part is added twice | `one_series*`, `slice_is_added*` | Refused | 6 |
+| W27 | Stale views | `none_beside*` | Refused | 6 |
+| W28 | `np.add` widens a sum | `two_dead_shots*` | Refused | A check of its own |
+| W29 | A set's order | `set_of_numbers*` | Still shows | B |
+| W30 | `op` is not associative | `k7_op_wrong*` | Still shows | C |
+
+Eight more scripts showed gaps that only the manual listed. Four now pass: kernels that call each other, a `__setstate__` that reads its global, a cache of `setup`'s, and `type` of a large global.
+`fn_leaves_a_list*` and `librarys_cache*` break condition A, and `alias_inside*` and `class_that_a_library*` B.
+
+That check led to two changes:
+
+- `max` on integers and `operator.add` on `Counter`s were refused without `ptrace`, since they are tried. A trial in which `op` and every part of the values are Python's or numpy's own runs none of the user's code, so it now needs no tracer.
+- Rule 4 passed over what a module reads that only `fn` imports.
+
+## What neither a rule nor a condition covers
+
+- A cached function makes up a folder's name in a job's only worker, and the script then makes up another. There is no second value to compare, short of running every fill twice.
+- A table that each round appends to has later rounds' rows when an earlier round resumes. To refuse growth would refuse every inversion that keeps one log.
+- On a stale copy, a program tests for a file and then makes, moves or removes it. `cp`, `mv` and `rm` make the same calls.
+- A killed worker's buffer, if its file is also mapped or lies in the worker's `$TMPDIR`, or if a library's object around one of Python's files has no `close` or hides from the collector. This one has no script.
+
+## Older checkpoints
+
+treefold's own build is a fact of a job, so one wheel has never resumed another's save: `read_checkpoint` opens it, and the call starts afresh beside it. That stays, since an older save has no record of its items' use of the network.
+With that fact equal, as between editable installs, 7 of 9 kinds of job that f0e4781 had saved resumed. The two with a filled `functools` cache started afresh. So did all nine of b040fc4's, whose digests of functions differ.
+`tests/checkpoints/test_earlier_releases.py` kills a job under each of the two, and runs it again.
