@@ -1,6 +1,6 @@
 # What no rule can see
 
-For each row of [the manual's table](../docs/your-code.md#what-is-not-checked): a right program and a wrong one that look alike to the caller and the workers.
+For most rows of [the manual's table](../docs/your-code.md#what-is-not-checked): a right program and a wrong one that look alike to the caller and the workers.
 A rule must treat both alike, so it would refuse the right one. These are arguments, and no formal proofs.
 
 | Row | The right program | The wrong one |
@@ -19,4 +19,4 @@ A rule must treat both alike, so it would refuse the right one. These are argume
 One row has gone: an item that undoes the write of the item before it. A task's value counts only if the state is as it began, so each task starts from the state
 that a loop would have there, and gives the loop's values.
 
-[The manual's second table](../docs/your-code.md#what-is-not-checked) has what a rule could see. Nobody has shown a cure of those to be impossible, and they are open.
+That table also has rows that a rule could see. Nobody has shown a cure of those to be impossible, and [they are open](open-bugs.md).

@@ -4,4 +4,4 @@
 - **Cause:** [The rename counts as a read](script-read-too-few-workers-logs.md) of the lost logs.
 - **Fix:** None. We let the rename pass and refused reads under the new name, and have undone that. The short logs stayed under that name, where `cat` read 32 lines of 48 with no error. So did the next run after `shutil.move`, and with `os.rename` every later run failed on the taken name. The tests that came with the attempt removed or guarded that name, which hid this, so the earlier test is back.
 - **Cost:** The bug [stays open](../open-bugs.md).
-- **Test:** `tests/checkpoints/test_own_writes.py::test_a_folder_is_not_renamed_without_the_logs_that_the_script_has_cleared` holds the refusal, and `tests/known_bugs/checkpoints/requeued_job_with_renamed_logs_never_ends.py` shows the bug.
+- **Since:** [Every changed output is refused](../files-that-items-left.md), and `ignore_files=` lets such a job end. `tests/checkpoints/test_left_files.py` holds that.
