@@ -124,6 +124,22 @@ def test_a_filter_reads_an_object_in_the_items_context(cluster, module):
     assert sorted(Path("log").read_text().split()) == [*"0123"]
 
 
+def test_the_search_for_a_context_variable_fetches_no_global(cluster, module):
+    shots = module("""
+        SHOT = contextvars.ContextVar("shot")
+        class Unused:
+            __reduce__ = lambda _: (open, ("fetched", "x"))
+        UNUSED = Unused()
+        def shoot(i):
+            token = SHOT.set(i)
+            log.error("dead")
+            return SHOT.reset(token) or i
+    """)
+    records = kept_by(shots.log)
+    cluster.map_reduce(shots.shoot, max, range(4))
+    assert len(records) == 4 and not Path("fetched").exists()
+
+
 TIED_TO_A_THREAD = """
     class Table(logging.Handler):
         def __init__(self):
