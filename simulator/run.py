@@ -43,7 +43,7 @@ class Run:
         admit = Admit(job, spec.count, *sizes, bytes([spec.threads]), spec.threads, beat_s(len(driver.links)))
         admit.item_bytes, admit.gpus = spec.memory_per_item, float(spec.gpus_per_worker)
         admit.kind = -1 - list(driver.world.specs).index(job) if spec.code is None else spec.code
-        admit.user, admit.python = spec.user or driver.id, spec.python
+        admit.user, admit.caller, admit.python = spec.user, driver.id, spec.python
         admit.cluster_nodes, admit.priority = len(driver.links), spec.priority
         admit.chunk_bytes = chunk_size(sum(spec.buffer_sizes), len(driver.links), driver.link_rate or ASSUMED_LINK_RATE)
         fit_chunks(admit, [node.memory for node in driver.world.scenario.nodes])

@@ -88,6 +88,8 @@ class Admit(Message):
     has_on_error: bool = False
     python: str = ""
     """The key of the caller's interpreter. A node that was asked for it, and has it, starts workers in it."""
+    caller: str = ""
+    """It decides where the job's nodes begin. Workers are kept for each caller, so its calls should return to them."""
 
     @property
     def first(self) -> int:

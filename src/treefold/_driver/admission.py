@@ -11,6 +11,7 @@ from .._core.timings import beat_s
 from .._errors import EnvironmentMismatch
 from .._options import CallOptions, item_bytes
 from .._report.output import logging_levels
+from .._report.words import first_few
 from .._system.interpreter import this_interpreter
 from .._wire.protocol import Welcome
 from .builds import mismatches
@@ -42,6 +43,12 @@ def admit_for(
         raise EnvironmentMismatch(f"every node runs other software than this process does:{lines}")
     if differences:
         warn(f"these nodes sit the job out, because they run other software than this process does:{lines}")
+    if small := [link.facts for link in fit if link.facts.workers < given["threads_per_worker"]]:
+        warn(
+            f"threads_per_worker={given['threads_per_worker']} is more than the {min(node.workers for node in small)}"
+            f" cores that {first_few(sorted(node.address for node in small))} may use. Such a node runs one item at a"
+            " time, with more threads than cores."
+        )
     admit = Admit(
         job=job,
         count=packed.count,

@@ -362,7 +362,7 @@ class Cluster:
         away_since = {node.address: at for node, at in gone if not refusal(admit, [(node.memory, node.gpus)])}
         policy = dataclasses.replace(policy, history=History(away_since=away_since))
         admit.environment += b":%d" % self._session.builds.upgrades
-        admit.user = self._session.links.driver  # workers are kept for each caller, so its calls should return to them
+        admit.user, admit.caller = self._session.links.user, self._session.links.driver
         admit.kind = hash(kind_of_call(fn, None, 0))
         admit.name, admit.priority, need.items = need.name, need.priority, packed.count
         job.id, job.name = admit.job, admit.name

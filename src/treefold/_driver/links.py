@@ -135,7 +135,8 @@ class Links:
         self._refused: dict[NodeId, Link] = {}
         """Those of these that have only refused a dial, which may be a firewall's doing."""
         self._seeds, self._keys, self._listener = seeds, keys, listener
-        self._owner = f"{_user()}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
+        self.user = _user().encode(errors="replace").decode()
+        self._owner = f"{self.user}@{socket.gethostname()}, pid {os.getpid()}".encode(errors="replace").decode()
         note_caller()
         self._loop = asyncio.get_running_loop()
         self._tasks: dict[str, asyncio.Task[None]] = {}

@@ -231,7 +231,7 @@ class Coordinator:
             self._health.check(now, is_reducing=self.reduction.is_tiled)
             self.attempts.decide(now)
             self.pieces.review(now)
-            place_nodes(roster, self.admit.user or self.admit.job)
+            place_nodes(roster, self.admit.caller or self.admit.job)
             if self.attempts.fatal and not self._may_suit_other_nodes(self.attempts.fatal, now):
                 self._blame(self.attempts.fatal)
             elif error := self._health.error or self._hopeless(now):

@@ -7,7 +7,7 @@ from .budget import MemoryBudget
 from .holds import Holds
 from .job import NodeJob
 from .ledger import Ledger, buffer_bytes
-from .shares import USERS_A_NODE, in_share
+from .shares import CALLERS_A_NODE, in_share
 
 LOOK_AGAIN_S = 0.05  # at jobs that wait, since a look takes time for each of their blocks
 SMALL_JOBS_SHARE = 1 / 32  # of the memory, for jobs that are admitted although it is all promised
@@ -76,7 +76,7 @@ class Admission:
         # Once the cores have enough to do, a further job is worth taking on only if it slows no other.
         # It waits so only for jobs that came before it, or a stream of later ones could keep it out for ever.
         earlier = sum(other.asked_at <= job.asked_at and other.admit.priority >= job.admit.priority for other in active)
-        if earlier >= USERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
+        if earlier >= CALLERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
             tasks = min(max(other.all_tasks_bytes for other in active), MOST_TASKS_SHARE * self._usable)
             promised += int(tasks) + sum(each.waiting_bytes for each in (job, *active))
         is_alone = not (active or self._holds.between_stages(silent) - self._holds.resting)

@@ -9,9 +9,10 @@ from .budget import MemoryBudget
 from .commands import Command, Place, Prepare, StartTask, Stop
 from .gpus import Gpus
 from .job import NodeJob
-from .shares import RecentUse
+from .shares import CoreShares, RecentUse
 from .sizing import TASK_S, TURN_S
 from .steps import Step
+from .turns import Turns
 from .workers import WorkerState, WorkerTable
 
 PAUSE_SHARE = 0.02  # of an item's time, which is the most that a core stays idle for another user's next call
@@ -25,7 +26,7 @@ class Dispatch:
         self, cores: int, gpus: Gpus, workers: WorkerTable, budget: MemoryBudget, commands: list[Command]
     ) -> None:
         self._cores, self._gpus, self._workers, self._budget, self._commands = cores, gpus, workers, budget, commands
-        self.recent = RecentUse(cores)
+        self.recent, self._turns = RecentUse(cores), Turns(cores)
         self._awaited_by = -inf
         """The highest priority that waits, in this decision, for memory that is to come back."""
 
@@ -72,45 +73,92 @@ class Dispatch:
         top = max((job.admit.priority for job in starved), default=-inf)
         return [job for job in ready if job.admit.priority > top or job in starved]
 
-    def share_cores(self, ready: list[NodeJob], silent: list[NodeJob], now: float) -> None:
-        """Each free core goes to the highest priority, and then to the user and the job that have the fewest."""
-        if (free := self._free_cores()) <= 0:
+    def share_cores(self, ready: list[NodeJob], silent: list[NodeJob], jobs: Collection[NodeJob], now: float) -> None:
+        """`jobs` are all in the cluster."""
+        waiting, has_turns = [job for job in ready if job.folding.backlog.queue], self._turns.are_needed(ready)
+        if not (has_turns or (waiting and self._free_cores() > 0)):
             return
-        of_job: Counter[NodeJob] = Counter()
-        of_user: Counter[str] = Counter()
+        held = Counter[NodeJob]()
         for job in (worker.job for worker in self._workers.busy.values() if worker.job):
-            of_job[job] += job.cores
-            of_user[job.user] += job.cores
-        candidates = [job for job in ready if job.folding.backlog.queue]
-        wanting = {job.user for job in candidates}
-        paused = [worker for worker in self._workers.idle() if worker.user not in wanting]
+            held[job] += job.cores
+        shares = CoreShares(self._cores, [job for job in jobs if job.admitted or job not in silent])
+        if has_turns:
+            self._turns.update(shares, waiting, held, now)
+        self._start_maps(waiting[:], silent, shares, held, now)
+        if has_turns:
+            self._turns.update(shares, waiting, held, now)
+
+    def _start_maps(
+        self, candidates: list[NodeJob], silent: list[NodeJob], shares: CoreShares, held: Counter[NodeJob], now: float
+    ) -> None:
+        wanting = {job.driver for job in candidates}
+        paused = [worker for worker in self._workers.idle() if worker.driver not in wanting]
         # A head start is a share of the cores. Where memory allows fewer tasks than that, it would be all of them.
         lacks_memory = any(job.waiting_slots[0] for job in candidates)
-        head_start = Counter[str]() if lacks_memory else self.recent.head_start(candidates)
+        head_start = None if lacks_memory else self.recent.head_start(candidates)
         calls = {job.call for job in candidates}
-        task_s, is_first = TASK_S if len(calls) == 1 else TURN_S, True
-        while candidates and free > 0:
-            job = min(
-                (job for job in candidates if not (job.admit.stage and any(map(job.follows, candidates)))),
-                key=lambda job: (
-                    -job.admit.priority,
-                    (of_user[job.user] - head_start[job.user]) * job.nodes,
-                    of_job[job],
-                    job.served_at,
-                ),
-            )
+        task_s, is_first, kept_for = TASK_S if len(calls) == 1 else TURN_S, True, None
+        while candidates and (free := self._cores - held.total()) > 0:
+            job = self._next_in_line(candidates, shares, held, head_start) if candidates[1:] else candidates[0]
             if job.admit.priority < self._awaited_by:
                 break
             step = job.folding.next_map(task_s) if self._gpus.has_room(job) else None
-            fits = free - self._kept_cores(job, paused, of_user, now) >= job.cores
+            fits = free - self._kept_cores(job, paused, held, now) >= job.cores
             if step and fits and self._start(job, step, silent, now):
-                of_job[job] += job.cores
-                of_user[job.user] += job.cores
-                free, is_first = free - job.cores, False
-            elif step and is_first and not of_job[job]:
+                held[job] += job.cores
+                is_first = False
+                self._turns.started(job)
+            elif step and free < job.cores and not kept_for and self._is_owed_cores(job, held):
+                kept_for, is_first = job, False
+            elif step and is_first and not held[job]:
                 break  # if others went on, what it needs might never be free at once
             else:
                 candidates.remove(job)
+            if kept_for:
+                lacking, busy = kept_for.cores + held.total() - self._cores, [*self._workers.busy.values()]
+                candidates = self._turns.meanwhile(kept_for, lacking, candidates, busy, now)
+
+    def _next_in_line(
+        self, jobs: list[NodeJob], shares: CoreShares, held: Counter[NodeJob], head_start: tuple[NodeJob, int] | None
+    ) -> NodeJob:
+        """That of the highest priority, and then the user, the caller and the job that have the fewest cores."""
+        of_user, of_caller = Counter[str](), Counter[str]()
+        for job, cores in [*held.items(), *([(head_start[0], -head_start[1])] if head_start else ())]:
+            of_user[job.user] += cores
+            of_caller[job.driver] += cores
+        by_service = sorted(jobs, key=lambda job: job.served_at)
+        user_served_at = {job.user: job.served_at for job in by_service}
+        caller_served_at = {job.driver: job.served_at for job in by_service}
+        ranks = self._turns.ranks(jobs, held)
+        first = min(
+            jobs := [job for job in jobs if not (job.admit.stage and any(map(job.follows, jobs)))],
+            key=lambda job: (
+                -job.admit.priority,
+                ranks.get(job),
+                round(of_user[job.user] / shares.users_weight(job), 6),
+                user_served_at[job.user],
+            ),
+        )
+        return min(
+            (job for job in jobs if job.user == first.user),
+            key=lambda job: (
+                -job.admit.priority,
+                ranks.get(job),
+                of_caller[job.driver] * job.nodes,
+                caller_served_at[job.driver],
+                held[job],
+                job.served_at,
+            ),
+        )
+
+    def _is_owed_cores(self, job: NodeJob, held: Counter[NodeJob]) -> bool:
+        """Not if it could not use them, for want of memory or processes."""
+        spare_bytes = self._budget.unpinned_bytes() - sum(w.expected_bytes for w in self._workers.busy.values())
+        is_limited = held[job] and (job.most_workers or spare_bytes < job.task_bytes)
+        if is_limited or held[job] + job.cores > self._cores:
+            return False
+        not_lower = sum(cores for other, cores in held.items() if other.admit.priority >= job.admit.priority)
+        return not_lower + job.cores <= self._cores or self._turns.is_owed_a_task(job, held)
 
     def prepare_workers(self, jobs: list[NodeJob], now: float) -> None:
         """While large inputs arrive, free cores start the workers that the job will need."""
@@ -136,13 +184,17 @@ class Dispatch:
                 worker.job.awaits_driver = True
                 self._workers.end(worker)
 
-    def _kept_cores(self, job: NodeJob, paused: list[WorkerState], of_user: Counter[str], now: float) -> int:
-        """A user who pauses between two calls keeps their cores, if they would else be gone for a long item."""
-        if not (paused and of_user[job.user]):
+    def _kept_cores(self, job: NodeJob, paused: list[WorkerState], held: Counter[NodeJob], now: float) -> int:
+        """A caller that pauses between two calls keeps its cores, if they would else be gone for a long item."""
+
+        def cores_of(driver: str) -> int:
+            return sum(cores for other, cores in held.items() if other.driver == driver)
+
+        if not (paused and (own := cores_of(job.driver))):
             return 0
         item_s = max([job.folding.sizing.item_s, *(now - w.since for w in self._workers.working_for(job))])
-        kept = Counter(worker.user for worker in paused if now - worker.since < PAUSE_SHARE * item_s)
-        return sum(max(min(cores, of_user[job.user] - of_user[user]), 0) for user, cores in kept.items())
+        kept = Counter(worker.driver for worker in paused if now - worker.since < PAUSE_SHARE * item_s)
+        return sum(max(min(cores, own - cores_of(driver)), 0) for driver, cores in kept.items())
 
     def _free_cores(self) -> int:
         return self._cores - sum(worker.job.cores for worker in self._workers.busy.values() if worker.job)

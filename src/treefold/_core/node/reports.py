@@ -39,8 +39,7 @@ class Reports:
         for job in ready:
             others = self._cores if self._gpus.is_shared_by(job) else cores - job.cores * running[job]
             job.count_waiting(now - self._counted_at, running[job], others)
-        users = len({job.user for job in self._jobs.values()})
-        self._recent.update(Counter(w.user for w in self._workers.busy.values()), users, now)
+        self._recent.update(Counter(w.driver for w in self._workers.busy.values()), self._jobs.values(), now)
         self._counted_at = now
 
     def send_due(self, now: float) -> None:
@@ -51,7 +50,7 @@ class Reports:
         if not jobs:
             return
         admitted = [job for job in self._jobs.values() if job.admitted]
-        shares, used_bytes = CoreShares(self._cores, admitted), self._budget.used_bytes()
+        shares, used_bytes = CoreShares(self._cores, self._jobs.values()), self._budget.used_bytes()
         for job in jobs:
             job.folding.work.has_shared |= len(admitted) > 1
             job.folding.work.peak_memory = max(job.folding.work.peak_memory, used_bytes)

@@ -339,7 +339,7 @@ class Scheduler:
         may_map = self._dispatch.start_merges(ready, silent, now)
         self._gpus.take_back(now)
         may_map = [job for job in may_map if not first or job.admit.priority > first.admit.priority]
-        self._dispatch.share_cores(may_map, silent, now)
+        self._dispatch.share_cores(may_map, silent, self.jobs.values(), now)
         if not first:
             self._dispatch.prepare_workers(list(self.jobs.values()), now)
         self._dispatch.stop_maps(ready, now)

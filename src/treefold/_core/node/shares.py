@@ -1,16 +1,19 @@
 """A user's share of a cluster: which nodes take on the user's jobs, and how many of each node's cores they get.
 
-No master is needed, because every node hears of every job. A driver tells each node its *place* in the user's order of
-the nodes, from 0 to 1. With n users, a node takes on those whose place is below 2 / n.
+Users share equally, then each user's callers, and then each caller's jobs. No master is needed, because every node
+hears of every job. A caller tells each node its *place* in that caller's order of the nodes, from 0 to 1. A node takes
+on those whose place is below twice their share.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
 from math import exp
 
+from ..messages import DriverId
 from .job import NodeJob
 from .sizing import TASK_S
 
-USERS_A_NODE = 2  # with one, a node would be idle during each broadcast and round
+CALLERS_A_NODE = 2  # with one, a node would be idle during each broadcast and round
 HEAD_START_SHARE = 0.75  # of the cores; with all, a large call could starve behind smaller ones
 SHORT_CALL_S = 20.0  # of a whole node; longer calls would take turns at the head start, and so get unequal shares
 RECENT_S = 5.0
@@ -26,34 +29,62 @@ def in_share(jobs: list[NodeJob], now: float) -> set[NodeJob]:
 
 
 def _in_share(jobs: list[NodeJob], priority: int, now: float) -> set[NodeJob]:
-    most_place = USERS_A_NODE / max(len({job.user for job in jobs}), 1)
-    users = {job.user for job in jobs if job.admitted and now - job.busy_at < NO_WORK_S}
+    shares = cluster_shares(jobs)
+    callers = {job.driver for job in jobs if job.admitted and now - job.busy_at < NO_WORK_S}
     chosen = set()
     for job in sorted(
         (job for job in jobs if job.is_queued and job.admit.priority == priority), key=lambda job: job.place
     ):
-        if job.place < most_place or len(users - {job.user}) < USERS_A_NODE:
+        if job.place < CALLERS_A_NODE * shares[job.driver] or len(callers - {job.driver}) < CALLERS_A_NODE:
             chosen.add(job)
-            users.add(job.user)
+            callers.add(job.driver)
     return chosen
 
 
-class CoreShares:
-    """Each user weighs one over the number of nodes that they have, so that all get the same in the whole cluster."""
+def cluster_shares(jobs: Iterable[NodeJob]) -> dict[DriverId, float]:
+    users = {job.driver: job.user for job in jobs}
+    callers = Counter(users.values())
+    return {driver: 1 / len(callers) / callers[user] for driver, user in users.items()}
 
-    def __init__(self, cores: int, jobs: list[NodeJob]) -> None:
+
+class CoreShares:
+    """A caller weighs its share over the number of its nodes, so that it gets that share of the whole cluster.
+
+    What one has no use for here goes to its user's other callers.
+    """
+
+    def __init__(self, cores: int, jobs: Collection[NodeJob]) -> None:
+        """`jobs` are all in the cluster."""
         self._cores = cores
-        self._wanting = {job for job in jobs if job.is_fetching or job.folding.backlog.queue}
+        self._wanting = [job for job in jobs if job.admitted and (job.is_fetching or job.folding.backlog.queue)]
         top = max((job.admit.priority for job in self._wanting), default=0)
-        self._wanting = {job for job in self._wanting if job.admit.priority == top}
-        self._jobs_of = Counter(job.user for job in self._wanting)
-        self._weights = {job.user: 1 / job.nodes for job in jobs if job in self._wanting}
+        self._wanting = [job for job in self._wanting if job.admit.priority == top]
+        self._jobs_of = Counter(job.driver for job in self._wanting)
+        rivals = [job for job in jobs if job.admit.priority == top and job.state != "failed"]
+        self._callers_of = Counter({job.driver: job.user for job in rivals}.values())
+        self._here, self._wanted = _by_user(job for job in rivals if job.admitted), _by_user(self._wanting)
+
+    def users_weight(self, job: NodeJob) -> float:
+        here = self._here.get(job.user, {}) | {job.driver: 1 / job.nodes}
+        return sum(here.values()) / max(self._callers_of[job.user], len(here))
+
+    def weight(self, job: NodeJob) -> float:
+        """As if it had endless items."""
+        wanted = self._wanted.get(job.user, {}) | {job.driver: 1 / job.nodes}
+        siblings = self._jobs_of[job.driver] + (job not in self._wanting)
+        return self.users_weight(job) / job.nodes / sum(wanted.values()) / siblings
 
     def tasks(self, job: NodeJob) -> float:
         """How many the job would run at once, if it had endless items."""
-        others = sum(weight for user, weight in self._weights.items() if user != job.user)
-        siblings = self._jobs_of[job.user] + (job not in self._wanting)
-        return self._cores // job.cores / (1 + others * job.nodes) / siblings
+        users = {other.user: other for other in (*self._wanting, job)}
+        return self._cores // job.cores * self.weight(job) / sum(map(self.users_weight, users.values()))
+
+
+def _by_user(jobs: Iterable[NodeJob]) -> dict[str, dict[DriverId, float]]:
+    parts = defaultdict[str, dict[DriverId, float]](dict)
+    for job in jobs:
+        parts[job.user][job.driver] = 1 / job.nodes
+    return parts
 
 
 class RecentUse:
@@ -61,27 +92,27 @@ class RecentUse:
 
     def __init__(self, cores: int) -> None:
         self._cores = cores
-        self._held: dict[str, float] = {}
-        """How many cores each user has lately had here, on average."""
-        self._at, self._users = 0.0, 1
+        self._held: dict[DriverId, float] = {}
+        """How many cores each caller has lately had here, on average."""
+        self._shares: dict[DriverId, float] = {}
+        self._at = 0.0
 
-    def update(self, held: Counter[str], users: int, now: float) -> None:
-        """`users` are all who have a job in the cluster."""
-        kept, self._at, self._users = exp((self._at - now) / RECENT_S), now, users
-        averages = ((user, kept * self._held.get(user, 0) + (1 - kept) * held[user]) for user in {*self._held, *held})
-        self._held = {user: cores for user, cores in averages if cores > 0.01 or held[user]}
+    def update(self, held: Counter[DriverId], jobs: Iterable[NodeJob], now: float) -> None:
+        """`jobs` are all in the cluster."""
+        kept, self._at, self._shares = exp((self._at - now) / RECENT_S), now, cluster_shares(jobs)
+        averages = ((each, kept * self._held.get(each, 0) + (1 - kept) * held[each]) for each in {*self._held, *held})
+        self._held = {driver: cores for driver, cores in averages if cores > 0.01 or held[driver]}
 
-    def head_start(self, jobs: list[NodeJob]) -> Counter[str]:
-        """These cores do not count as their user's, who has lately had less than an equal share of the cluster."""
-        if len({job.user for job in jobs}) <= USERS_A_NODE:
-            return Counter()
+    def head_start(self, jobs: list[NodeJob]) -> tuple[NodeJob, int] | None:
+        """So many cores do not count as this job's caller's, which has lately had less than its share."""
+        if len({job.driver for job in jobs}) <= CALLERS_A_NODE:
+            return None
         short = (job for job in jobs if _work_s(job) < SHORT_CALL_S * self._cores)
-        behind = [job for job in short if self._held.get(job.user, 0) * job.nodes < self._equal_share(job)]
-        first = min(behind, key=self._late_at, default=None)
-        return Counter({first.user: int(HEAD_START_SHARE * self._cores)} if first else {})
+        behind = [job for job in short if self._held.get(job.driver, 0) * job.nodes < self._equal_share(job)]
+        return (min(behind, key=self._late_at), int(HEAD_START_SHARE * self._cores)) if behind else None
 
     def _equal_share(self, job: NodeJob) -> float:
-        return self._cores * job.admit.cluster_nodes / max(self._users, 1)
+        return self._cores * job.admit.cluster_nodes * self._shares.get(job.driver, 1 / max(len(self._shares), 1))
 
     def _late_at(self, job: NodeJob) -> float:
         """When it will have taken twice as long as it would on an equal share."""

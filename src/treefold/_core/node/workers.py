@@ -20,7 +20,6 @@ SAMPLE_S = 1.0
 class WorkerState:
     id: WorkerId
     driver: DriverId
-    user: str
     environment: bytes
     since: float
     """When its task began, or its last one ended."""
@@ -134,7 +133,7 @@ class WorkerTable:
     def add(self, job: NodeJob, gpus: tuple[int, ...], now: float) -> WorkerState:
         for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
             self.end(surplus)
-        worker = WorkerState(next(self._ids), job.driver, job.user, job.admit.environment, now)
+        worker = WorkerState(next(self._ids), job.driver, job.admit.environment, now)
         worker.gpus, worker.gpu_share = gpus, job.admit.gpus
         worker.is_frugal = job.need.is_frugal
         worker.python = self.interpreters.serving(job.admit.python)

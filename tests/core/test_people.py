@@ -1,0 +1,91 @@
+"""Users share a cluster equally, however many scripts they run and however wide their items are."""
+
+from collections import Counter
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from simulator.scenario import JobSpec, NodeSpec, Scenario, item_costs
+from simulator.world import World
+from tests.core.test_sharing_a_node import GB, Node
+
+
+def submit_for(node, user, *callers, **options):
+    for caller in callers:
+        node.submit(caller, caller, **options)
+        node.scheduler.jobs[caller].admit.user = user
+
+
+def test_cores_go_to_users_and_then_to_their_callers_and_then_to_jobs():
+    node = Node(24)
+    submit_for(node, "ana", "a", "b", "c")
+    submit_for(node, "ben", "d")
+    node.submit("more of c", "c")
+    node.scheduler.jobs["more of c"].admit.user = "ana"
+    expected = {"a": 4, "b": 4, "c": 2, "more of c": 2, "d": 12}
+    assert node.settle() == expected
+    assert {job: status.cores for job, status in node.statuses.items()} == pytest.approx(expected)
+
+
+def test_users_take_equal_turns_at_one_core():
+    node, turns = Node(1), Counter()
+    submit_for(node, "ana", "a", "b", "c")
+    submit_for(node, "ben", "d")
+    for _ in range(12):
+        turns += node.settle(waves=1, alive="abcd")
+    assert turns == {"a": 2, "b": 2, "c": 2, "d": 6}
+
+
+def test_a_users_callers_divide_that_users_nodes():
+    node = Node(4)
+    submit_for(node, "ana", "a", "b", place=0.0)
+    submit_for(node, "ana", "c", "d", place=0.3)
+    submit_for(node, "ben", "e", place=0.9)
+    assert node.admitted() == {"a", "b", "e"}
+
+
+def job(count, item_s, threads=1, starts_at=0.05):
+    costs = item_costs(Random(count), count, item_s, "noisy" if threads == 1 else "even")
+    return JobSpec(count, costs, [1000], 8, threads=threads, starts_at=starts_at)
+
+
+def seconds_of(*jobs, nodes=1, cores=8):
+    jobs = [replace(each, driver=number, model=number) for number, each in enumerate(jobs)]
+    world, seconds = World(Scenario(1, [NodeSpec(cores, 100 * GB)] * nodes, jobs, 1e9)), {}
+    job_ended = world.job_ended
+
+    def note(run, outcome):
+        seconds[run.spec.driver] = world.clock.now - run.spec.starts_at
+        job_ended(run, outcome)
+
+    world.job_ended = note
+    world.run_jobs()
+    return [seconds[number] for number in range(len(jobs))]
+
+
+def test_six_scripts_of_one_user_leave_another_half_of_the_cluster():
+    scripts = [replace(job(160, 1), user="ana")] * 6
+    bens, *_ = seconds_of(replace(job(640, 1, starts_at=1), user="ben"), *scripts, nodes=8, cores=4)
+    assert 35 < bens < 50
+
+
+@pytest.mark.parametrize(
+    ("cores", "wide", "narrow"),
+    [
+        pytest.param(8, job(16, 1, 8, starts_at=1), job(200, 3), id="beside longer items"),
+        pytest.param(8, job(8, 2, 8, starts_at=1), job(2000, 0.2), id="beside shorter items"),
+        pytest.param(32, job(128, 1, 4, starts_at=1), job(2000, 1), id="an eighth of the node"),
+    ],
+)
+def test_wide_items_that_take_16_s_alone_get_half_of_a_shared_node(cores, wide, narrow):
+    wide_s, narrow_s = seconds_of(wide, narrow, cores=cores)
+    assert 26 < wide_s < 45
+    assert narrow_s < 1.25 * (16 + seconds_of(narrow, cores=cores)[0])
+
+
+def test_short_items_use_the_cores_that_wait_for_a_long_one_and_do_not_delay_the_wide_job():
+    long, wide = job(1, 200), job(2, 1, 8, starts_at=1)
+    _, wide_s, short_s = seconds_of(long, wide, job(70, 0.3, starts_at=100))
+    assert short_s < 10
+    assert wide_s < 205
