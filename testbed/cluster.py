@@ -30,7 +30,7 @@ PORT = 7420
 class BedCluster:
     """Starts a node on each of `hosts` (default: all but host 0), and returns once all have joined.
 
-    The first of them is the one that the others join.
+    They join the `head`, which has no workers, or else the first of them.
     """
 
     def __init__(
@@ -43,6 +43,7 @@ class BedCluster:
         hosts: Iterable[int] | None = None,
         env: Mapping[str, str] | None = None,
         tell_racks: bool = False,
+        head: int | None = None,
     ) -> None:
         self.tell_racks = tell_racks
         self.bed = bed
@@ -52,6 +53,9 @@ class BedCluster:
         self.hosts = list(range(1, bed.hosts) if hosts is None else hosts)
         self.env = {"TREEFOLD_KEY": secrets.token_hex(32), **(env or {})}
         self.processes: dict[int, subprocess.Popen[Any]] = {}
+        self.seed = self.hosts[0] if head is None else head
+        if head is not None:
+            self.start_node(head, workers=0)
         for host in self.hosts:
             self.start_node(host)
         self.driver = self.start_driver()
@@ -66,17 +70,17 @@ class BedCluster:
     def start_node(self, host: int, *, workers: int | None = None, memory: str | None = None) -> None:
         """Start a node on `host`: a new one, or an empty one in place of one that was killed."""
         argv = [sys.executable, "-m", "treefold", "node", "--listen", self.address(host)]
-        argv += ["--workers", workers or self.workers, "--memory", memory or self.memory]
+        argv += ["--workers", self.workers if workers is None else workers, "--memory", memory or self.memory]
         if self.tell_racks:
             argv += ["--rack", f"rack{self.bed.rack(host)}"]
-        if host != self.hosts[0]:
-            argv += ["--join", self.address(self.hosts[0])]
+        if host != self.seed:
+            argv += ["--join", self.address(self.seed)]
         self.processes[host] = start_logged(self.bed, host, argv, self.log(host), self.env)
 
     def start_driver(self, host: int = 0, *, min_nodes: int | None = None) -> Driver:
         """Start a driver and connect it to `min_nodes` nodes (default: all). In it, `connection()` is the Cluster."""
         driver = Driver(self.bed, self.logs / f"driver{host}.log", self.env, host)
-        driver.run(_connect, self.address(self.hosts[0]), min_nodes or len(self.hosts))
+        driver.run(_connect, self.address(self.seed), min_nodes or len(self.hosts))
         return driver
 
     def submit(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Future[Any]:

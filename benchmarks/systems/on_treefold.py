@@ -15,12 +15,16 @@ from testbed.cluster import BedCluster
 from testbed.driver import kept
 
 
-def start_nodes(setup: Setup, memory: str | None, tell_racks: bool = False) -> BedCluster:
-    """Start the nodes, by default with room for a few models but within a share of this machine's memory."""
-    job, site = setup.job, setup.site
+def ample_memory(setup: Setup) -> str:
+    """For a node: room for a few models, but within a share of this machine's memory."""
+    job = setup.job
     ample = 4 * job.model_bytes + (3 * setup.workers + 16) * job.result_bytes + setup.workers * 200 * MB
     share = int(0.75 * psutil.virtual_memory().total / setup.nodes)
-    memory = memory or f"{min(ample, share) // MB}MB"
+    return f"{min(ample, share) // MB}MB"
+
+
+def start_nodes(setup: Setup, memory: str | None, tell_racks: bool = False) -> BedCluster:
+    site, memory = setup.site, memory or ample_memory(setup)
     nodes = BedCluster(
         site.bed, site.scratch, workers=setup.workers, memory=memory, env=site.env, tell_racks=tell_racks
     )

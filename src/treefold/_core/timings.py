@@ -97,6 +97,8 @@ BUSY_STALL_S = 600.0
 
 DIAL_S = 2 * PATIENCE_S
 """For a node's kernel to accept. A connection that has been silent for as long is replaced."""
+DIRECT_S = 0.25
+"""The same, before a caller tries the way through a head."""
 HANDSHAKE_S = 10.0
 REDIAL_S = 1.0
 RECONNECT_S = 2.0

@@ -1,12 +1,13 @@
 """Opens all of a driver's connections."""
 
+import contextlib
 import os
 import socket
 import weakref
 from collections.abc import Callable
 from typing import ParamSpec
 
-from .._wire.handshake import Connection, dial
+from .._wire.handshake import Connection, NotForwarded, dial
 from .._wire.protocol import Welcome
 
 _Arguments = ParamSpec("_Arguments")
@@ -33,3 +34,29 @@ def _close_in_child() -> None:
 
 
 os.register_at_fork(after_in_child=_close_in_child)
+
+
+def find_way(
+    dial_by: Callable[[str, float], _Dialled], gateways: list[str], last: str | None, brief_s: float, timeout_s: float
+) -> tuple[Connection, Welcome, str]:
+    """To a node, and by which gateway, or "" if by none. `last` is the way that has worked before, if any has."""
+    if gateways:
+        try:
+            return *dial_by("", brief_s), ""
+        except OSError as error:
+            if last == "" and isinstance(error, ConnectionRefusedError):
+                raise
+    for gateway in gateways:
+        with contextlib.suppress(NotForwarded):
+            way = *dial_by(gateway, timeout_s), gateway
+            with contextlib.suppress(OSError):
+                if last == "":  # It may have come back just now.
+                    way, forwarded = (*dial_by("", brief_s), ""), way[0]
+                    forwarded.socket.close()
+            return way
+    try:
+        return *dial_by("", timeout_s), ""
+    except OSError:
+        if last:  # A refusal is then a firewall's, and does not show that the node has gone.
+            raise NotForwarded(f"the head at {last} no longer leads to it") from None
+        raise

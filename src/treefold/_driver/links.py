@@ -23,6 +23,7 @@ from .._core.timings import (
     ABSENCE_S,
     CLOSING_S,
     DIAL_S,
+    DIRECT_S,
     HANDSHAKE_S,
     LEAVE_OUT_S,
     NO_NODES_S,
@@ -39,7 +40,7 @@ from .._wire.handshake import Connection, Credentials, OtherVersion
 from .._wire.lag import Lag
 from .._wire.pool import in_background
 from .._wire.protocol import AskMembers, Busy, Members, NodeSays, OpenFiles, Stopping, Supply, Welcome
-from .dialling import dial_as_driver
+from .dialling import dial_as_driver, find_way
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 SILENCE = "it does not answer"
@@ -52,6 +53,8 @@ class Link:
     facts: Welcome
     reached: str = ""
     """Its address in numbers, which needs no name server."""
+    gateway: str = ""
+    """The head through which it is reached, if any."""
     lag_s: float = 0.0
     control: Control | None = None
     opened_at: float = 0.0
@@ -78,14 +81,14 @@ class Link:
         """Whether `other`, which answers where this node did, shows that to be an address for many nodes."""
         return other.node != self.facts.node and self.facts.address not in (other.address, self.dialled, self.reached)
 
-    def dial(self, dial: Callable[[str], tuple[Connection, Welcome]]) -> tuple[Connection, Welcome]:
+    def dial(self, dial: Callable[..., tuple[Connection, Welcome]]) -> tuple[Connection, Welcome]:
         """A further connection, from any thread."""
-        connection, facts = dial(address := self.reached)
+        connection, facts = dial(address := self.reached, gateway=self.gateway)
         if self.is_reached_by_chance(facts):
             self.reached = self.facts.address
         if facts.node != self.facts.node and self.reached != address:
             connection.socket.close()
-            return dial(self.reached)
+            return dial(self.reached, gateway=self.gateway)
         return connection, facts
 
     def send(self, message: Message) -> None:
@@ -145,6 +148,7 @@ class Links:
         """The last list that came."""
         self._listed_at: dict[str, float] = {}
         self._answered_at = self._slowest_dial_s = 0.0
+        self._quickest_dial_s = math.inf
         self._reported: set[str] | None = None
         """Addresses that the user knows to be out of reach. None until the cluster is ready for jobs."""
         self._is_closed = False
@@ -183,7 +187,9 @@ class Links:
             if count >= (least or 1) or (least is None and self.has_head()):
                 enough_at = enough_at or now
                 settle_s = max(SETTLE_S, patience_under(self.lag.seconds), self._slowest_dial_s)
-                is_settled = now - max(enough_at, self._answered_at) > settle_s * (1 if self._listed_at else 3)
+                # The way through a head takes a try without it, and two handshakes.
+                settle_s *= 4 if self.heads and not count else 1 if self._listed_at else 3
+                is_settled = now - max(enough_at, self._answered_at) > settle_s
                 if (self._listed_at and self._tried >= self._tasks.keys()) or is_settled:
                     self._reported = set()
                     reached = {link.dialled for link in self.all().values()}
@@ -237,8 +243,10 @@ class Links:
 
     def ask_for_members(self) -> None:
         """A seed has the freshest list. Others are asked in turn, in case the seeds are lost."""
-        if links := [link for link in self.all().values() if link.control and not link.silent]:
-            seeds = [link for link in links if link.dialled in self._seeds or not link.facts.workers]
+        for head in self.heads.values():
+            head.send(AskMembers(self._members.checksum))
+        if links := [link for link in self.connected() if not link.silent]:
+            seeds = [link for link in links if link.dialled in self._seeds]
             turn = next(self._turns)
             for group in (seeds, links):
                 if group:
@@ -284,7 +292,7 @@ class Links:
             try:
                 # The name is tried in turn with the numbers, since it may have come to mean another machine.
                 numbers = link and link.dialled == address and failures % 2 == 0 and link.reached
-                connection, facts, reached = await self._dial(numbers or address)
+                connection, facts, reached, gateway = await self._dial(numbers or address, link)
             except Exception as error:  # such as a lack of threads, which must not end the dialling for good
                 if not self._dial_failed(address, error, lost_at):
                     return
@@ -295,6 +303,7 @@ class Links:
                 continue
             self._answered_at = self._loop.time()
             self._slowest_dial_s = max(self._slowest_dial_s, self._answered_at - dialled_at)
+            self._quickest_dial_s = min(self._quickest_dial_s, self._answered_at - dialled_at)
             self.errors.pop(address, None)
             if link and link.dialled == address and link.is_reached_by_chance(facts):
                 link.dialled = link.reached = link.facts.address
@@ -305,7 +314,7 @@ class Links:
             self._left_out.pop(facts.node, None)
             has_moved = link.wants_redial.is_set() and link.dialled != facts.address
             if link.dialled == address or has_moved:
-                link.dialled, link.reached = address, reached
+                link.dialled, link.reached, link.gateway = address, reached, gateway
                 link.facts = msgspec.structs.replace(link.facts, address=facts.address)
                 await self._adopt(link, connection)
             else:  # two names for one node
@@ -319,14 +328,22 @@ class Links:
                     break
             failures, lost_at = 0, self._loop.time()
 
-    async def _dial(self, address: str) -> tuple[Connection, Welcome, str]:
+    async def _dial(self, address: str, link: Link | None) -> tuple[Connection, Welcome, str, str]:
         """A node that has accepted gets longer to answer, since dialling it again would only add to its load."""
         timeout_s = max(DIAL_S, patience_under(self.lag.seconds))
         who = (self.driver, self._owner, [*map(os.fsencode, self.folders)])
+        gateways = [
+            head.reached for head in self.heads.values() if head.control and not head.gateway and head is not link
+        ]
+        last, brief_s = link.gateway if link else None, min(max(DIRECT_S, self._quickest_dial_s), timeout_s)
 
-        def dial() -> tuple[Connection, Welcome, str]:
-            connection, facts = dial_as_driver(address, self._keys, "control", timeout_s, *who, greeting_s=HANDSHAKE_S)
-            return connection, facts, join_address(*connection.socket.getpeername()[:2])
+        def dial_by(gateway: str, wait_s: float) -> tuple[Connection, Welcome]:
+            return dial_as_driver(address, self._keys, "control", wait_s, *who, greeting_s=HANDSHAKE_S, gateway=gateway)
+
+        def dial() -> tuple[Connection, Welcome, str, str]:
+            connection, facts, gateway = find_way(dial_by, gateways, last, brief_s, timeout_s)
+            reached = address if gateway else join_address(*connection.socket.getpeername()[:2])
+            return connection, facts, reached, gateway
 
         return await _in_thread(dial)
 
@@ -342,6 +359,8 @@ class Links:
             self._forget_nodes_at(address, but=None)
         if is_first and self._is_out_of_reach(address):
             self._report([address])
+        if self._has_left(address):
+            return self._stop_dialling(address)
         oldest = self._loop.time() - LEAVE_OUT_S
         # If no node answers, it may be the caller that is cut off.
         if lost_at > oldest or not any(link.control and link.heard_at > lost_at + 1 for link in self.all().values()):
@@ -352,6 +371,15 @@ class Links:
         is_awaited = any(link.dialled == address for link in self._left_out.values())
         if is_awaited or address in self._seeds or self._listed_at.get(address, oldest) > oldest:
             return True
+        return self._stop_dialling(address)
+
+    def _has_left(self, address: str) -> bool:
+        """A head lists a node that comes back, so there is no need to keep dialling all that it has ever had."""
+        if not self.has_head() or address in self._seeds or address in (self._members.addresses or [address]):
+            return False
+        return not any(address in link.names for link in (self.all() | self._left_out).values())
+
+    def _stop_dialling(self, address: str) -> bool:
         del self._tasks[address], self.errors[address]
         self._listed_at.pop(address, None)
         self._tried.discard(address)
@@ -403,7 +431,7 @@ class Links:
                 self._refused.pop(link.facts.node, None)
                 link.open_files, has_told = message.calls, True
             elif isinstance(message, Supply):
-                link.supply = message
+                link.supply, link.facts.address = message, message.address or link.facts.address
             elif isinstance(message, Stopping):
                 self._forget_nodes_at(link.dialled, but=None)
                 link.wants_redial.set()

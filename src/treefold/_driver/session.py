@@ -341,9 +341,12 @@ class Session:
         return channel_to(peer, *(link.dial(dial) if link else dial(peer.address)))
 
     def _serve(self, link: Link) -> None:
+        dial = functools.partial(
+            dial_as_driver, keys=self._keys, role="serve", timeout_s=HANDSHAKE_S, driver=self.links.driver
+        )
         for _ in range(MOST_REDIALS):
             try:
-                dialled = link.dial(lambda at: dial_as_driver(at, self._keys, "serve", HANDSHAKE_S, self.links.driver))
+                dialled = link.dial(dial)
                 channel = Channel(dialled[0])
             except OSError:
                 continue

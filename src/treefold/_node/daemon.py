@@ -63,6 +63,7 @@ from .._wire.protocol import (
     Welcome,
 )
 from .client import Client
+from .gateway import forward
 from .head import Head
 from .listener import Listener
 from .membership import Membership
@@ -216,7 +217,7 @@ class _Node:
             client.send(self._membership.everyone(0))  # It may know no other node.
             client.send(Stopping())
             client.close()
-        self._membership.close()
+        self._membership.close(signs_off=bool(self._on_demand))
         self._peers.close()
         self._lag.close()
         self._runtime.close()
@@ -258,6 +259,8 @@ class _Node:
     def _driver_dialled(self, connection: Connection, hello: Hello) -> None:
         if hello.role == "control":
             asyncio.run_coroutine_threadsafe(self._take_control(connection, hello), self._loop)
+        elif hello.role == "forward" and self._head:
+            forward(connection, hello.target, {*self._membership.addresses()} - {self._membership.address}, self._loop)
         elif client := self._runtime.clients.get(hello.driver):
             client.offer(Channel(connection))
         else:
@@ -304,8 +307,6 @@ class _Node:
                 runtime.clients[driver] = Client(driver, hello.owner, self._peers, self._memory, runtime.chores)
             runtime.clients[driver].reconnected(control)
             runtime.scheduler.driver_connected(driver, self._loop.time())
-            if self._head:
-                control.send(self._head.supply())
 
         def look_at_files(ask: AskStamp | AskStates) -> None:
             """Not on the loop, since a file system may hang."""
@@ -325,7 +326,10 @@ class _Node:
 
         def heard(message: DriverSays) -> None:
             if isinstance(message, AskMembers):
-                control.send(self._membership.everyone(message.known))
+                members = self._membership.everyone(message.known)
+                if self._head:
+                    control.send(self._head.supply(self._membership.address))
+                control.send(members)
             elif isinstance(message, AskOverview):
                 control.send(Overview(self._overview()))
             elif isinstance(message, AskStamp | AskStates):
@@ -347,7 +351,6 @@ class _Node:
                 elif self._head:
                     runtime.scheduler.driver_connected(driver, client.heard_at)
                     self._head.note_calls(driver, message.calls)
-                    control.send(self._head.supply())
 
         def closed(by_driver: bool) -> None:
             if (client := runtime.clients.get(driver)) and client.control is control:

@@ -21,8 +21,8 @@ class Head:
         """From any thread. The cluster has so many `nodes` now."""
         self._sizes[size], self._most_nodes = None, max(self._most_nodes, nodes)
 
-    def supply(self) -> Supply:
-        return Supply([*self._sizes][-MOST_SIZES:], self._most_nodes)
+    def supply(self, address: str) -> Supply:
+        return Supply([*self._sizes][-MOST_SIZES:], self._most_nodes, address)
 
     def note_calls(self, driver: DriverId, calls: list[CallsNeed]) -> None:
         self._calls = {each: its for each, its in self._calls.items() if each in self._clients} | {driver: calls}

@@ -13,7 +13,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 
 from .._core.messages import Peer
-from .._core.timings import EXPIRY_S, HANDSHAKE_S, REGISTER_S
+from .._core.timings import ANSWER_S, EXPIRY_S, HANDSHAKE_S, REGISTER_S
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope, in_background
 from .._wire.protocol import Members, NodeSize, Register
@@ -75,9 +75,10 @@ class Membership:
     def register(self, request: Register) -> Members:
         """After its first list a member gets only first-hand entries, or lists in a circle would keep the dead."""
         with self._lock:
-            if self._registered.pop(request.address, None) is None:
+            if self._registered.pop(request.address, None) is None or request.has_stopped:
                 self._listings.clear()
-            self._registered[request.address] = time.monotonic()
+            if not request.has_stopped:
+                self._registered[request.address] = time.monotonic()
             return self._listing(request.known, with_hearsay=not request.known)
 
     def everyone(self, known: int) -> Members:
@@ -87,8 +88,17 @@ class Membership:
     def addresses(self) -> list[str]:
         return self.everyone(0).addresses or []
 
-    def close(self) -> None:
+    def close(self, *, signs_off: bool = False) -> None:
+        """A node that will not be started again `signs_off`, so that nobody looks for it until its entry expires."""
         self._scope.cancel()
+        if signs_off:
+            in_background(self._sign_off).join(ANSWER_S)
+
+    def _sign_off(self) -> None:
+        for seed in self._given - self._failing:
+            with contextlib.suppress(OSError), self._pool.channel(Peer("", seed), ANSWER_S, Scope()) as channel:
+                channel.send(Register(self.address, self._lists[seed].checksum, has_stopped=True))
+                channel.receive()
 
     def _listing(self, known: int, *, with_hearsay: bool) -> Members:
         while self._registered and next(iter(self._registered.values())) < time.monotonic() - EXPIRY_S:

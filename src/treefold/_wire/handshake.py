@@ -21,8 +21,8 @@ from .._core.timings import HANDSHAKE_S
 from .._errors import AuthenticationFailed
 from .._system.libc import memfd_create
 from .addresses import split_address
-from .frames import MOST_MESSAGE_BYTES, BadFrame, Cipher, decode
-from .protocol import VERSION, Hello, Welcome
+from .frames import HEADER_BYTES, MOST_MESSAGE_BYTES, BadFrame, Cipher, decode, read_header
+from .protocol import VERSION, Forwarded, Hello, Welcome
 
 LEAST_KEY_LENGTH = 32
 RESEND_US = (20_000, 10_000)
@@ -37,6 +37,10 @@ Greeting = TypeVar("Greeting", Hello, Welcome)
 
 class OtherVersion(ConnectionError):
     """The peer holds the key but speaks another version of the protocol."""
+
+
+class NotForwarded(ConnectionError):
+    """A head has not led to the node, which says nothing of that node."""
 
 
 @dataclass(frozen=True)
@@ -89,15 +93,44 @@ def dial(
     owner: str = "",
     folders: Sequence[bytes] = (),
     greeting_s: float = 0.0,
+    gateway: str = "",
 ) -> tuple[Connection, Welcome]:
     """Once the peer's kernel has accepted, the time-out is `greeting_s` if that is longer."""
     hello = Hello(os.urandom(32), role, driver, owner, [*folders])
-    with socket.create_connection(split_address(address), timeout_s) as plain:
-        plain.settimeout(max(timeout_s, greeting_s))
-        with keys.client.wrap_socket(_tune(plain)) as tls:
-            _send(tls, hello)
-            welcome = _receive(tls, Welcome)
-            return _leave_tls(tls, hello.secret, welcome.secret), welcome
+    plain = _connect_through(gateway, address, keys, timeout_s) if gateway else connect(address, timeout_s)
+    return _greet(plain, keys, hello, max(timeout_s, greeting_s))
+
+
+def connect(address: str, timeout_s: float) -> socket.socket:
+    return _tune(socket.create_connection(split_address(address), timeout_s))
+
+
+def _greet(plain: socket.socket, keys: Credentials, hello: Hello, timeout_s: float) -> tuple[Connection, Welcome]:
+    plain.settimeout(timeout_s)
+    with plain, keys.client.wrap_socket(plain) as tls:
+        _send(tls, hello)
+        welcome = _receive(tls, Welcome)
+        return _leave_tls(tls, hello.secret, welcome.secret), welcome
+
+
+def _connect_through(gateway: str, address: str, keys: Credentials, timeout_s: float) -> socket.socket:
+    hello = Hello(os.urandom(32), "forward", target=address)
+    with contextlib.ExitStack() as undo:
+        try:
+            head, _ = _greet(connect(gateway, timeout_s), keys, hello, HANDSHAKE_S)
+            undo.enter_context(head.socket).settimeout(HANDSHAKE_S)
+            with head.socket.makefile("rb") as stream:  # The target says nothing before it is greeted.
+                if len(header := stream.read(HEADER_BYTES)) < HEADER_BYTES:
+                    raise BadFrame("the connection ended before its answer")
+                answer = head.receiving.open(header, stream.read(read_header(header)[0]))
+            outcome = decode(msgspec.msgpack.Decoder(Forwarded), answer)
+        except OSError as error:
+            outcome = Forwarded(str(error))
+        if outcome.error:
+            kind = ConnectionRefusedError if outcome.is_refused else NotForwarded
+            raise kind(f"through the head at {gateway}: {outcome.error}")
+        undo.pop_all()
+    return head.socket
 
 
 def answer(

@@ -20,11 +20,13 @@ class Hello(Message):
     """From the end that dialled. A driver dials to "serve" a node's pulls, so it never has to listen."""
 
     secret: bytes
-    role: Literal["control", "pull", "serve"]
+    role: Literal["control", "pull", "serve", "forward"]
     driver: str = ""
     owner: str = ""
     folders: list[bytes] = field(default_factory=list)
     """As in `AskVersions`."""
+    target: str = ""
+    """The member to which a head is to "forward" the connection."""
 
 
 class WorkersPython(Message):
@@ -181,7 +183,7 @@ class CallsNeed(Struct, array_like=True):
 
 
 class Demand(Message):
-    """A driver's unfinished calls. A head answers with its `Supply`."""
+    """A driver's unfinished calls, for a head."""
 
     calls: list[CallsNeed]
 
@@ -197,6 +199,8 @@ class Supply(Message):
 
     sizes: list[NodeSize] = field(default_factory=list)
     most_nodes: int = 0
+    address: str = ""
+    """Its own, as it is listed. That may have been unknown when the driver dialled."""
 
 
 class Warned(Message):
@@ -301,6 +305,14 @@ class Register(Message):
     known: int
     size: NodeSize | None = None
     """None for a head."""
+    has_stopped: bool = False
+
+
+class Forwarded(Message):
+    """A head's last word on a connection. Unless there is an error, all that follows is its target's."""
+
+    error: str = ""
+    is_refused: bool = False
 
 
 class Chunk(Message):

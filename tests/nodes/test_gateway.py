@@ -1,0 +1,121 @@
+"""A caller that reaches only the head."""
+
+import operator
+import secrets
+import socket
+import ssl
+
+import numpy as np
+import pytest
+
+import treefold
+from testbed.cluster import BedCluster
+from tests.memory.gauge import wait_until
+from tests.nodes.test_forwarded_addresses import Forwarder
+from tests.nodes.test_head import start  # noqa: F401 (a fixture)
+from tests.sharing.gates import Gates
+from treefold._driver.dialling import find_way
+from treefold._launch.key import find_key
+from treefold._wire.handshake import Connection, NotForwarded, credentials, dial
+
+NODES, HEAD = [1, 2, 3, 4], 5
+MODEL_BYTES, IMAGE_BYTES = 24_000_000, 8_000_000
+
+
+def behind_a_head(testbed, folder, hosts=NODES):
+    bed = testbed(6)
+    for host in hosts:
+        bed.cut(0, host)
+    return bed, BedCluster(bed, folder, hosts=hosts, head=HEAD)
+
+
+def migrate(cluster, gates):
+    model = np.random.default_rng().integers(256, size=MODEL_BYTES, dtype=np.uint8)
+
+    def image(shot):
+        return np.sqrt(model[shot : shot + IMAGE_BYTES // 8] + 0.5)
+
+    total = cluster.map_reduce(lambda shot: image(gates.enter(shot)), operator.add, range(16))
+    assert total.tobytes() == treefold.serial_map_reduce(image, operator.add, range(16)).tobytes()
+    return sorted(node.outcome for node in cluster.last_report.nodes)
+
+
+def test_it_uses_every_node_and_the_model_and_the_image_cross_its_link_once(testbed, tmp_path):
+    (bed, cluster), gates = behind_a_head(testbed, tmp_path), Gates(tmp_path)
+    job = cluster.submit(migrate, gates)
+    wait_until(lambda: len(gates.arrived()) == len(NODES))
+    gates.open_all()
+    assert job.result() == ["ok"] * len(NODES)
+    received, sent = bed.bytes(0)
+    assert MODEL_BYTES < sent < 1.1 * MODEL_BYTES and received < 1.2 * IMAGE_BYTES
+    assert "jobs go without" not in cluster.driver.log.read_text()
+
+
+def test_its_job_outlives_a_node_and_a_restart_of_the_head(testbed, tmp_path):
+    (bed, cluster), gates = behind_a_head(testbed, tmp_path, [1, 2]), Gates(tmp_path)
+    job = cluster.submit(migrate, gates)
+    wait_until(lambda: len(gates.arrived()) == 2)
+    bed.kill(1)
+    wait_until(lambda: "it stopped or restarted" in cluster.driver.log.read_text())
+    bed.kill(HEAD)
+    gates.open_all()
+    cluster.start_node(HEAD, workers=0)
+    assert job.result() == ["lost", "ok"]
+
+
+def test_a_head_forwards_only_for_holders_of_the_key_and_only_to_members(start):  # noqa: F811
+    head, keys = start(), credentials(find_key())
+    node, other = start(head), start(head)
+    connection, welcome = dial(node.address, keys, "pull", 10, gateway=head.address)
+    connection.socket.close()
+    assert (welcome.address, welcome.workers) == (node.address, 1)
+    with pytest.raises(NotForwarded):
+        dial(node.address, keys, "pull", 10, gateway=other.address)
+
+    with socket.create_server(("127.0.0.1", 0)) as stranger:
+        with pytest.raises(NotForwarded, match="no member"):
+            dial(f"127.0.0.1:{stranger.getsockname()[1]}", keys, "pull", 10, gateway=head.address)
+        stranger.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            stranger.accept()
+
+    wrong = credentials(secrets.token_hex(32))
+    wrong.client.verify_mode = ssl.CERT_NONE  # or it would be the caller that refuses the head
+    with pytest.raises(NotForwarded):
+        dial(node.address, wrong, "pull", 10, gateway=head.address)
+
+
+def test_a_head_behind_a_tunnel_is_not_taken_for_two_nodes(start):  # noqa: F811
+    head = start()
+    with Forwarder([head]) as tunnel, treefold.Cluster(tunnel.address) as cluster:
+        node = start(head)
+        assert cluster.map_reduce(abs, operator.add, range(4)) == 6
+        assert {row["address"]: row["workers"] for row in cluster.status()} == {head.address: 0, node.address: 1}
+
+
+@pytest.mark.parametrize(
+    ("last", "outcomes", "expected"),
+    [
+        (None, [None], ""),
+        (None, [TimeoutError, None], "head"),
+        (None, [ConnectionRefusedError, None], "head"),  # a firewall's refusal
+        (None, [TimeoutError, NotForwarded, None], ""),
+        ("", [ConnectionRefusedError], ConnectionRefusedError),
+        ("", [TimeoutError, None, None], ""),  # The node was away, and came back during the second try.
+        ("", [TimeoutError, None, TimeoutError], "head"),
+        ("head", [TimeoutError, ConnectionRefusedError], ConnectionRefusedError),
+        ("head", [ConnectionRefusedError, NotForwarded, ConnectionRefusedError], NotForwarded),
+    ],
+)
+def test_which_way_is_taken_and_which_refusals_count(last, outcomes, expected):
+    def dial_by(gateway, timeout_s):
+        if error := outcomes.pop(0):
+            raise error
+        return Connection(unused, None, None), None
+
+    with socket.socket() as unused:
+        try:
+            found = find_way(dial_by, ["head"], last, 1, 2)[2]
+        except OSError as error:
+            found = type(error)
+    assert (found, outcomes) == (expected, [])
