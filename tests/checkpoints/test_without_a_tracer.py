@@ -15,11 +15,11 @@ except treefold.JobError:
 """
 
 
-def test_an_import_is_still_guarded_in_python(tmp_path, run_script):
+def test_an_import_that_is_vouched_for_is_still_guarded_in_python(tmp_path, run_script):
     pytest.importorskip("h5py")
     (tmp_path / "harmless.py").write_text("def shoot(shot): return shot")
     (tmp_path / "results.py").write_text(
         "import h5py\nh5py.File('image.h5', 'w').close()\ndef shoot(shot): return shot"
     )
     (tmp_path / "job.py").write_text(f"import ctypes{REFUSE_PTRACE}{SCRIPT}")
-    assert run_script(**OWN_NODE)[0].splitlines() == ["3", "a day's work"]
+    assert run_script(**OWN_NODE, TREEFOLD_NO_GUARD="1")[0].splitlines() == ["3", "a day's work"]

@@ -271,17 +271,14 @@ def test_a_database_is_only_read(cluster, module, statement, journal):
 
 
 @pytest.mark.parametrize("step", ["file.root.shots[0]", "file.root.shots[0] = 0"])
-def test_so_is_a_store_that_pytables_opens_for_updating(cluster, module, step):
+def test_pytables_writes_to_any_store_that_it_opens_for_updating(cluster, module, step):
     tables = pytest.importorskip("tables")
     with tables.open_file("survey.h5", "w") as file:
         file.create_array("/", "shots", [7])
     loaded = module(f"import tables\nwith tables.open_file('survey.h5', 'a') as file: {step}\ndel file")
     before = contents()
-    if "=" in step:
-        with pytest.raises(treefold.JobError, match=r"survey\.h5"):
-            cluster.map_reduce(loaded.shoot, operator.add, range(8))
-    else:
-        assert cluster.map_reduce(loaded.shoot, operator.add, range(8)) == 28
+    with pytest.raises(treefold.JobError, match=r"survey\.h5"):
+        cluster.map_reduce(loaded.shoot, operator.add, range(8))
     assert contents() == before
 
 

@@ -6,7 +6,7 @@ import time
 from typing import Any, NamedTuple
 
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
-from treefold._call.inputs import PackedInputs
+from treefold._call.inputs import PackedInputs, kept_outputs
 from treefold._call.item_answers import ItemAnswers
 from treefold._call.late_files import LateFiles
 from treefold._call.late_globals import LateGlobals
@@ -50,6 +50,7 @@ class Answers:
         self.files = LateFiles(inputs.files)
         self._bundles: dict[str, list[int]] = {}
         self.at_submit: GlobalsAtSubmit | None = None
+        self._first_writers: dict[tuple[str, str], object] = {}
         self._called_at = time.monotonic()
         self.lock = threading.RLock()
         self.items = ItemAnswers(inputs, self.lock)
@@ -115,6 +116,13 @@ class Answers:
     def first_import(self, source: bytes, digests: tuple[tuple[str, bytes], ...]) -> str:
         """For a module that only workers import: a variable to which its first import gave another value, or ""."""
         return min(dict({*_first_imports.setdefault(source, digests)} ^ {*digests}), default="")
+
+    def first_to_write(self, path: str, place: str, writer: object) -> object:
+        return self._first_writers.setdefault((path, place), writer)
+
+    def first_to_keep_open(self, path: str, place: str, writer: object) -> object:
+        kept_outputs.add(path)
+        return self.first_to_write(path, place, writer)
 
     def other_variables(self, theirs: tuple[tuple[str, bytes], ...]) -> set[str]:
         return differing_variables(dict(theirs))

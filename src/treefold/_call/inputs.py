@@ -31,6 +31,9 @@ from treefold._pack.working_folder import standpoint
 
 _LARGEST_UNTRIED_INITIAL_BYTES = 4096
 
+kept_outputs: set[str] = set()
+"""For all calls, since a loop's file would have stayed open as long as this process."""
+
 
 class PackedInputs:
     def __init__(
@@ -84,6 +87,7 @@ class PackedInputs:
             verified=_evenly_spaced(min(options["verify"], len(items)), len(items)),
             patches=patches_in_reach(shipment.reach, builds),
             ignored_files=IgnoredFiles.of(options["ignore_files"]),
+            kept_outputs=sorted(kept_outputs),
         )
         self.buffers = [memoryview(pickle.dumps(self.manifest)), *beside]
         settings |= self.secret_settings  # for the caller's own threads

@@ -15,11 +15,14 @@ from treefold._libraries.row import WorkerFacts
 _CREATES = os.O_RDWR | os.O_TRUNC
 
 
-def adapt_h5py(h5py: Any, _: WorkerFacts) -> None:
+def adapt_h5py(h5py: Any, worker: WorkerFacts) -> None:
     _audit(
-        h5py.h5f, "open", lambda flags=h5py.h5f.ACC_RDWR, *_, **__: None if flags & h5py.h5f.ACC_RDWR else os.O_RDONLY
+        worker,
+        h5py.h5f,
+        "open",
+        lambda flags=h5py.h5f.ACC_RDWR, *_, **__: None if flags & h5py.h5f.ACC_RDWR else os.O_RDONLY,
     )
-    _audit(h5py.h5f, "create", lambda *_, **__: _CREATES)
+    _audit(worker, h5py.h5f, "create", lambda *_, **__: _CREATES)
     open_object = h5py.h5o.open
 
     @functools.wraps(open_object, updated=())
@@ -34,12 +37,12 @@ def adapt_h5py(h5py: Any, _: WorkerFacts) -> None:
     h5py.h5o.open = audited
 
 
-def adapt_segyio(_: Any, __: WorkerFacts) -> None:
+def adapt_segyio(_: Any, worker: WorkerFacts) -> None:
     modes = {"r": os.O_RDONLY, "rb": os.O_RDONLY, "w+": _CREATES}
-    _audit(importlib.import_module("segyio._segyio"), "segyiofd", lambda mode=None, *_, **__: modes.get(mode))
+    _audit(worker, importlib.import_module("segyio._segyio"), "segyiofd", lambda mode=None, *_, **__: modes.get(mode))
 
 
-def _audit(module: Any, name: str, flags_for: Callable[..., int | None]) -> None:
+def _audit(worker: WorkerFacts, module: Any, name: str, flags_for: Callable[..., int | None]) -> None:
     """The function takes a path first, and `flags_for` its other arguments. A release that lacks it is left alone."""
     if not (original := getattr(module, name, None)):
         return
@@ -48,6 +51,8 @@ def _audit(module: Any, name: str, flags_for: Callable[..., int | None]) -> None
     def audited(*args: Any, **options: Any) -> Any:
         if args and isinstance(args[0], str | bytes) and (flags := flags_for(*args[1:], **options)) is not None:
             sys.audit("open", args[0], None, flags)
+            if flags == _CREATES:
+                worker.before_emptying(args[0])
         return original(*args, **options)
 
     setattr(module, name, audited)

@@ -1,4 +1,4 @@
-"""The settings of storage libraries, and the random pauses of their clients."""
+"""The settings of storage libraries, their writes to parts of chunks, and the random pauses of their clients."""
 
 import copy
 import functools
@@ -7,6 +7,7 @@ import random
 from typing import Any
 
 from treefold._libraries.row import WorkerFacts
+from treefold._system.file_stamps import place_of
 
 _H5PY = ("bool_names", "complex_names", "track_order")
 _DASK = ("array", "dataframe", "optimization", "tokenize", "split_every", "split-every")
@@ -36,6 +37,22 @@ def get_zarr(module: Any) -> dict[str, Any]:
 
 def set_zarr(module: Any, groups: dict[str, Any]) -> None:
     module.config.config.update(groups)
+
+
+def tell_of_partial_writes(module: Any, worker: WorkerFacts) -> None:
+    write = module.BatchedCodecPipeline.write
+
+    @functools.wraps(write)
+    async def tell_and_write(self: Any, batch_info: Any, *arguments: Any, **options: Any) -> None:
+        for chunk, *_, is_whole in (batch := list(batch_info)):
+            store = getattr(chunk, "store", None)  # The chunks inside a shard have none.
+            if not (is_whole or store is None or str(store).startswith("memory:")):
+                worker.before_updating_a_chunk(
+                    str(chunk), place_of(os.stat(store.root)) if hasattr(store, "root") else ""
+                )
+        await write(self, batch, *arguments, **options)
+
+    module.BatchedCodecPipeline.write = tell_and_write
 
 
 def get_h5py(h5py: Any) -> dict[str, Any]:

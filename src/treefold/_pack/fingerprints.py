@@ -7,9 +7,10 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.cupy import is_cupy_array
+from treefold._libraries.row import OpenFile, Reducer
 from treefold._libraries.table import gpu_mark
 from treefold._libraries.torch import is_tensor
-from treefold._pack.cache_entries import Expected, is_a_librarys_object
+from treefold._pack.cache_entries import Expected, all_parts, is_a_librarys_object
 from treefold._pack.digests import Digester
 from treefold._pack.lazy_fields import cached_properties
 from treefold._pack.left_behind import reopener_for
@@ -89,7 +90,8 @@ class Fingerprinter(Digester):
         if (is_tensor(obj) or is_cupy_array(obj)) and (mark := gpu_mark(obj)):
             return "on a GPU", mark
         try:
-            head, parts = _UNSEEN if reopener_for(type(obj)) else super()._open(obj, seen, outer)
+            reopen = reopener_for(type(obj))
+            head, parts = self._open_file(obj, reopen) if reopen else super()._open(obj, seen, outer)
         except (MemoryError, RecursionError):
             raise
         except Exception:
@@ -99,6 +101,13 @@ class Fingerprinter(Digester):
         if self._skips_properties and head == "reduced" and cached_properties(kind):
             return head, (*parts[:2], self._without_properties(kind, next(iter(parts[2:]), None)), *parts[3:])
         return head, parts
+
+    def _open_file(self, handle: Any, reopen: Reducer) -> tuple[str, Any]:
+        """The caller's counts by its path and how it is read. Among workers it does not, since finding out is slow."""
+        if self._token_of:
+            return _UNSEEN
+        files = (each for each in all_parts(reopen(handle)) if type(each) is OpenFile)
+        return "open file", (repr([(each.path, each.arguments) for each in files]),)
 
     def _without_properties(self, kind: type, state: Any) -> Any:
         if type(state) is not dict:

@@ -31,6 +31,8 @@ class Manifest(NamedTuple):
     verified: list[int]
     patches: list[Patch]
     ignored_files: IgnoredFiles
+    kept_outputs: list[str]
+    """The files that workers of the caller's earlier calls have emptied and kept open."""
 
 
 class Imports(NamedTuple):

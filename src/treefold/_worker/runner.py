@@ -33,6 +33,7 @@ from treefold._worker.checks import import_checks
 from treefold._worker.checks.builds import BuildCheck
 from treefold._worker.checks.checked_job import CheckedJob
 from treefold._worker.checks.looks import Looks
+from treefold._worker.checks.rival_writers import RivalWriters
 from treefold._worker.checks.task import Check
 from treefold._worker.copies import JobCopies
 from treefold._worker.leaves import HeldLeaves
@@ -80,6 +81,7 @@ class Runner:
         self._buffers, self._ask, self._position = buffers[1:], ask, position or new_position()
         self.looks = Looks(self._manifest.standpoint, ask)
         self.open_files = LeftOpen(self._manifest.ignored_files)
+        self._rivals = RivalWriters(self._manifest, ask, self._position)
         self.builds = BuildCheck(self._manifest.builds, ask)
         self._variables = variables
         self._replaced: ranges.Ranges = []
@@ -96,12 +98,14 @@ class Runner:
     def checking(self, workers_own: Collection[int], evidence: Check | None) -> Iterator[None]:
         """The checks that cover loading too. They spare the descriptors `workers_own`. `CheckedJob` has the others."""
         with (
+            self._rivals.checking(),
             self.open_files.checking(workers_own, has_checkpoint=bool(evidence)),
             evidence or contextlib.nullcontext(),
             self.builds.checking(),
             import_checks.during_a_task(self._ask),
         ):
             yield
+        self._rivals.after_a_task(self.open_files.new_outputs, self.open_files.has_output)
 
     def load(self) -> CheckedJob:
         if not self._checked:

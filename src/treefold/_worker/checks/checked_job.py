@@ -12,6 +12,7 @@ from treefold._ops.fold import Hold, Observers
 from treefold._python.contexts import around_users_code
 from treefold._values.compare import digest
 from treefold._worker.checks import generators
+from treefold._worker.checks.background_work import waiting_for_background_work
 from treefold._worker.checks.item_writes import ItemWrites
 from treefold._worker.checks.left_variables import LeftVariables
 from treefold._worker.checks.patches import refusing_patches
@@ -74,7 +75,7 @@ class CheckedJob:
                 precision if manifest.check_fn else contextlib.nullcontext(),
             ):
                 self.purity.before_first_item(task)
-                with refusing_patches(job), self._variables.in_force():
+                with refusing_patches(job), self._variables.in_force(), waiting_for_background_work():
                     yield
 
     def _enter(self) -> None:

@@ -21,7 +21,7 @@ from treefold._pack.packages import is_user_spec, top_of
 from treefold._pack.settings import LIBRARIES, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
 from treefold._tracing import tracing
-from treefold._worker.checks import builds, generators, import_checks, import_guard
+from treefold._worker.checks import builds, generators, import_checks, import_guard, rival_writers
 from treefold._worker.checks.callers_folders import CallersFolders
 from treefold._worker.loading import leftovers, namespaces
 from treefold._worker.open_files import files
@@ -162,9 +162,11 @@ class _Finder(importlib.abc.MetaPathFinder):
         if row.compiled_generators:
             generators.compiled[name] = row.compiled_generators(sys.modules[name])
         if row.on_import:
-            row.on_import(
-                sys.modules[name], WorkerFacts(self.nodes_temp_folder, self._is_as_sent, namespaces.fetch_for_callers)
-            )
+            row.on_import(sys.modules[name], self._facts())
+
+    def _facts(self) -> WorkerFacts:
+        writes = rival_writers.before_emptying, rival_writers.before_updating_a_chunk
+        return WorkerFacts(self.nodes_temp_folder, self._is_as_sent, namespaces.fetch_for_callers, *writes)
 
     def _is_as_sent(self, path: str) -> bool:
         sent = [file for file in self._files.values() if file.path == path]

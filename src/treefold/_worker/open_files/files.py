@@ -13,7 +13,7 @@ from treefold._python.frames import callers
 from treefold._python.references import total_references
 from treefold._system.libc import flush_c_streams
 from treefold._tracing import write_guard
-from treefold._worker.checks import import_guard
+from treefold._worker.checks import import_guard, rival_writers
 from treefold._worker.open_files.fed_programs import watch_pipe
 
 _open = open
@@ -27,6 +27,8 @@ class _TrackedOpen:
         if mode.strip("rbt") and (guard := import_guard.under_way()):
             opened = import_guard.open_file(guard, _open, file, mode, *arguments, **options)
         else:
+            if "w" in mode:
+                rival_writers.before_emptying(file)
             opened = _open(file, mode, *arguments, **options)
         if opened.writable():
             _written.add(opened)

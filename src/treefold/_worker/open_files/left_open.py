@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import io
+import os
 import stat
 import time
 from collections.abc import Container, Iterator
@@ -38,6 +39,8 @@ class LeftOpen:
     def __init__(self, ignored: IgnoredFiles) -> None:
         self._ignored = ignored
         self._files: list[Handle] = []
+        self.new_outputs: list[Handle] = []
+        """Those that the last task has left."""
         self._buffered: dict[Handle, HeldBack] = {}
         """Those whose output may be incomplete until they are closed."""
         self._pipelines: list[Pipeline] = []
@@ -80,6 +83,12 @@ class LeftOpen:
         if has_checkpoint:
             self._refuse_a_checkpoint()
 
+    def has_output(self, file: Handle) -> bool:
+        if file in self._buffered:
+            return self._buffered[file].has_output()
+        files.flush_all()
+        return os.fstat(file.fd).st_size > 0
+
     def _refuse_a_checkpoint(self) -> None:
         """A run that resumed after a kill would not write the lost output again."""
         if what := self.unfinished():
@@ -98,7 +107,8 @@ class LeftOpen:
             collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
             self._fortran_runtimes = fortran.runtimes()
         count, self._holder_count = self._holder_count, files.count_holders()
-        outputs = outputs_among(new if count == self._holder_count else self._files)
+        self.new_outputs = outputs_among(new)
+        outputs = self.new_outputs if count == self._holder_count else outputs_among(self._files)
         ignored = [each for each in outputs if self._ignored.matches(each.path())]
         for group in filter(None, (ignored, [each for each in outputs if each not in ignored])):
             self._buffered |= held_back_among(group)

@@ -1,0 +1,72 @@
+"""A task lasts until the work that it has given to threads is done.
+
+Python's exit would wait for that work. A worker may be killed as soon as its task counts.
+"""
+
+import concurrent.futures
+import contextlib
+import functools
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+from treefold._errors import JobError
+from treefold._pack.packages import is_library_module
+from treefold._python.contexts import around_users_code
+from treefold._python.frames import callers
+from treefold._worker.checks import import_guard
+
+LONGEST_WAIT_S = 20
+_futures: set[Future[Any]] = set()
+
+
+@around_users_code
+def waiting_for_background_work() -> Iterator[None]:
+    _note_futures()
+    _futures.clear()
+    before = {*threading.enumerate()}
+    yield
+    while (threads := [*filter(_is_the_tasks, {*threading.enumerate()} - before)]) or _futures:
+        if not (_ends(threads[0]) if threads else _any_ends(_futures.copy())):
+            raise JobError(
+                f"fn left work to a thread, and it had not ended {LONGEST_WAIT_S} s later. It would be lost with the "
+                "worker. Wait for it in the item, or give it to a thread with daemon=True if it need not end."
+            )
+
+
+def _is_the_tasks(thread: threading.Thread) -> bool:
+    """A pool's threads wait for work until Python exits."""
+    home, target = type(thread).__module__, getattr(thread, "_target", None)
+    is_a_pools = getattr(target, "__module__", None) == ThreadPoolExecutor.__module__
+    is_a_librarys = home != threading.__name__ and is_library_module(home)
+    return not (thread.daemon or is_a_pools or is_a_librarys or thread in import_guard.started)
+
+
+def _ends(thread: threading.Thread) -> bool:
+    with contextlib.suppress(RuntimeError):  # Another thread is only now starting it.
+        thread.join(LONGEST_WAIT_S)
+        return not thread.is_alive()
+    return True
+
+
+def _any_ends(futures: set[Future[Any]]) -> bool:
+    """The others may have queued behind it."""
+    done, waiting = concurrent.futures.wait(futures, LONGEST_WAIT_S, concurrent.futures.FIRST_COMPLETED)
+    _futures.difference_update(done)
+    return bool(done or not waiting)
+
+
+@functools.cache
+def _note_futures() -> None:
+    submit: Any = ThreadPoolExecutor.submit
+
+    @functools.wraps(submit)
+    def submit_and_note(self: Any, /, *arguments: Any, **options: Any) -> Future[Any]:
+        future: Future[Any] = submit(self, *arguments, **options)
+        if not (is_library_module(next(callers())[0]) or import_guard.current()):
+            _futures.add(future)
+            future.add_done_callback(_futures.discard)  # It holds its result, which may be large.
+        return future
+
+    ThreadPoolExecutor.submit = submit_and_note  # type: ignore[method-assign]

@@ -1,0 +1,94 @@
+"""Refuses a write that is safe in a loop only because one process makes it.
+
+Two workers that empty a file and keep it open write over each other. So do two that each write a part of one Zarr
+chunk, since zarr stores the whole. The caller knows who came first.
+"""
+
+import contextlib
+import os
+import secrets
+from collections.abc import Callable, Iterator
+from typing import Any, ClassVar, NoReturn
+
+from treefold._core.position import NO_ITEM
+from treefold._errors import ImpureFunction
+from treefold._pack.manifest import Manifest
+from treefold._python.contexts import around_users_code
+from treefold._system.file_stamps import place_of
+from treefold._worker.open_files.descriptors import Handle
+
+_KEPT_OPEN = (
+    'opens it with "w" and keeps it open. A cached function and setup run again in each worker and call, so each would '
+    'wipe out the others\' output. Open it with "a", write a file for each item, or list it in ignore_files=.'
+)
+
+
+class RivalWriters:
+    current: ClassVar["RivalWriters | None"] = None
+    """That of the task that is running."""
+
+    def __init__(self, manifest: Manifest, ask: Any, position: memoryview) -> None:
+        self._manifest, self._ask, self._position = manifest, ask, position
+        self._worker = secrets.token_hex(8)
+        self._emptied_by: dict[str, int] = {}
+        self._kept: dict[Handle, tuple[str, int]] = {}
+        """The path and item of each file that was emptied and left open, until something is written to it."""
+        self._refusal: ImpureFunction | None = None
+
+    @around_users_code
+    def checking(self) -> Iterator[None]:
+        RivalWriters.current, self._emptied_by, self._refusal = self, {}, None
+        try:
+            yield
+        finally:
+            RivalWriters.current = None
+        if self._refusal:  # fn or on_error has caught it.
+            raise self._refusal
+
+    def before_emptying(self, path: str) -> None:
+        if self._manifest.ignored_files.matches(path):
+            return
+        self._emptied_by[path] = self._position[0]
+        with contextlib.suppress(OSError):
+            if path in self._manifest.kept_outputs and os.path.getsize(path):
+                self._refuse(f"{path} has the output of an earlier call, which {_KEPT_OPEN} Or remove it first.")
+
+    def after_a_task(self, left_open: list[Handle], has_output: Callable[[Handle], bool]) -> None:
+        for path, item in self._emptied_by.items() if left_open else ():
+            with contextlib.suppress(FileNotFoundError):
+                status = os.stat(path)
+                self._kept |= {each: (path, item) for each in left_open if os.path.samestat(status, each.status)}
+        self._kept = {each: how for each, how in self._kept.items() if each.is_open()}
+        for each in [*filter(has_output, self._kept)]:
+            path, item = self._kept.pop(each)
+            if self._has_a_rival("first_to_keep_open", path, place_of(each.status), item):
+                self._refuse(f"two workers have emptied {path}, since the job {_KEPT_OPEN}")
+
+    def before_updating_a_chunk(self, chunk: str, place: str) -> None:
+        if self._has_a_rival("first_to_write", chunk, place, self._position[0]):
+            self._refuse(
+                f"two items write to parts of the Zarr chunk {chunk}. zarr stores a whole chunk at a time, so "
+                "workers would undo each other's writes. Give the array chunks, and shards, that no two items share."
+            )
+
+    def _has_a_rival(self, question: str, path: str, place: str, item: int) -> bool:
+        """An item that is tried again is no rival of its own, and one worker's items take turns."""
+        first_worker, first_item = self._ask(question, path, place, (self._worker, item))[0]
+        return bool(first_worker != self._worker and (first_item != item or item == NO_ITEM))
+
+    def _refuse(self, text: str) -> NoReturn:
+        self._refusal = ImpureFunction(text)
+        raise self._refusal
+
+
+os.register_at_fork(after_in_child=lambda: setattr(RivalWriters, "current", None))  # A fork cannot ask.
+
+
+def before_emptying(path: Any) -> None:
+    if RivalWriters.current and not isinstance(path, int):
+        RivalWriters.current.before_emptying(os.path.abspath(os.fsdecode(path)))
+
+
+def before_updating_a_chunk(chunk: str, place: str) -> None:
+    if RivalWriters.current:
+        RivalWriters.current.before_updating_a_chunk(chunk, place)
