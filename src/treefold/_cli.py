@@ -89,6 +89,8 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
     status = command("status", "show a cluster's nodes and jobs")
     status.add_argument("address", nargs="?", metavar="HOST:PORT,...", help="default: $TREEFOLD_CLUSTER")
     status.add_argument("--json", action="store_true", help="print a JSON list with one object for each node")
+    status.add_argument("--job", metavar="NAME_OR_ID", help="show how far that job is, and what holds it up")
+    status.add_argument("--watch", action="store_true", help="show it again every two seconds, until Ctrl-C")
     status.set_defaults(run=_status)
 
     cancel = command("cancel", "end a job, which then raises JobCancelled in its caller")
@@ -256,9 +258,21 @@ def _connect(args: argparse.Namespace) -> "Cluster":
 
 
 def _status(args: argparse.Namespace) -> int:
+    from treefold._report.job_status import format_job
     from treefold._report.status import format_status
+    from treefold._report.watch import watch
 
+    def look() -> str:
+        nodes = cluster._await(cluster._session.overview(args.job))
+        if args.json:
+            return json.dumps(nodes, indent=None if args.watch else 2)
+        return format_status(nodes) if args.job is None else format_job(nodes, args.job)
+
+    unknown = f"no job has the id or the name {args.job!r}; `treefold status` lists them"
     with _connect(args) as cluster:
-        nodes = cluster.status()
-    print(json.dumps(nodes, indent=2) if args.json else format_status(nodes))
+        if args.watch:
+            watch(lambda: look() or unknown, is_json=args.json)
+        if not (text := look()):
+            raise ValueError(unknown)
+    print(text)
     return 0

@@ -1,4 +1,5 @@
 from treefold._report.status import format_status
+from treefold._report.watch import _fitted
 
 
 def node(address, *jobs):
@@ -41,3 +42,16 @@ def test_a_terminal_is_sent_no_control_characters():
 
 def test_an_idle_cluster_says_so():
     assert format_status([node("n1:1")]).endswith("x86_64\n\nNo jobs.")
+
+
+def test_a_node_that_was_cut_off_from_a_caller_does_not_overrule_the_jobs_outcome():
+    job = {"id": "7f", "name": "rtm", "owner": "a@b", "items": 5, "seconds": 2.0, "ago_s": 3.0, "calls": 1}
+    nodes = [node("n1:1") | {"ended": [job | {"outcome": outcome}]} for outcome in ("succeeded", "lost its caller")]
+    assert format_status(nodes * 2).endswith("OUTCOME\n7f         rtm   a@b    5      2 s   3 s ago  succeeded")
+
+
+def test_hundreds_of_nodes_leave_room_for_the_jobs_on_a_screen():
+    nodes = [node(f"n{number}:1", share(1, 4, "ready")) for number in range(300)]
+    lines = _fitted(format_status(nodes).splitlines(), 60, 24).splitlines()
+    assert len(lines) == 23 and max(map(len, lines)) == 60
+    assert lines[-5] == "(283 more)" and lines[-4].startswith("300 nodes") and lines[-1].startswith("7f")

@@ -19,6 +19,8 @@ DriverId = str
 JobId = str
 
 DRIVER: NodeId = ""
+LOST_ITS_CALLER = "lost its caller"
+"""The outcome of a job whose driver never said how it ended."""
 
 
 class Message(Struct, array_like=True, tag=True):

@@ -376,6 +376,7 @@ class Cluster:
             each.begin(job._reporter)
         call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
         heads.add(job, need)
+        self._session.witnesses.add(job, need, tally.called_at)
         if folder and isinstance(packed, CheckpointedJob):
             with (
                 progress_sink(given["progress"], job.name)

@@ -129,6 +129,13 @@ class Job(Outcome[Result]):
         return self._reporter.report()
 
 
+def outcome_of(job: Job[Any]) -> str:
+    """It leaves out an exception's text, which may hold the user's data."""
+    if not job.done() or job.cancelled():
+        return "was cancelled"
+    return f"failed with {type(error).__name__}" if (error := job.exception()) is not None else "succeeded"
+
+
 def describe_error(error: BaseException) -> str:
     return traceback.format_exception_only(error)[0].strip().partition("\n")[0]
 

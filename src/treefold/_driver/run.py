@@ -36,7 +36,7 @@ from .answer_relays import AnswerRelays
 from .builds import ask_for_builds, is_undecided, mismatches
 from .chunking import serve_chunks
 from .collector import Collector
-from .job import Job, describe_error, fail
+from .job import Job, describe_error, fail, outcome_of
 from .links import Link, Links
 from .news import NodeNews
 from .printing import Printing
@@ -177,7 +177,7 @@ class Run:
         self._yet_to_end = {member.id for member in members if member.live}
         for member in members:
             if link := self._links.by_node.get(member.id):
-                link.send(End(self.id, outcome or _outcome_of(self.job)))
+                link.send(End(self.id, outcome or outcome_of(self.job)))
 
     def close(self) -> None:
         self.end()
@@ -380,13 +380,6 @@ class Run:
                 # The link has a clock of its own, since each job may be shorter than the wait.
                 if now - min(link.heard_at, max(member.quiet_since, link.opened_at)) > DIAL_S:
                     link.wants_redial.set()
-
-
-def _outcome_of(job: Job[Any]) -> str:
-    """It leaves out an exception's text, which may hold the user's data."""
-    if not job.done() or job.cancelled():
-        return "was cancelled"
-    return f"failed with {type(error).__name__}" if (error := job.exception()) is not None else "succeeded"
 
 
 def error_of(job: Job[Any]) -> str:

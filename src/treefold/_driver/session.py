@@ -55,6 +55,7 @@ from .news import NodeNews
 from .node_states import NodeStates
 from .printing import Printing
 from .run import Run
+from .witnesses import Witnesses
 
 MOST_ENCODERS = 64
 MOST_REDIALS = 4  # for one request; after that, the node asks again
@@ -76,11 +77,13 @@ class Session:
         self.link_rate: float | None = None
         self.links = Links(seeds, keys, self)
         self.heads = Heads(self.links, self.warn)
+        self.witnesses = Witnesses(self.links)
         self.node_states = NodeStates(self.links)
         self.pool = Pool(self._connect, self.links.lag)
         self._busy_at = self._pinged_at = self._loop.time()
         self._scope, self._encoders = Scope(), Threads(MOST_ENCODERS, "treefold-encode")
         self._overviews: dict[NodeId, asyncio.Future[Overview]] = {}
+        self._question = AskOverview()
         self._stamps: dict[tuple[NodeId, bytes], asyncio.Future[str]] = {}
         self.builds = NodeBuilds()
         self.printing = Printing()
@@ -101,6 +104,7 @@ class Session:
                 job_queue.leave(job)
         for run in list(self.runs.values()):
             run.close()
+        self.witnesses.tell()
         self.links.close()
         self._scope.cancel()
         self.pool.close()
@@ -180,11 +184,12 @@ class Session:
 
         return asyncio.run_coroutine_threadsafe(save(), self._loop)
 
-    async def overview(self) -> list[dict[str, Any]]:
+    async def overview(self, inspected: str | None = None) -> list[dict[str, Any]]:
+        self._question = AskOverview(inspected)
         links = list(self.links.all().values())
         answers = [self._overviews.setdefault(link.facts.node, self._loop.create_future()) for link in links]
         for link in links:
-            link.send(AskOverview())
+            link.send(self._question)
         if answers:
             await asyncio.wait(answers, timeout=QUESTION_S)
             for link, answer in zip(links, answers, strict=True):
@@ -214,7 +219,7 @@ class Session:
     def connected(self, link: Link) -> None:
         self._say_alive([link])
         if link.facts.node in self._overviews:
-            link.send(AskOverview())
+            link.send(self._question)
         for run in self.runs.values():
             with _failing(run):
                 run.connected(link)
@@ -312,6 +317,7 @@ class Session:
             self._say_alive([link for link in self.links.connected() if link.control and not link.control.backed_up])
         self.links.ask_for_members()
         self.heads.tick()
+        self.witnesses.tell()
         self.pool.sweep(PEER_UNUSED_S if self.runs else DRIVER_UNUSED_S)
         forget_tables()
 

@@ -59,6 +59,7 @@ from .._wire.protocol import (
     Stamp,
     States,
     Stopping,
+    Testimony,
     Warned,
     Welcome,
 )
@@ -331,7 +332,7 @@ class _Node:
                     control.send(self._head.supply(self._membership.address))
                 control.send(members)
             elif isinstance(message, AskOverview):
-                control.send(Overview(self._overview()))
+                control.send(Overview(self._overview(message.job)))
             elif isinstance(message, AskStamp | AskStates):
                 self._stampers.submit(look_at_files, message)
             elif isinstance(message, AskVersions):
@@ -346,6 +347,8 @@ class _Node:
                     self._on_demand.note_use()
                 if isinstance(message, Received):
                     client.outbox.received(message.number)
+                elif isinstance(message, Testimony):
+                    runtime.chronicle.hear(driver, client.owner, message)
                 elif not isinstance(message, Demand):
                     runtime.heard(driver, message)
                 elif self._head:
@@ -361,7 +364,7 @@ class _Node:
         control = Control(connection, _DECODER, on_open=opened, on_message=heard, on_close=closed)
         await control.start()
 
-    def _overview(self) -> dict[str, Any]:
+    def _overview(self, inspected: str | None) -> dict[str, Any]:
         facts = {"workers": self._workers, "memory_bytes": self._memory, "processor": self._processor}
         facts |= self._on_demand.facts() if self._on_demand else {}
-        return facts | self._runtime.overview() | ({"calls": self._head.calls()} if self._head else {})
+        return facts | self._runtime.overview(inspected) | ({"calls": self._head.calls()} if self._head else {})

@@ -13,6 +13,7 @@ from .._core import ranges
 from .._core.messages import DriverId, Failure, Goodbye, JobId, NodeId, Orders, Ping, ToNode
 from .._core.node import commands as do
 from .._core.node.commands import ValueId
+from .._core.node.inspection import inspect
 from .._core.node.scheduler import Scheduler
 from .._core.stand_ins import Makers
 from .._partials.joined import head
@@ -26,6 +27,7 @@ from .._wire.protocol import Later, PeersRequest, PullAnswer, PullChunks, PullPi
 from .arena import Segment, Storage, most_shared_bytes
 from .block_store import BlockStore
 from .broadcast import STARVED_S
+from .chronicle import Chronicle
 from .client import Client
 from .job_transfers import JobTransfers
 from .owners import Owners
@@ -49,6 +51,7 @@ class Runtime:
         self.scheduler.ledger.most_bytes = most_shared_bytes(memory)
         self.node, self.pythons = node, Pythons()
         self.clients: dict[DriverId, Client] = {}
+        self.chronicle = Chronicle()
         self.chores = Threads(4, "treefold-chore")
         self._loop = asyncio.get_running_loop()
         self._store = BlockStore(memory, self.chores)
@@ -95,7 +98,7 @@ class Runtime:
     def end_idle_workers(self) -> None:
         self._owners.post(None, self.scheduler.budget.end_idle_workers)
 
-    def overview(self) -> dict[str, Any]:
+    def overview(self, inspected: str | None = None) -> dict[str, Any]:
         scheduler = self.scheduler
         jobs = [
             {
@@ -111,6 +114,7 @@ class Runtime:
                 "running": len(scheduler.workers.working_for(job)),
                 "state": "ready" if job.may_map else "fetching" if job.admitted else job.state,
             }
+            | (inspect(job, scheduler.workers, time.monotonic()) if inspected in (job.call, job.admit.name) else {})
             for job in scheduler.jobs.values()
         ]
         memory = {"memory_used_bytes": scheduler.budget.used_bytes(), "cache_bytes": scheduler.ledger.cached_bytes}
@@ -120,6 +124,7 @@ class Runtime:
             "gpus_in_use": len(in_use),
             "jobs": jobs,
             "leaving": bool(scheduler.departure),
+            **self.chronicle.overview(inspected),
         }
 
     # From the threads that move bytes
@@ -283,8 +288,9 @@ class Runtime:
             case do.Log(job_id, driver, text) if self._logger:
                 line = f"job {job_id} of {self.clients[driver].owner} {text}"
                 self._logger.submit(_log.info, "%s", line.encode("unicode_escape").decode())
-            case do.ForgetDriver(driver):
+            case do.ForgetDriver(driver, abandoned):
                 if client := self.clients.pop(driver, None):
+                    self.chronicle.forget(driver, client.owner, abandoned)
                     client.close()
                     client.drop_storage()
             case do.Exit() if self._tasks.close_files():

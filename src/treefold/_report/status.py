@@ -2,15 +2,43 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
 
-from treefold._report.words import count, natural_order
+from treefold._core.messages import LOST_ITS_CALLER
+from treefold._report.words import count, duration, natural_order
 from treefold._sizes import format_size
 
-_Node = Mapping[str, Any]
+MOST_ENDED = 10
+Node = Mapping[str, Any]
 
 
-def format_status(nodes: Sequence[_Node]) -> str:
+@dataclass
+class RunningJob:
+    facts: Mapping[str, Any]
+    shares: list[dict[str, Any]]
+    """Each node knows only its own share of a job."""
+    progress: Mapping[str, Any]
+    """What its caller has lately said, if anything."""
+    state: str
+
+    @property
+    def is_silent(self) -> bool:
+        return all(each.get("caller_silent") for each in (self.facts, *self.shares))
+
+    @property
+    def workers(self) -> int:
+        return sum(share["running"] for share in self.shares)
+
+    @property
+    def items(self) -> str:
+        """Nodes' counts are fresher. But an item may be mapped on two of them, or on one that has left."""
+        done = min((share["items_before"] for share in self.shares), default=self.facts["items_done"])
+        done = max(done + sum(share["items_done"] for share in self.shares), self.progress.get("items_done", 0))
+        return f"{min(done, self.facts['items']):,} of {self.facts['items']:,}"
+
+
+def format_status(nodes: Sequence[Node]) -> str:
     nodes = sorted(nodes, key=lambda node: natural_order(node["address"]))
     live = [node for node in nodes if node.get("workers")]
     heads = [node for node in nodes if "calls" in node]
@@ -21,15 +49,16 @@ def format_status(nodes: Sequence[_Node]) -> str:
     if len(live) != 1:
         rows.append([count(len(live), "node"), *_usage(live), ""])
     sections = [
-        "\n".join(f"The head is at {head['address']}." for head in heads),
-        _table(["NODE", "WORKERS BUSY", "MEMORY USED", "CACHE", "PROCESSOR"], rows),
-        "\n".join(f"{node['address']} does not answer: {node['error']}" for node in nodes if "error" in node),
-        _jobs(live, {call["id"]: call for head in heads for call in head["calls"]}),
+        "\n".join(f"The head is at {as_text(head['address'])}." for head in heads),
+        table(["NODE", "WORKERS BUSY", "MEMORY USED", "CACHE", "PROCESSOR"], rows),
+        "\n".join(as_text(f"{node['address']} does not answer: {node['error']}") for node in nodes if "error" in node),
+        _running_table(running_jobs(nodes)),
+        ended_table(ended_jobs(nodes)),
     ]
     return "\n\n".join(filter(None, sections))
 
 
-def _usage(nodes: Sequence[_Node]) -> list[str]:
+def _usage(nodes: Sequence[Node]) -> list[str]:
     def total(field: str) -> int:
         return sum(node[field] for node in nodes)
 
@@ -41,28 +70,52 @@ def _usage(nodes: Sequence[_Node]) -> list[str]:
     ]
 
 
-def _jobs(nodes: Sequence[_Node], calls: Mapping[str, Any]) -> str:
-    """Each node knows only its own share of a job, or of each stage of one that has a checkpoint."""
+def running_jobs(nodes: Sequence[Node]) -> list[RunningJob]:
+    """With those that only a head knows of."""
+    told = {each["id"]: each for node in nodes for each in node.get("progress", ())}
     shares_by_job = defaultdict(list)
-    for node in nodes:
-        for share in node["jobs"]:
+    for node in sorted(nodes, key=lambda node: natural_order(node["address"])):
+        for share in node.get("jobs", ()):
             shares_by_job[share["id"]].append({**share, "address": node["address"]})
-    rows = []
-    for shares in sorted(shares_by_job.values(), key=lambda shares: -shares[0]["priority"]):
-        job, workers = shares[0], sum(share["running"] for share in shares)
-        done = min(share["items_before"] for share in shares) + sum(share["items_done"] for share in shares)
-        items = f"{min(done, job['items']):,} of {job['items']:,}"  # an item may be mapped on two nodes
-        rows.append([job["id"], job["name"], job["owner"], str(job["priority"]), items, str(workers), _where(shares)])
-    for call in (call for call in calls.values() if call["id"] not in shares_by_job):
-        state = "its caller is silent" if call["caller_silent"] else "queued" if nodes else "waiting for nodes"
-        items = f"{call['items_done']:,} of {call['items']:,}"
-        rows.append([call["id"], call["name"], call["owner"], str(call["priority"]), items, "0", state])
-    return _table(["JOB", "NAME", "OWNER", "PRIORITY", "ITEMS DONE", "WORKERS", "STATE"], rows) if rows else "No jobs."
+    jobs = {job: RunningJob(its[0], its, told.get(job, {}), _where(its)) for job, its in shares_by_job.items()}
+    unplaced = "queued" if any(node.get("workers") for node in nodes) else "waiting for nodes"
+    for call in (call for node in nodes for call in node.get("calls", ())):
+        jobs.setdefault(call["id"], RunningJob(call, [], told.get(call["id"], {}), unplaced))
+    for job in jobs.values():
+        job.state = "its caller is silent" if job.is_silent else job.state
+    return sorted(jobs.values(), key=lambda job: (not job.shares, -job.facts["priority"]))
+
+
+def _running_table(jobs: list[RunningJob]) -> str:
+    rows = [
+        [*(str(job.facts[key]) for key in ("id", "name", "owner", "priority")), job.items, str(job.workers), job.state]
+        for job in jobs
+    ]
+    return table(["JOB", "NAME", "OWNER", "PRIORITY", "ITEMS DONE", "WORKERS", "STATE"], rows) if rows else "No jobs."
+
+
+def ended_jobs(nodes: Sequence[Node]) -> list[Mapping[str, Any]]:
+    """Oldest first. A node that has lost a job's caller counts only if no other knows better."""
+    told = sorted((job for node in nodes for job in node.get("ended", ())), key=lambda job: -job["ago_s"])
+    known = {job["id"] for job in told if job["outcome"] != LOST_ITS_CALLER}
+    known.update(job["id"] for node in nodes for job in node.get("jobs", ()))
+    return [job for job in told if job["outcome"] != LOST_ITS_CALLER or job["id"] not in known]
+
+
+def ended_table(jobs: Sequence[Mapping[str, Any]]) -> str:
+    latest = {(job["owner"], job["name"], job["outcome"]): job for job in jobs}
+    rows = [
+        [
+            *(job["id"], job["name"], job["owner"], f"{job['items']:,}", duration(job["seconds"])),
+            f"{duration(max(round(job['ago_s']), 1))} ago",
+            job["outcome"] + f" (the last of {job['calls']:,} such calls)" * (job["calls"] > 1),
+        ]
+        for job in sorted(latest.values(), key=lambda job: job["ago_s"])[:MOST_ENDED]
+    ]
+    return table(["ENDED JOB", "NAME", "OWNER", "ITEMS", "TOOK", "WHEN", "OUTCOME"], rows) if rows else ""
 
 
 def _where(shares: list[dict[str, Any]]) -> str:
-    if all(share.get("caller_silent") for share in shares):
-        return "its caller is silent"
     by_node = {share["address"]: share for share in sorted(shares, key=lambda share: share["running"])}
     states = Counter(_state(share) for share in by_node.values())
     return ", ".join(f"{state} on {count(number, 'node')}" for state, number in states.most_common())
@@ -74,7 +127,12 @@ def _state(share: dict[str, Any]) -> str:
     return "waiting" if share["state"] == "asked" or share["items_waiting"] else str(share["state"])
 
 
-def _table(header: list[str], rows: list[list[str]]) -> str:
-    rows = [[cell if cell.isprintable() else ascii(cell) for cell in row] for row in rows]  # others wrote some of it
+def as_text(text: str) -> str:
+    """Others wrote some of what is shown, and a terminal would obey their control characters."""
+    return text if text.isprintable() else ascii(text)
+
+
+def table(header: list[str], rows: list[list[str]]) -> str:
+    rows = [[*map(as_text, row)] for row in rows]
     widths = [max(map(len, column)) for column in zip(header, *rows, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in [header, *rows])

@@ -72,7 +72,8 @@ class Members(Message):
 
 
 class AskOverview(Message):
-    pass
+    job: str | None = None
+    """Jobs of this id or name are described in detail."""
 
 
 class Overview(Message):
@@ -188,6 +189,33 @@ class Demand(Message):
     calls: list[CallsNeed]
 
 
+class JobSoFar(Struct, array_like=True):
+    """See `Progress`."""
+
+    id: JobId
+    phase: str
+    items_done: int
+    elapsed_s: float
+    remaining_s: float | None
+    nodes_lost: int
+    waiting_for: str
+
+
+class JobEnded(Struct, array_like=True):
+    id: JobId
+    name: str
+    items: int
+    seconds: float
+    outcome: str
+
+
+class Testimony(Message):
+    """For `treefold status`: a driver's running jobs, and those that have ended since it last said so."""
+
+    running: list[JobSoFar]
+    ended: list[JobEnded]
+
+
 class NodeSize(Struct, frozen=True, array_like=True):
     workers: int
     memory: int
@@ -236,7 +264,19 @@ class Undeliverable(Message):
     why: str
 
 
-DriverSays = ToNode | AskMembers | AskOverview | AskStamp | AskStates | AskVersions | Drain | Cancel | Received | Demand
+DriverSays = (
+    ToNode
+    | AskMembers
+    | AskOverview
+    | AskStamp
+    | AskStates
+    | AskVersions
+    | Drain
+    | Cancel
+    | Received
+    | Demand
+    | Testimony
+)
 _Answer = Members | Overview | Stamp | States | Versions | Supply | WasCancelled
 NodeSays = Status | _Answer | Dial | Busy | Output | Logged | Warned | OpenFiles | Filled | Stopping | Undeliverable
 

@@ -221,6 +221,8 @@ class Log:
 @dataclass(frozen=True)
 class ForgetDriver:
     driver: DriverId
+    abandoned: list[tuple[Admit, float]]
+    """Its jobs that had not ended, and their ages."""
 
 
 @dataclass(frozen=True)

@@ -6,6 +6,7 @@ from math import inf
 from ..blocks import all_block_sizes
 from ..form import NOT_CHECKED, Checking, Form
 from ..messages import (
+    LOST_ITS_CALLER,
     Admit,
     Broken,
     DriverId,
@@ -480,7 +481,7 @@ class Scheduler:
         if driver in self._lost_at and (keys := [key for job in jobs for key in job.keys[: job.pinned]]):
             self.ledger.await_return(keys, now + NO_NODES_S)  # a firewall may only be resetting it
         for job in jobs:
-            self._end(job, "lost its caller", now, reports=False)
+            self._end(job, LOST_ITS_CALLER, now, reports=False)
         self.workers.end_all(lambda worker: worker.driver == driver)
         self._holds.release(lambda _, hold: hold.driver == driver)
         self._heard_at.pop(driver, None)
@@ -489,4 +490,4 @@ class Scheduler:
         self._streamed.pop(driver, None)
         self._needs.forget(driver)
         self.ledger.forget_cached(f"{driver} ".encode())
-        self._commands.append(ForgetDriver(driver))
+        self._commands.append(ForgetDriver(driver, [(job.admit, now - job.asked_at) for job in jobs]))

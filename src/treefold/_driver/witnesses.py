@@ -1,0 +1,58 @@
+"""Tells the heads and a few nodes how this caller's jobs fare, since `treefold status` cannot ask a caller."""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import time
+from collections import deque
+from typing import Any
+
+from .._wire.protocol import CallsNeed, JobEnded, JobSoFar, Testimony
+from .job import Job, outcome_of
+from .links import Links
+
+WITNESSES = 2
+MOST_TOLD = 1000
+GATHER_S = 0.1  # so that a stream of trivial calls costs few messages
+
+
+class Witnesses:
+    """Lives on the session's event loop."""
+
+    def __init__(self, links: Links) -> None:
+        self._links, self._loop = links, asyncio.get_running_loop()
+        self._jobs: dict[Job[Any], tuple[CallsNeed, float]] = {}
+        self._ended: deque[JobEnded] = deque(maxlen=MOST_TOLD)
+        self._is_due = False
+
+    def add(self, job: Job[Any], need: CallsNeed, called_at: float) -> None:
+        """From any thread."""
+        self._jobs[job] = need, called_at
+        job.add_done_callback(self._note_end)
+
+    def _note_end(self, job: Any) -> None:
+        if known := self._jobs.pop(job, None):
+            need, called_at = known
+            self._ended.append(JobEnded(need.id, need.name, need.items, time.monotonic() - called_at, outcome_of(job)))
+            if not self._is_due:
+                self._is_due = True
+                with contextlib.suppress(RuntimeError):  # the cluster has been closed
+                    self._loop.call_soon_threadsafe(self._loop.call_later, GATHER_S, self.tell)
+
+    def tell(self) -> None:
+        running = []
+        for job in itertools.islice(self._jobs.copy(), MOST_TOLD):
+            if job.done():
+                self._note_end(job)
+            elif now := job._progress:
+                facts = (now.items_done, now.elapsed_s, now.remaining_s, now.nodes_lost, now.waiting_for)
+                running.append(JobSoFar(job.id, now.phase, *facts))
+        self._is_due = False
+        if not (running or self._ended):
+            return
+        nodes = (link for link in self._links.connected() if not link.silent)
+        chosen = heapq.nsmallest(WITNESSES, nodes, key=lambda link: (link.is_leaving, link.facts.node))
+        testimony = Testimony(running, [self._ended.popleft() for _ in range(len(self._ended))])
+        for link in (*self._links.heads.values(), *chosen):
+            link.send(testimony)
