@@ -72,7 +72,8 @@ def check_nothing_is_left(node: Node) -> None:
 def _is_undisturbed(world: Cluster, run: Run) -> bool:
     """A node that is late, or kept waiting by other jobs has its items done for it as if it had failed."""
     scenario = world.scenario
-    return not scenario.faults and len(scenario.jobs) == 1 and not any(node.joins_at for node in scenario.nodes)
+    has_latecomers = scenario.churn or any(node.joins_at for node in scenario.nodes)
+    return not (scenario.faults or has_latecomers) and len(scenario.jobs) == 1
 
 
 def _mapped_items_twice(world: Cluster, run: Run) -> bool:

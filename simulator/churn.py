@@ -1,34 +1,115 @@
-"""A job whose nodes are replaced in turn: `python -m simulator.churn --fault terminate --life 100`."""
+"""What it costs a job that its nodes keep being replaced: `python -m simulator.churn --life 60 --notice 30`."""
 
 import argparse
-from collections import Counter
-from dataclasses import replace
+import gc
+import json
+import multiprocessing
+from dataclasses import asdict, dataclass, fields, replace
 
-from .scale import healthy_job
-from .scenario import DEPARTURES, Fault
+import numpy as np
+
+from treefold._core import ranges
+
+from . import node as node_module
+from . import stripes
+from .run import Run
+from .scenario import Churn, JobSpec, NodeSpec, Scenario
+from .survey import Timed, draw_costs
 from .world import World
 
-NODES, WORKERS, ITEMS, ITEM_S = 12, 4, 4800, 1.5
-CHURN_S, NOTICE_S, RESTART_S = 300, 30, 1
+
+@dataclass(frozen=True)
+class Trial:
+    nodes: int = 8
+    workers: int = 2
+    items: int = 960
+    item_s: float = 1.0
+    shape: str = "slight"
+    """Of the items' costs, as in `simulator.survey`."""
+    model_mb: float = 40.0
+    partial_mb: float = 40.0
+    gbit: float = 1.0
+    kind: str = "striped"
+    life: float = 0.0
+    """The mean seconds that a node lasts. With 0, all last."""
+    notice: float = 0.0
+    lasting: int = 0
+    random: int = 0
+    limit_s: float = 600.0
+    seed: int = 0
+
+
+class _Watched(World):
+    def __init__(self, scenario: Scenario) -> None:
+        super().__init__(scenario, coordinator_type=Timed)
+        self.outcome: object = "no end"
+        self.at_risk_s: list[float] = []
+        """For each node that was replaced."""
+
+    def job_ended(self, run: Run, outcome: set[int] | Exception) -> None:
+        self.outcome = outcome if isinstance(outcome, Exception) else "right"
+        if isinstance(outcome, Exception):
+            self.ended[run.id] = run
+        else:
+            super().job_ended(run, outcome)
+
+    def trace(self, who: str, verb: str, what: object) -> None:
+        super().trace(who, verb, what)
+        if verb == "replaces":
+            self.at_risk_s.append(self._at_risk_s(what))
+
+    def _at_risk_s(self, address: str) -> float:
+        """How long the node there has taken over the finished items that no other node has, nor the driver."""
+        run, nodes = self.drivers[0].runs["job0"], [machine.host for machine in self.machines if machine.host]
+        done = {node.machine.address: job.folding.done() for node in nodes for job in node.scheduler.jobs.values()}
+        own = ranges.subtract(done.pop(address, []), ranges.union(run.coordinator.goals.delivered, *done.values()))
+        return sum(run.spec.elapsed_s[stop] - run.spec.elapsed_s[start] for start, stop in own) / nodes[0].spec.workers
+
+
+def play(trial: Trial) -> dict:
+    costs = draw_costs(trial.shape, trial.items, np.random.default_rng(trial.seed)) * trial.item_s
+    nbytes, rate = int(trial.partial_mb * 1e6), trial.gbit * 125e6
+    job = JobSpec(trial.items, [0.0, *costs.cumsum().tolist()], [int(trial.model_mb * 1e6)], nbytes, trial.kind)
+    job = replace(job, scratch_bytes=nbytes, merge_s=nbytes / 20e9)
+    churn = Churn(trial.life, trial.notice, trial.lasting, bool(trial.random)) if trial.life else None
+    nodes = [NodeSpec(trial.workers, 1 << 38)] * trial.nodes
+    world = _Watched(Scenario(trial.seed, nodes, [job], rate, churn=churn))
+    world.overlaps.began = lambda *_: None  # it compares each task with all others
+    world.drivers[0].link_rate = rate  # which the broadcast of a large model would have measured
+    world.start()
+    world.clock.run(trial.limit_s, until=world.all_ended)
+    coordinator = (world.ended.get("job0") or world.drivers[0].runs["job0"]).coordinator
+    statuses = [member.heard.status for member in coordinator.members.values() if member.heard.status]
+    later_s = world.at_risk_s[1:] or [0.0]
+    figures = {
+        "wall_s": world.clock.now,
+        "ideal_s": costs.sum() / trial.nodes / trial.workers,
+        "losses": len(world.at_risk_s),
+        "times_mapped": sum(status.work.items for status in statuses) / trial.items,
+        "mean_at_risk_s": np.mean(later_s),
+        "most_at_risk_s": max(later_s),
+        "rounds": coordinator.reduction.rounds,
+        "partials_sent": sum(status.traffic.partials_sent for status in statuses) / nbytes / trial.nodes,
+        "deciding_share": coordinator.cpu_s / world.clock.now,
+    }
+    changed = {name: value for name, value in asdict(trial).items() if value != getattr(Trial, name)}
+    return changed | {"outcome": str(world.outcome)} | {name: round(float(it), 3) for name, it in figures.items()}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m simulator.churn", description=__doc__)
-    parser.add_argument("--fault", choices=[*DEPARTURES, "kill"], help="default: none")
-    parser.add_argument("--life", type=float, default=100, help="seconds between two faults on one machine")
-    parser.add_argument("--kind", choices=["striped", "whole"], default="striped")
-    parser.add_argument("--gbit", type=float, default=10)
-    options = parser.parse_args()
-    gap_s = options.life / NODES
-    turns = range(int(CHURN_S / gap_s) if options.fault else 0)
-    faults = [Fault(options.fault, "map", gap_s * (k + 1), RESTART_S, (5 * k % NODES,), 0, NOTICE_S) for k in turns]
-    scenario = healthy_job(NODES, WORKERS, ITEMS, ITEM_S, "noisy")
-    jobs = [replace(scenario.jobs[0], kind=options.kind)]
-    world = World(replace(scenario, jobs=jobs, faults=faults, heal_at=CHURN_S, link_rate=options.gbit * 125e6))
-    world.run_jobs()
-    members = world.ended["job0"].coordinator.members.values()
-    mapped, outcomes = sum(member.heard.work.items for member in members), Counter(member.outcome for member in members)
-    print(f"{world.clock.now:.0f} s, each item mapped {mapped / ITEMS:.2f} times, nodes {dict(outcomes)}")
+    parser.add_argument("--seeds", type=int, default=1, help="how many, from --seed on")
+    parser.add_argument("--processes", type=int, default=2)
+    for each in fields(Trial):
+        parser.add_argument("--" + each.name.replace("_", "-"), type=each.type, default=each.default)
+    options = vars(parser.parse_args())
+    seeds, processes, first = (options.pop(name) for name in ("seeds", "processes", "seed"))
+    node_module.BUSY_TICK_S = 0.3
+    stripes.BATCHES = 24  # with few, filling the pipeline would take most of the round
+    gc.set_threshold(100_000, 50, 1000)  # or the driver would be charged for the whole world
+    with multiprocessing.get_context("fork").Pool(processes) as pool:
+        for figures in pool.imap(play, [Trial(**options, seed=seed) for seed in range(first, first + seeds)]):
+            print(json.dumps(figures), flush=True)
 
 
 if __name__ == "__main__":

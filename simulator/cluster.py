@@ -29,6 +29,18 @@ class Cluster(Common):
             node = f"{self.random.getrandbits(24):06x}@{machine.address}"
             self.hosts[node] = Node(self, machine, node, self._node_specs[machine])
 
+    def join(self, machine: Machine) -> None:
+        self.boot(machine)
+        for driver in self.drivers.values():
+            driver.learn_of(machine)
+
+    def add_machine(self, like: Machine) -> Machine:
+        machine = Machine(f"host{len(self.machines)}", like.rate, uplink=like.uplink)
+        self.machines.append(machine)
+        self._node_specs[machine] = self._node_specs[like]
+        self.join(machine)
+        return machine
+
     def abandon_jobs_of(self, driver: Driver) -> None:
         for job, spec in self.specs.items():
             if self.drivers[spec.driver] is driver:

@@ -1,12 +1,13 @@
 """Each kind of fault. A function strikes, and returns what would mend it if anything does."""
 
 from collections.abc import Callable
+from random import Random
 
 from .cluster import Cluster
 from .driver import Driver
 from .network import Host, Machine
 from .run import Cancelled
-from .scenario import DEPARTURES, DRIVER_FAULTS, Fault
+from .scenario import DEPARTURES, DRIVER_FAULTS, Churn, Fault
 
 Mend = Callable[[], None] | None
 
@@ -14,7 +15,7 @@ Mend = Callable[[], None] | None
 def strike(world: Cluster, fault: Fault) -> None:
     world.trace("fault", "strikes", fault)
     machines = [world.machines[index] for index in fault.nodes]
-    if fault.kind in DRIVER_FAULTS:
+    if fault.kind in (*DRIVER_FAULTS, "cut_driver"):
         job, spec = list(world.specs.items())[fault.job]
         mends = [_strike_driver(world, fault.kind, world.drivers[spec.driver], job)]
     elif fault.kind in DEPARTURES:
@@ -22,7 +23,7 @@ def strike(world: Cluster, fault: Fault) -> None:
     elif fault.kind in ("partition", "isolate", "reach_only_driver", "cut_pair"):
         mends = [_cut(world, fault.kind, frozenset(machines))]
     else:
-        mends = [_strike_node(world, fault.kind, machine) for machine in machines if machine.host]
+        mends = [_strike_node(world, fault.kind, machine, fault.slowdown) for machine in machines if machine.host]
     for mend in mends:
         if mend and fault.lasts_s is not None:
             world.clock.after(fault.lasts_s, world.while_jobs_run, mend)
@@ -33,6 +34,7 @@ def heal(world: Cluster, machines: list[Machine]) -> None:
     world.trace("fault", "heals", [machine.address for machine in machines])
     world.network.healed = frozenset([*machines, *(driver.machine for driver in world.drivers.values())])
     for driver in world.drivers.values():
+        driver.machine.is_unplugged = False
         driver.resume()
     for machine in machines:
         world.boot(machine)
@@ -45,7 +47,28 @@ def heal(world: Cluster, machines: list[Machine]) -> None:
         machine.host.release_stalled()
 
 
-def _strike_node(world: Cluster, kind: str, machine: Machine) -> Mend:
+def keep_replacing(world: Cluster, churn: Churn) -> None:
+    spot, random = world.machines[churn.lasting :], Random(f"{world.scenario.seed} turns")
+
+    def wait() -> None:
+        gap_s = churn.life_s / len(spot)
+        world.clock.after(random.expovariate(1 / gap_s) if churn.is_random else gap_s, world.while_jobs_run, turn)
+
+    def turn() -> None:
+        if not world.healed:
+            old = spot.pop(random.randrange(len(spot)) if churn.is_random else 0)
+            world.trace("fault", "replaces", old.address)
+            spot.append(world.add_machine(like=old))
+            if (node := old.host) and churn.notice_s:
+                _give_notice(world, Fault("evict", "map", 0, None, (), 0, churn.notice_s), old)
+            elif node:
+                _strike_node(world, "power_off", old)
+            wait()
+
+    wait()
+
+
+def _strike_node(world: Cluster, kind: str, machine: Machine, slowdown: float = 0.0) -> Mend:
     node, random = machine.host, world.random
     match kind:
         case "kill" | "power_off":
@@ -56,7 +79,7 @@ def _strike_node(world: Cluster, kind: str, machine: Machine) -> Mend:
             return _pause(node)
         case "slow_node" | "slow_link":
             setting = "cpu_slowdown" if kind == "slow_node" else "link_slowdown"
-            setattr(machine, setting, random.choice([3, 10, 20]))
+            setattr(machine, setting, slowdown or random.choice([3, 10, 20]))
             return lambda: setattr(machine, setting, 1.0)
         case "hang_map" | "hang_merge":
             node.workers.hanging += [kind.removeprefix("hang_")] * random.choice([1, 1, node.spec.workers])
@@ -101,6 +124,8 @@ def _give_notice(world: Cluster, fault: Fault, machine: Machine) -> None:
     def replace() -> None:
         if machine in world.network.healed:
             world.while_jobs_run(world.boot, machine)
+        elif fault.kind == "evict":  # once its last word is out
+            world.clock.after(0.1, lambda: machine.host or setattr(machine, "powered", False))
         elif fault.lasts_s is not None:
             world.clock.after(fault.lasts_s, world.while_jobs_run, world.boot, machine)
 
@@ -119,6 +144,9 @@ def _give_notice(world: Cluster, fault: Fault, machine: Machine) -> None:
 def _strike_driver(world: Cluster, kind: str, driver: Driver, job: str) -> Mend:
     if not driver.alive:
         return None
+    if kind == "cut_driver":
+        driver.machine.is_unplugged = True
+        return lambda: setattr(driver.machine, "is_unplugged", False)
     if kind == "pause_and_reset_driver":
         driver.machine.resets += 1
         for control in list(driver.controls):

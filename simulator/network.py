@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import msgspec
 
-from treefold._core.messages import Message, Traffic
+from treefold._core.messages import Arrived, Message, Traffic
 
 from .clock import Clock, Process, Signal, Steps
 
@@ -21,6 +21,7 @@ class Machine:
     address: str
     rate: float
     powered: bool = True
+    is_unplugged: bool = False
     link_slowdown: float = 1.0
     cpu_slowdown: float = 1.0
     sickness: str = ""
@@ -59,7 +60,7 @@ class Network:
 
     def blocks(self, a: Machine, b: Machine) -> bool:
         """TCP needs both directions, so a one-way loss is a cut as well."""
-        if not (a.powered and b.powered):
+        if not (a.powered and b.powered) or a.is_unplugged or b.is_unplugged:
             return True
         if not self.cuts or (a in self.healed and b in self.healed):
             return False
@@ -164,6 +165,7 @@ class Route:
         self.source, self._network = hosts[-1], hosts[0].network
         self._hops, self._patience_s = list(pairwise(hosts)), patience_s
         self._resets: int | None = None
+        self.arrived = Arrived()
 
     def answer(self) -> Steps:
         """Wait for a sign of life from the far end."""
@@ -182,10 +184,12 @@ class Route:
     def carry(self, nbytes: float, sender: Traffic | None = None) -> Steps:
         """`sender` is given for a partial."""
         while nbytes > 0:
-            part = min(nbytes, self.source.machine.rate * POLL_S / self.source.machine.link_slowdown)
+            slowdown = max(host.machine.link_slowdown for host in self._hops[-1])
+            part, began = min(nbytes, self.source.machine.rate * POLL_S / slowdown), self._network.clock.now
             yield max(self._network.transmit(far.machine, near.machine, part) for near, far in self._hops)
             yield from self.answer()
             nbytes -= part
+            self.arrived.count(math.ceil(part), began, self._network.clock.now)
             if sender:
                 sender.partials_sent += math.ceil(part)
 

@@ -198,6 +198,7 @@ class Run:
             self._progress[1].extend(chunks)
 
         route, nbytes = Route([self._driver, self._world.hosts[flow.peer.id]], part.patience_s), self.spec.partial_bytes
+        route.arrived = plan.arrivals.setdefault(flow.peer.id, route.arrived)
         try:
             yield from route.answer()
             if part.chunk_bytes:

@@ -29,6 +29,8 @@ FIRST_WITH_SECTIONS = 200_000_000
 FIRST_WITH_PEOPLE = 50_000_000
 """From here to the end of each hundred million, a user may have several callers, and a caller its own Python."""
 INTERPRETER_BYTES = 32 * MB
+FIRST_WITH_CHURN = 400_000_000
+"""From here on jobs are longer, and nodes keep being replaced or have links that crawl."""
 BAD_ITEMS = ("raises", "errs", "crashes")
 Phase = Literal["start", "map", "round"]
 
@@ -116,6 +118,20 @@ class Fault:
     """The job, or whose driver, it strikes."""
     notice_s: float = 0.0
     """How long a node that is told to leave has before it is killed."""
+    slowdown: float = 0.0
+    """Of a slow node or link. With 0 it is drawn."""
+
+
+@dataclass(frozen=True)
+class Churn:
+    """From the map on, machines lose power one after another, and each time one with a new address starts."""
+
+    life_s: float
+    notice_s: float = 0.0
+    lasting: int = 0
+    """So many of the first nodes are spared."""
+    is_random: bool = False
+    """Otherwise the oldest goes, at even intervals."""
 
 
 @dataclass(frozen=True)
@@ -131,6 +147,7 @@ class Scenario:
     rack_size: int = 0
     uplink_rate: float = 0.0
     tells_racks: bool = False
+    churn: Churn | None = None
 
 
 def item_costs(random: Random, count: int, mean_s: float, shape: str) -> list[float]:
@@ -143,6 +160,32 @@ def item_costs(random: Random, count: int, mean_s: float, shape: str) -> list[fl
 
 
 def draw(seed: int) -> Scenario:
+    return _with_churn(_draw(seed), Random(f"{seed} churn")) if seed >= FIRST_WITH_CHURN else _draw(seed)
+
+
+def _with_churn(scenario: Scenario, random: Random) -> Scenario:
+    if (size := len(scenario.nodes)) >= 25 or len(scenario.jobs) > 5:
+        return scenario
+    work_s = sum(job.elapsed_s[-1] * job.threads for job in scenario.jobs)
+    longer = max(_between(random, 30, 300) / work_s, 1)  # the one node that is mended still has to do it all in time
+    jobs = [replace(job, elapsed_s=[longer * s for s in job.elapsed_s]) for job in scenario.jobs]
+    jobs = [replace(job, sections=None) if random.random() < 0.7 else job for job in jobs]
+    slow = _draw_some(random, ["slow_link"], random.choice([0, 0, 1, 2]), size, 1)
+    slow = [replace(each, lasts_s=None, nodes=each.nodes[:1], slowdown=_between(random, 10, 1000)) for each in slow]
+    away = _draw_some(random, ["cut_driver"], random.random() < 0.3, size, len(jobs))
+    away = [replace(each, lasts_s=_between(random, 3, 60)) for each in away]
+    notice_s, lasting = random.choice([0, _between(random, 0.5, 60)]), random.choice([0, random.randrange(size)])
+    churn = Churn(_between(random, 4, 120), notice_s, lasting, random.random() < 0.5)
+    return replace(
+        scenario,
+        jobs=jobs,
+        faults=scenario.faults * random.randrange(2) + slow + away,
+        heal_at=_between(random, 10, 100),
+        churn=churn if not slow or random.random() < 0.5 else None,
+    )
+
+
+def _draw(seed: int) -> Scenario:
     random = Random(seed)
     (fewest, most), *_ = random.choices(
         [(1, 1), (2, 4), (5, 9), (10, 24), (25, 100), (101, 999), (1000, 1000)], [100, 480, 320, 90, 9, 0.8, 0.2]

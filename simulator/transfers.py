@@ -44,7 +44,7 @@ class Transfers(NodeJob):
 
     def set_round(self, plan: Round | None) -> None:
         self._round_scope.cancel()
-        self.stripes = None
+        self.stripes, self.traffic.arrivals = None, {}
         if plan and not plan.chunk_bytes:
             self.joined_round = plan.id
         elif plan and all(span in self.pieces for span in plan.pieces) and "round" not in self.node.stalled:
@@ -73,7 +73,10 @@ class Transfers(NodeJob):
 
     def _in_round(self, round_id: int, patience_s: float, peer: Peer, receive, *args) -> Steps:
         try:
-            yield from receive((yield from self.connect(peer, patience_s)), *args)
+            route = yield from self.connect(peer, patience_s)
+            if round_id:
+                route.arrived = self.traffic.arrivals.setdefault(peer.id, route.arrived)
+            yield from receive(route, *args)
         except OSError as error:
             self.broke(peer, round_id, unreachable=not isinstance(error, ConnectionResetError))
 

@@ -6,7 +6,7 @@ from treefold._core.timings import FORGET_S
 from . import faults
 from .checks import check_nothing_is_left, check_outcome, is_too_small
 from .cluster import Cluster
-from .network import LAST_RETRY_S, POLL_S, Machine
+from .network import LAST_RETRY_S, POLL_S
 from .run import Run
 from .scenario import Fault, Phase, Scenario
 from .values import Violation
@@ -26,12 +26,15 @@ class World(Cluster):
         self.run_jobs()
         self._tidy_up()
 
-    def run_jobs(self) -> None:
+    def start(self) -> None:
         for machine, spec in self._node_specs.items():
-            self.clock.after(spec.joins_at, self.while_jobs_run, self._join, machine)
+            self.clock.after(spec.joins_at, self.while_jobs_run, self.join, machine)
         for job, spec in self.specs.items():
             self.drivers[spec.driver].after(spec.starts_at, Run, self.drivers[spec.driver], job)
         self.clock.after(self.scenario.jobs[0].starts_at - 0.002, self.reached, "start")
+
+    def run_jobs(self) -> None:
+        self.start()
         self.clock.run(self.scenario.heal_at, until=self.all_ended)
         self.healed = True
         faults.heal(self, self.machines[:1])
@@ -44,6 +47,8 @@ class World(Cluster):
     def reached(self, phase: Phase) -> None:
         if phase not in self._phases:
             self._phases.add(phase)
+            if phase == "map" and self.scenario.churn:
+                faults.keep_replacing(self, self.scenario.churn)
             for fault in self.scenario.faults:
                 if fault.phase == phase:
                     self.clock.after(fault.delay_s, self._strike, fault)
@@ -52,11 +57,6 @@ class World(Cluster):
         self.trace(run.id, "ends with", outcome)
         check_outcome(self, run, outcome)
         self.ended[run.id] = run
-
-    def _join(self, machine: Machine) -> None:
-        self.boot(machine)
-        for driver in self.drivers.values():
-            driver.learn_of(machine)
 
     def _strike(self, fault: Fault) -> None:
         if not self.healed:

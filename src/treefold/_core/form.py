@@ -1,5 +1,9 @@
 """What the decisions know of a partial result."""
 
+from collections.abc import Iterable
+from functools import reduce
+from operator import xor
+
 from msgspec import Struct
 
 from .stand_ins import Makers
@@ -39,6 +43,12 @@ class Form(Struct, frozen=True, array_like=True):
     is_a_number: bool = False
     """A small one, under an op that runs no user code. One task merges many of those."""
     makers: Makers = ()
+    making: int = 0
+    """The XOR of a random number for each worker's task that it is the sum of. Two attempts at an item differ in it."""
+
+
+def making_of(forms: Iterable[Form]) -> int:
+    return reduce(xor, (form.making for form in forms), 0)
 
 
 class Checking(Struct, frozen=True, array_like=True):

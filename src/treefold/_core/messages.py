@@ -233,6 +233,10 @@ class Orders(Message):
     """Those that it has a part in, in order. No task or piece crosses their edges. None: the whole job is one."""
     delivered: list[Span] = field(default_factory=list)
     """It drops all that it has of these items."""
+    piece_items: int = 0
+    """If not 0, a partial of so many items becomes a piece, and it merges its pieces as it can."""
+    surplus: list[Span] = field(default_factory=list)
+    """Pieces to drop, since it has longer ones with their items."""
 
 
 class End(Message):
@@ -268,6 +272,22 @@ class TreeTraffic(Struct, array_like=True):
         self.on_wire += on_wire
 
 
+class Arrived(Struct, array_like=True):
+    """What has come from one peer, and for how long some frame of it was on its way."""
+
+    nbytes: int = 0
+    seconds: float = 0.0
+    until: float = 0.0
+
+    def count(self, nbytes: int, began: float, now: float) -> None:
+        self.nbytes += nbytes
+        self.seconds += max(now - max(began, self.until), 0.0)
+        self.until = now
+
+
+Arrivals = dict[NodeId, Arrived]
+
+
 class Traffic(Struct, array_like=True):
     """Byte counts, kept up to date by whatever moves the bytes."""
 
@@ -276,6 +296,8 @@ class Traffic(Struct, array_like=True):
     model_sent: int = 0
     partials_received: int = 0
     partials_sent: int = 0
+    arrivals: Arrivals = field(default_factory=dict)
+    """In the current round."""
 
     @property
     def model_received(self) -> int:

@@ -73,8 +73,16 @@ RECALL_S = 10.0
 """Nodes that were set aside get work again once the others have been kept from working for so long."""
 NO_NODES_S = 60.0
 """A job fails once every node has refused connections for so long."""
+UNREACHED_S = 180.0
+"""Or once none has answered for so long, which may be a partition."""
 NO_PROGRESS_S = 120.0
-"""A job fails once the transfers of its last nodes have failed for so long."""
+"""A job fails once the transfers of its last nodes have failed for so long, or losses have outrun it."""
+CRAWL_S = 2.0
+"""A link is slow if it alone holds up a round for so long, twice in a row."""
+SLOW_LINK_S = 600.0
+"""A node that was set aside for its link is tried again after so long."""
+LEAST_AT_RISK_S, MOST_AT_RISK_S = 4.0, 12.0
+"""How often a job that is losing nodes makes its work safe, unless transfers are long. A loss may cost twice that."""
 
 # Verdicts on tasks
 
@@ -162,6 +170,7 @@ assert DRIVER_PAUSE_S < LAPSE_S
 assert REDIAL_S < RECONNECT_S and DIAL_S + REDIAL_S < ABSENCE_S < NO_NODES_S and DIAL_S < HANDSHAKE_S
 # A cheaper remedy comes before a dearer one, and every remedy before the job's failure.
 assert ECHO_S + PATIENCE_S < NO_DATA_S <= STILL_S and 2 * (STILL_S + MOST_PATIENCE_S) < NO_PROGRESS_S
+assert NO_NODES_S < UNREACHED_S and PATIENCE_S < CRAWL_S < LEAST_AT_RISK_S
 assert PATIENCE_S < PROOF_OF_CUTS_S <= MOST_PATIENCE_S and 2 * PATIENCE_S < FLAP_S < PROBATION_S
 assert PATIENCE_S < LEAST_OVERDUE_S < BLIND_OVERDUE_S < IDLE_STALL_S
 assert LAST_RESULTS_S < LAST_ITEMS_S < MOST_PATIENCE_S < LINGER_S

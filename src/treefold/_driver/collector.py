@@ -83,7 +83,7 @@ class Collector:
     def collect(self, plan: CollectRoot, root: bytes) -> None:
         """`root` is the whole value, if that has come already."""
         self._scope.cancel()
-        self._scope = Scope()
+        self._scope = Scope(plan.arrivals)
         if root:
             self.received_bytes += len(root)
             self._in_background(self._on_root, plan, memoryview(root), plan.makers)

@@ -125,7 +125,8 @@ class JobTransfers:
     def set_round(self, plan: Round | None) -> None:
         with self._changed:
             self._round_scope.cancel()
-            self._round_scope, self._striped = Scope(), None
+            self._traffic.arrivals = {}
+            self._round_scope, self._striped = Scope(self._traffic.arrivals), None
             if plan and not plan.chunk_bytes:
                 self.joined_round = plan.id
         # A node that has had to start the job afresh lacks its pieces, and the driver is about to learn that.

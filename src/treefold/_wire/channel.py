@@ -4,10 +4,11 @@ import contextlib
 import select
 import socket
 import struct
+import time
 
 import msgspec
 
-from .._core.messages import Message
+from .._core.messages import Arrived, Message
 from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, decode, read_header
 from .handshake import Connection
 from .in_flight import InFlightLimit
@@ -31,6 +32,8 @@ class Channel:
             self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
         self._header = bytearray(HEADER_BYTES)
         self._body = memoryview(b"")
+        self.arrived: Arrived | None = None
+        """Counts the bodies of frames as they come."""
 
     def set_patience(self, seconds: float) -> None:
         """How long `receive` bears complete silence. A kernel timeout lets one call wait for a whole chunk."""
@@ -60,7 +63,7 @@ class Channel:
         header = bytes(self._header)
         message_bytes, body_bytes = read_header(header)
         sealed = self._receiving.scratch(message_bytes + body_bytes)
-        self._fill(sealed)
+        self._fill(sealed, self.arrived if body_bytes else None)
         self._body = sealed[message_bytes:]
         return decode(_DECODER, self._receiving.open(header, sealed[:message_bytes]))
 
@@ -88,8 +91,8 @@ class Channel:
     def close(self) -> None:
         self._socket.close()
 
-    def _fill(self, buffer: memoryview) -> None:
-        silent_slices = 0
+    def _fill(self, buffer: memoryview, arrived: Arrived | None = None) -> None:
+        silent_slices, began = 0, time.monotonic()
         while buffer:
             try:
                 got = self._socket.recv_into(buffer, 0, socket.MSG_WAITALL)
@@ -101,3 +104,5 @@ class Channel:
             if not got:
                 raise ConnectionResetError("the peer closed the connection")
             buffer, silent_slices = buffer[got:], 0
+            if arrived:
+                arrived.count(got, began, time.monotonic())

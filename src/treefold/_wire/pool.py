@@ -7,7 +7,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from .._core.messages import Peer
+from .._core.messages import Arrivals, Arrived, Peer
 from .._core.timings import HANDSHAKE_S, PEER_UNUSED_S, patience_under
 from .channel import Channel
 from .handshake import Connection, Credentials, dial
@@ -46,7 +46,8 @@ def in_background_for(
 class Scope:
     """Transfers that end together."""
 
-    def __init__(self) -> None:
+    def __init__(self, arrivals: Arrivals | None = None) -> None:
+        self.arrivals = arrivals
         self.cancelled = threading.Event()
         self._lock = threading.Lock()
         self._interrupts: dict[object, Callable[[], None]] = {}
@@ -110,6 +111,7 @@ class Pool:
             channel = self._take(peer, patience_s, scope)
         try:
             channel.set_patience(patience_s)
+            channel.arrived = None if scope.arrivals is None else scope.arrivals.setdefault(peer.id, Arrived())
             with scope.using(channel):
                 yield channel
         except BaseException as error:

@@ -1,12 +1,13 @@
 """One job as its driver runs it. Tell it what happened, then call `decide` and carry out the commands."""
 
 from dataclasses import dataclass
+from math import inf
 
 from ... import _errors as errors
 from .. import ranges
 from ..messages import DRIVER, Admit, Broken, Failure, Names, NodeId, Status, ToNode
 from ..node.gpus import slots_of
-from ..timings import NO_NODES_S, PATIENCE_S
+from ..timings import NO_NODES_S, PATIENCE_S, UNREACHED_S
 from .assignment import Assignment
 from .attempts import Attempts
 from .goals import Goals
@@ -15,6 +16,7 @@ from .health import Health
 from .history import History
 from .kinds import Kind, Kinds
 from .likely_peers import DialAhead, LikelyPeers
+from .losses import Losses
 from .member import Member
 from .pieces import Pieces
 from .places import place_nodes
@@ -25,6 +27,8 @@ from .refusals import refusal
 from .relays import Relays
 from .roster import Roster
 from .sending_ahead import SendingAhead
+from .slow_links import SlowLinks
+from .spares import Spares
 from .speculation import SpeculativeAssignment
 from .standing import Cause
 
@@ -72,7 +76,7 @@ class Coordinator:
         self.expects_nodes = False
         """A head answers. The job then waits for nodes until its deadline."""
         self._deadline = deadline
-        self._somebody_at = now
+        self._somebody_at = self._answered_at = now
         self._commands: list[Command] = []
         self._names: list[Names] = []
         self._refusals: dict[NodeId, type[errors.JobError]] = {}
@@ -94,6 +98,8 @@ class Coordinator:
         self._retries = policy.retries
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster, pieces)
+        self._slow_links = SlowLinks(roster, self.reduction)
+        self._losses, self._spares = Losses(roster, now), Spares(roster, pieces)
         self._likely_peers = LikelyPeers(admit.count, roster)
         self._started = self._over = self._pieces_changed = False
         self._rounds_kind: tuple[Kind | None, int] = (None, 0)
@@ -229,19 +235,21 @@ class Coordinator:
         if not self._over:
             self._health.wake(now)
             self._health.check(now, is_reducing=self.reduction.is_tiled)
+            self._slow_links.check(self.link_rate, now)
+            self._losses.check(self.reduction.root_bytes, now)
             self.attempts.decide(now)
             self.pieces.review(now)
             place_nodes(roster, self.admit.caller or self.admit.job)
             if self.attempts.fatal and not self._may_suit_other_nodes(self.attempts.fatal, now):
                 self._blame(self.attempts.fatal)
-            elif error := self._health.error or self._hopeless(now):
+            elif error := self._health.error or self._losses.error or self._hopeless(now):
                 self._fail(Fail(error))
             elif self.kinds.decide(now) and roster.live:
                 self._started = True
                 self._plan(roster.live, now)
             elif roster.holding and not roster.live:  # leaving nodes may have all that is needed
                 self._reduce(now)
-            self._handover.plan(now)
+            self._handover.plan(now, is_reducing=self.reduction.is_tiled)
         for node in sorted(roster.touched):
             member = self.members[node]
             if not self._over and _is_addressed(member):
@@ -298,6 +306,9 @@ class Coordinator:
             self._assignment.drop_finished_elsewhere(live, now)
         if not self.reduction.is_final:
             self._assignment.help_the_late(live, now)
+        if self._losses.life_s < inf:
+            self._keep_work_safe(live, now)
+            return
         if self.reduction.rounds or not self.goals.is_plain:
             return
         link_rate = self.link_rate or ASSUMED_LINK_RATE
@@ -305,6 +316,13 @@ class Coordinator:
             self._sending_ahead.plan(live, link_rate, now)
         if dial := self._likely_peers.plan(live, link_rate, now):
             self._commands.append(dial)
+
+    def _keep_work_safe(self, live: list[Member], now: float) -> None:
+        transfer_s = max(member.heard.work.partial_bytes for member in live) / self._assignment.link_rate
+        period_s, reduction = self._losses.period_s(transfer_s), self.reduction
+        least_s = 0.0 if reduction.rounds > 1 else inf if reduction.is_final else period_s / 3
+        self._sending_ahead.stop(now)
+        self._spares.plan(period_s, least_s, {*reduction.holders}, now)
 
     def _reduce(self, now: float) -> bool:
         """False if the round stands still."""
@@ -333,6 +351,14 @@ class Coordinator:
             gone = f"the job has lost all its nodes ({self.kinds.chosen})"
             return errors.NoNodesLeft(f"{gone}, and others cannot go on from the part that those have delivered")
         awake_now = now - self._health.paused_s
+        if self._roster.live or any(member.answers and member.outcome != "sat out" for member in self.members.values()):
+            self._answered_at = awake_now
+        elif awake_now - self._answered_at >= UNREACHED_S:
+            silent = ", ".join([each.address for each in self.members.values() if Cause.SILENT in each.causes][-10:])
+            return errors.NoNodesLeft(
+                f"no node that can run the job has answered for {UNREACHED_S:.0f} s: {silent}. They have gone, or this"
+                " process is cut off from them"
+            )
         left = self._roster.live or [member for member in self._fit() if Cause.GONE not in member.causes]
         if left or self.expects_nodes:
             self._somebody_at = awake_now
@@ -408,12 +434,15 @@ class Coordinator:
 
     def _note_pieces(self, member: Member, earlier: Status | None, status: Status, now: float) -> None:
         pieces, plan, reduction = dict(status.pieces), member.ordered.round, self.reduction
+        for span in member.ordered.surplus:
+            pieces.pop(span, None)
         if delivered := self.goals.delivered:
             pieces = {span: form for span, form in pieces.items() if not ranges.contains(delivered, span)}
             if status.done != member.heard.done and member.ordered.delivered is not delivered:
                 self._roster.touched.add(member.id)
-        if pieces.keys() != member.heard.pieces.keys():
-            if member.heard.pieces.keys() - pieces.keys():  # it has forgotten the job, and its part in the round too
+        is_afresh = earlier and earlier.since != status.since and member.heard.pieces
+        if is_afresh or pieces.keys() != member.heard.pieces.keys():
+            if is_afresh or member.heard.pieces.keys() - pieces.keys():  # it has forgotten its part in the round too
                 self._roster.changed = True
                 reduction.collection_broke(plan.id if plan else -1, now)
             self._pieces_changed = True

@@ -52,8 +52,11 @@ class Handover:
             if not (status.done or status.mapping):  # it does not wait to be told
                 self._release(member, now)
 
-    def plan(self, now: float) -> None:
-        """Call it after the leaving nodes' unstarted items have been given out, since pieces follow those."""
+    def plan(self, now: float, *, is_reducing: bool) -> None:
+        """Call it after the leaving nodes' unstarted items have been given out, since pieces follow those.
+
+        A node stays for a round that it has a part in, or each departure would have that planned again.
+        """
         if not self._leavers:
             return
         roster = self._roster
@@ -68,7 +71,8 @@ class Handover:
             if Cause.GONE in member.causes:
                 del self._leavers[member]
             elif member.answers and not (at_risk or member.heard.mapping):
-                self._release(member, now)
+                if not (is_reducing and member.ordered.round):
+                    self._release(member, now)
             elif self._is_quicker_to_redo(member, leaver, now):
                 self._release(member, now, f", and {ranges.size(at_risk)} of its items were mapped again")
             elif at_risk and now >= leaver.retry_at:

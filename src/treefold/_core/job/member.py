@@ -174,6 +174,8 @@ class Member:
             copies=ordered.copies,
             add=ordered.add,
             likely_peers=ordered.likely_peers,
+            piece_items=ordered.piece_items,
+            surplus=ordered.surplus,
             may_leave=Cause.LEFT in self.causes,
             stand_ins_heard=(status.maker, status.work.maps_with_stand_ins) if status else ("", 0),
         )

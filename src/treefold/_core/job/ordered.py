@@ -24,6 +24,8 @@ class Ordered:
     place: float = 0.0
     nodes: int = 1
     delivered: Ranges = field(default_factory=list)
+    piece_items: int = 0
+    surplus: list[Span] = field(default_factory=list)
     owes_echo: bool = False
     in_force: list[tuple[Orders, float]] = field(default_factory=list)
     """The last orders that it has acknowledged and all since, each with when it was sent."""

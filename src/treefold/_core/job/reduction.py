@@ -5,16 +5,16 @@ A job has one round at a time, since each fills the driver's link. It is for the
 
 import functools
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .. import ranges
-from ..form import Form
+from ..form import Form, making_of
 from ..joining import join_pieces
-from ..messages import DRIVER, Admit, Flow, NodeId, Peer, Round
+from ..messages import DRIVER, Admit, Arrivals, Flow, NodeId, Peer, Round
 from ..ranges import Ranges
 from ..stand_ins import Makers, in_a_row
 from ..timings import BLIND_OVERDUE_S, MOST_PATIENCE_S, PATIENCE_S, PROOF_OF_CUTS_S, STILL_S
-from ..tree import Span
+from ..tree import Span, tile
 from .assignment import OVERDUE_TIMES
 from .goals import Goal
 from .member import Member
@@ -40,10 +40,8 @@ class CollectRoot:
     """In a striped round, the pieces whose sides it pulls as well, in order, and their sizes."""
     makers: Makers = ()
     """Those of the pieces. A root that nodes merge whole may hold other makings, so it comes with its own."""
-
-
-_Making = tuple[Span, NodeId, float]
-"""One attempt at a piece: its span, its holder, and since when that has had the job."""
+    arrivals: Arrivals = field(default_factory=dict)
+    """To be kept up to date."""
 
 
 class Reduction:
@@ -59,6 +57,9 @@ class Reduction:
         """When the last goal's first round began."""
         self.holders: dict[Span, NodeId] = {}
         """The pieces of the current round."""
+        self.forms: dict[Span, Form] = {}
+        self.arrivals: Arrivals = {}
+        """At the driver."""
         self.why_whole = ""
         self.is_gathering = False
         self.is_tiled = False
@@ -68,7 +69,6 @@ class Reduction:
         self._round_broken_at: float | None = None
         # On a large cluster a round opens thousands of connections at once. Heartbeats find a dead node sooner.
         self._flow_patience_s = max(PATIENCE_S, 15 * admit.beat_s - 1)
-        self._made_of: dict[_Making, Form] = {}
         self._collected: list[Span] = []
         """The bytes of each chunk that the last round has brought."""
         self.progress_at = self._moved_at = 0.0
@@ -82,6 +82,12 @@ class Reduction:
     def is_final(self) -> bool:
         """All that is left of the job is the current round."""
         return self.is_tiled and self._goals.are_all_known and len(self._goals.open) == 1
+
+    @property
+    def root_bytes(self) -> int:
+        """About how much of the current goal's value has come."""
+        part = self._collection[0] if self._collection and self.goal else None
+        return ranges.size(part.kept) + len(self._collected) * part.chunk_bytes if part else 0
 
     def has_news(self, *, have_nodes_changed: bool) -> bool:
         """Other goals' pieces are none while a round runs."""
@@ -202,16 +208,12 @@ class Reduction:
     def _start_round(self, goal: Span, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:
         self.holders, self._round_broken_at, self._moved_at = holders, None, now
         self.reducing_since = now if self.reducing_since is None and self.is_final else self.reducing_since
-        pieces = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}
+        pieces = made_of = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}
         present = {span: form for span, form in pieces.items() if not form.is_absent}
         pieces = present if present and not why_whole(present.values()) else pieces
         joined = join_pieces(pieces, goal) if why_whole(pieces.values()) else None
         forms = [joined] if joined else list(pieces.values())
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
-        made_of = {
-            (span, node, _since(self._members[node])): self._members[node].heard.pieces[span]
-            for span, node in holders.items()
-        }
         chunk_bytes, period, kept = 0, 1, self._still_right(made_of)
         if not self.why_whole:
             chunk_bytes = stripe_bytes(form.dense_bytes)
@@ -247,32 +249,30 @@ class Reduction:
             if chunk_bytes and node != DRIVER:
                 part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
         self._hand_out(parts)
-        self._collection, self._made_of, self._collected = (parts[DRIVER], now), made_of, []
+        self._collection, self.forms, self._collected, self.arrivals = (parts[DRIVER], now), made_of, [], {}
         with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}
         makers = in_a_row(each.makers for each in made_of.values())
-        return CollectRoot(self._goals.open[goal], parts[DRIVER], form, sizes, sides, makers)
+        return CollectRoot(self._goals.open[goal], parts[DRIVER], form, sizes, sides, makers, self.arrivals)
 
-    def _still_right(self, made_of: dict[_Making, Form]) -> Ranges:
+    def _still_right(self, made_of: dict[Span, Form]) -> Ranges:
         """What the driver has of the root that these pieces would make too.
 
         An fn that draws unseeded numbers gives other bits each time, and no cell may have another attempt's. So where
-        pieces have been replaced, both the old and the new ones have to be blank.
+        items have been mapped again, both the old and the new pieces have to be blank. A copy is as good as its source.
         """
-        if not self._collection or _root_layout(made_of) != _root_layout(self._made_of):
+        if not self._collection or _root_layout(made_of) != _root_layout(self.forms):
             return []
         kept = ranges.union(self._collection[0].kept, self._collected)
-        for making in made_of.keys() ^ self._made_of.keys():
-            if kept:
-                kept = ranges.intersect(kept, ranges.union((made_of.get(making) or self._made_of[making]).blank))
+        tilings = [(sorted(forms), forms) for forms in (self.forms, made_of)]
+        for span in tile([*self.forms, *made_of], max(made_of)[1], min(made_of)[0]) or ():
+            old, new = ([forms[each] for each in ranges.touching(spans, span)] for spans, forms in tilings)
+            for form in (*old, *new) if making_of(old) != making_of(new) else ():
+                kept = kept and ranges.intersect(kept, ranges.union(form.blank))
         return kept
 
 
-def _root_layout(made_of: dict[_Making, Form]) -> tuple[set[bytes], int]:
+def _root_layout(made_of: dict[Span, Form]) -> tuple[set[bytes], int]:
     forms = [form for form in made_of.values() if not form.is_absent]
     return {form.signature for form in forms}, sum(form.side_bytes for form in forms)
-
-
-def _since(member: Member) -> float:
-    return member.heard.status.since if member.heard.status else 0.0

@@ -14,6 +14,7 @@ class Cause(Enum):
     MERGES_FAIL = auto()
     STALLED = auto()
     NO_DATA = auto()
+    SLOW_LINK = auto()
     FLAPPING = auto()
     GONE = auto()
     RESTARTING = auto()
@@ -43,6 +44,7 @@ TERMS = {
     Cause.SICK: Terms("sat out", True, True, "items that succeed elsewhere fail there: {}"),
     Cause.MERGES_FAIL: Terms("sat out", True, True, "{}"),
     Cause.STALLED: Terms("sat out", True, True, "its own add or write made no headway for {}, as on a hung disk"),
+    Cause.SLOW_LINK: Terms("sat out", True, True, "its link carried only {}, so its items were mapped again"),
     Cause.GONE: Terms("lost", False, False, "it stopped or restarted"),
     Cause.NO_DATA: Terms("lost", True, True, "it answered, but moved no data", "it moved no data for a while"),
     Cause.FLAPPING: Terms("lost", True, True, "it kept going silent", "it kept going silent for a while"),

@@ -18,6 +18,7 @@ class Backlog:
         self.wanted: Ranges = []
         self.goals: list[Span] = [(0, count)]
         self.delivered: Ranges = []
+        self.piece_items = 0
         self.retry_plan = RetryPlan()
         self.unstarted: Ranges = []
         self.queue: Ranges = []
@@ -36,6 +37,7 @@ class Backlog:
         self.changes += bool(ranges.subtract(self.wanted, orders.wanted) or orders.offered or orders.retry_plan.held)
         self.wanted, self._offered, self.retry_plan = orders.wanted, orders.offered, orders.retry_plan
         self._order, self.delivered = orders.order, orders.delivered
+        self.piece_items = orders.piece_items
         self.goals = [(0, self._count)] if orders.goals is None else orders.goals
         self.failed = [attempt for attempt in self.failed if attempt.serial > self.retry_plan.acknowledged]
 

@@ -23,7 +23,7 @@ from .pages import Pages
 from .peak import Peak
 from .shelf import Shelf
 from .sizing import Sizing
-from .steps import Partial, Step, WorkInProgress, are_numbers, combining, side_bytes, with_makers_of
+from .steps import Partial, Step, WorkInProgress, are_numbers, combining, side_bytes, with_makers_of, with_making
 
 FAN_IN = 32  # so many partials wait for one add, unless memory is short or cores are idle
 EARLY_SHARE = 1 / 8  # of the bytes in flight that would hold up the maps
@@ -35,7 +35,7 @@ class Folding:
         self, admit: Admit, slots: int, usable: int, ledger: Ledger, commands: list[Command], maker: str
     ) -> None:
         self._admit, self._count, self.slots = admit, admit.count, slots
-        self._ledger = ledger
+        self._ledger, self._maker = ledger, maker
         self._spare_bytes = max(usable - least_bytes(admit), 0) // 4
         self.work = Work()
         self.evidence = Evidence(maker * admit.has_on_error, self.work)
@@ -65,7 +65,7 @@ class Folding:
         if orders.round != self.shelf.round:
             self.shelf.set_round(orders.round)
         self.shelf.sum_wanted = orders.add
-        self.shelf.release()
+        self.shelf.release(orders.surplus)
         for _, partial, stand_ins, mapped in self.doubts.obey(orders.retry_plan):
             self.evidence.count(stand_ins, mapped)
             self._unpaired[partial.span] = (partial,)
@@ -132,6 +132,7 @@ class Folding:
             form = self.evidence.mapped(step, form, stand_ins)
         else:
             form = with_makers_of(step.operands, form)
+        form = with_making(step, form, f"{self._maker} {task.id}")
         self.work.merges += step.kind == "merge"
         if step.kind == "merge" and 4 * form.side_bytes > 3 * side_bytes(step.operands):  # `op` only gathers them
             self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
@@ -333,7 +334,8 @@ class Folding:
 
     def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
         above = self.backlog.parent(span)
-        if above is None or not ranges.contains(self._mergeable, above) or len(partials) >= FAN_IN:
+        is_due = len(partials) >= FAN_IN or 0 < self.backlog.piece_items <= length(span)
+        if above is None or not ranges.contains(self._mergeable, above) or is_due:
             if len(partials) == 1:
                 self._publish(partials[0])
             else:

@@ -38,9 +38,9 @@ class Shelf:
             self.pieces[partial.span] = partial
             self._commands.append(Publish(self._job, partial.span, partial.value, partial.form.makers))
 
-    def release(self) -> None:
+    def release(self, surplus: list[Span]) -> None:
         """Lets go of the pieces of delivered goals."""
-        if spans := [*filter(self._is_delivered, self.pieces)]:
+        if spans := [span for span in self.pieces if span in surplus or self._is_delivered(span)]:
             self._released += [self.pieces.pop(span).value for span in spans]
             self._commands.append(Withdraw(self._job, spans))
             self._backlog.changes += 1
@@ -101,7 +101,7 @@ class Shelf:
 
     def _last_merge(self) -> Step | None:
         """A node that is leaving makes its pieces as few as it can."""
-        if not self._backlog.is_closed:
+        if not (self._backlog.is_closed or (self._backlog.piece_items and not self.round)):
             return None
         merges = merges_of_pieces(self.pieces, self._backlog.goals, self._count)
         return next((step for step in merges if not self._backlog.holds_back(step.span)), None)

@@ -2,11 +2,12 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from hashlib import blake2b
 from typing import Literal
 
 from msgspec.structs import replace
 
-from ..form import Form
+from ..form import Form, making_of
 from ..ranges import intersect, union
 from ..stand_ins import in_a_row
 from ..tree import Span, children, cover, length, tile
@@ -79,6 +80,15 @@ def side_bytes(partials: tuple[Partial, ...]) -> int:
 
 def with_makers_of(operands: tuple[Partial, ...], form: Form) -> Form:
     return replace(form, makers=in_a_row(each.form.makers for each in operands)) if operands[0].form.makers else form
+
+
+def with_making(step: Step, form: Form, task: str) -> Form:
+    """No other task of the job has the name `task`. A node's own adds give the same bits wherever they run."""
+    if not form.signature:
+        return form
+    if step.kind == "add":
+        return replace(form, making=making_of(each.form for each in step.operands))
+    return replace(form, making=int.from_bytes(blake2b(task.encode(), digest_size=8).digest()))
 
 
 def are_numbers(*partials: Partial) -> bool:

@@ -1,0 +1,137 @@
+"""Finds the node whose link holds up a round, and sets it aside if its items are quicker to map again.
+
+All flows of a round move at the pace of the slowest, so their rates do not tell. But only on the slow link does a
+frame take long to arrive once it has begun to.
+"""
+
+from collections import Counter
+from typing import NamedTuple
+
+from ..._sizes import format_size
+from .. import ranges
+from ..messages import DRIVER, Flow, NodeId
+from ..timings import CRAWL_S, SLOW_LINK_S
+from .member import Member
+from .reduction import Reduction
+from .roster import Roster
+from .standing import Cause
+
+BUSY_SHARE = 1 / 3  # of the time
+SLOW_SHARE = 1 / 8  # of the other links' rate
+SURE_TIMES = 2  # what the repair is thought to take
+
+
+class _Ends(NamedTuple):
+    source: NodeId
+    target: NodeId
+
+
+class _Moved(NamedTuple):
+    nbytes: int = 0
+    seconds: float = 0.0
+
+
+class SlowLinks:
+    def __init__(self, roster: Roster, reduction: Reduction) -> None:
+        self._roster, self._reduction = roster, reduction
+        self._round: int | None = None
+        self._looked_at = 0.0
+        self._moved: dict[_Ends, _Moved] = {}
+        """In this round, until the last look."""
+        self._suspects: list[NodeId] = []
+        self._busy_rounds: dict[NodeId, set[int | None]] = {}
+        self._set_aside_at: dict[Member, float] = {}
+
+    def check(self, link_rate: float | None, now: float) -> None:
+        reduction = self._reduction
+        for member, at in list(self._set_aside_at.items()):
+            if now > at + SLOW_LINK_S and not reduction.is_final:
+                del self._set_aside_at[member]
+                self._roster.clear(member, Cause.SLOW_LINK, now)
+        if reduction.current != self._round:
+            self._round, self._looked_at, self._moved, self._suspects = reduction.current, now, {}, []
+        if not (self._round and reduction.is_tiled) or (window_s := now - self._looked_at) < CRAWL_S:
+            return
+        before, self._moved, self._looked_at = self._moved, self._all_moved(), now
+        lately = {}
+        for ends, (nbytes, seconds) in self._moved.items():
+            earlier = before.get(ends, _Moved())
+            lately[ends] = _Moved(nbytes - earlier.nbytes, seconds - earlier.seconds)
+        busy = [ends for ends, moved in lately.items() if moved.seconds >= BUSY_SHARE * window_s]
+        suspected, self._suspects = self._suspects, self._explain(busy)
+        for node in self._suspects:
+            if node in suspected:
+                nbytes = max(sum(moved.nbytes for ends, moved in lately.items() if ends[end] == node) for end in (0, 1))
+                peers = {peer for ends in busy if node in ends for peer in ends} - {node}
+                self._judge(self._roster.members[node], nbytes / window_s, self._usual_rate(peers, link_rate), now)
+
+    def _all_moved(self) -> dict[_Ends, _Moved]:
+        arrivals = {DRIVER: self._reduction.arrivals.copy()}
+        for member in self._roster.holding:
+            if (part := member.ordered.round) and (status := member.heard.status) and status.joined_round == part.id:
+                relayed = {flow.peer.id for flow in part.inbound if flow.peer.via_driver}
+                arrivals[member.id] = {peer: it for peer, it in status.traffic.arrivals.items() if peer not in relayed}
+        return {
+            _Ends(source, target): _Moved(arrived.nbytes, arrived.seconds)
+            for target, by_source in arrivals.items()
+            for source, arrived in by_source.items()
+        }
+
+    def _explain(self, busy: list[_Ends]) -> list[NodeId]:
+        """The few nodes that have an end of each of these flows, or none if it takes many, or the driver."""
+        suspects: list[NodeId] = []
+        for node in {node for ends in busy for node in ends}:
+            self._busy_rounds.setdefault(node, set()).add(self._round)
+        while busy and len(suspects) < min(max(len(self._roster.holding) // 4, 1), 8):
+            suspects.append(self._likeliest(busy))
+            busy = [ends for ends in busy if suspects[-1] not in ends]
+        return [] if busy or DRIVER in suspects else suspects
+
+    def _likeliest(self, busy: list[_Ends]) -> NodeId:
+        """Of a lone flow's ends, the one that has shown less speed, or has been in such a flow more often."""
+        counts = Counter(node for ends in busy for node in ends)
+
+        def doubt(node: NodeId) -> tuple[int, bool, float, int]:
+            others = [moved for ends, moved in self._moved.items() if node in ends and ends != busy[0]]
+            return counts[node], node != DRIVER, -_rate(others), len(self._busy_rounds[node])
+
+        return max((node for node, _ in counts.most_common(2)), key=doubt)
+
+    def _usual_rate(self, peers: set[NodeId], link_rate: float | None) -> float:
+        """Or 0. If only the driver waits, it has to have shown that its own link is not the slow one."""
+        others = {ends: moved for ends, moved in self._moved.items() if {*ends}.isdisjoint(self._suspects)}
+        rate = _rate([moved for ends, moved in others.items() if DRIVER in ends or peers != {DRIVER}])
+        return min(filter(None, (rate, link_rate)), default=0.0)
+
+    def _judge(self, member: Member, rate: float, usual_rate: float, now: float) -> None:
+        roster = self._roster
+        if not (member.holds and 0 < rate < SLOW_SHARE * usual_rate):
+            return
+        member.role, member.crawl_rate = "slow", rate
+        elsewhere = ranges.union(*(other.heard.done for other in roster.live if other is not member))
+        share = ranges.size(ranges.subtract(member.heard.done, elsewhere)) / max(ranges.size(member.heard.done), 1)
+        nbytes, left = self._bytes_of(member)
+        repair_s = CRAWL_S + share * roster.redo_s(member) + nbytes / usual_rate
+        if left / rate > SURE_TIMES * repair_s and roster.can_spare(member):
+            roster.mark(member, Cause.SLOW_LINK, now, f"{format_size(round(rate))}/s")
+            self._set_aside_at[member] = now
+
+    def _bytes_of(self, member: Member) -> tuple[float, float]:
+        """About what the round has its link carry in the busier direction, and what is left of that."""
+        if not (part := member.ordered.round):
+            return 0.0, 0.0
+        forms = self._reduction.forms
+        most = max(form.dense_bytes or form.nbytes for form in forms.values())
+
+        def size(flow: Flow) -> float:
+            below = sum(form.nbytes for span, form in forms.items() if flow.span[0] <= span[0] < flow.span[1])
+            return min(below, most - ranges.size(part.kept)) * flow.phases.bit_count() / part.period
+
+        totals = [sum(map(size, flows)) for flows in (part.outbound, part.inbound)]
+        moved = [sum(it.nbytes for ends, it in self._moved.items() if ends[end] == member.id) for end in (0, 1)]
+        return max(totals), max(total - so_far for total, so_far in zip(totals, moved, strict=True))
+
+
+def _rate(flows: list[_Moved]) -> float:
+    seconds = sum(moved.seconds for moved in flows)
+    return sum(moved.nbytes for moved in flows) / seconds if seconds else 0.0

@@ -1,0 +1,106 @@
+"""Keeps a second copy of finished work on another node, in a job that is losing nodes.
+
+Each node publishes its work a few seconds at a time, and each such piece is copied once. Both holders merge siblings,
+and drop what lies within a longer piece of their own, so a node has about as many pieces as the tree has levels.
+"""
+
+from collections import defaultdict, deque
+from itertools import islice
+from math import inf
+
+from .. import ranges
+from ..timings import HEIRS_PATIENCE_S
+from ..tree import Span, children, floor_power_of_two, length
+from .member import Member
+from .pieces import Ending, Pieces, Transfer
+from .roster import Roster
+
+LEAST_LOOK_S, LOOK_S_PER_NODE = 0.5, 2e-3
+MOST_CANDIDATES = 64
+
+
+class Spares:
+    def __init__(self, roster: Roster, pieces: Pieces) -> None:
+        self._roster, self._pieces = roster, pieces
+        self._transfers: dict[Span, Transfer] = {}
+        self._buddies: dict[Member, Member] = {}
+        self._look_at = -inf
+
+    def plan(self, period_s: float, least_s: float, in_round: set[Span], now: float) -> None:
+        """A node may be left with `least_s` of work in pieces that no other has."""
+        live = self._roster.live
+        if now < self._look_at or len(live) < 2:
+            return
+        self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(live))
+        works = [member.heard.work for member in self._roster.members.values()]
+        mean_s = sum(work.busy_s for work in works) / max(sum(work.items for work in works), 1)
+        in_use = in_round | {copy.span for member in live for copy in member.ordered.copies}
+        for member in live:
+            self._order(member, period_s, in_use)
+        safe = ranges.union(ranges.overlaps(member.heard.done for member in live), self._transfers)
+        able = [m for m in live if m.heard.has_inputs and m.role != "slow" and not m.is_doubted]
+        turns = deque(sorted(able, key=lambda member: len(member.heard.pieces) + len(member.ordered.copies)))
+        edges: dict[int, list[Member]] = defaultdict(list)
+        for member in able:
+            for items in ranges.union(
+                member.heard.done, member.ordered.wanted, (c.span for c in member.ordered.copies)
+            ):
+                for edge in items:
+                    edges[edge].append(member)
+        for source in live:
+            at_risk = ranges.subtract(ranges.union(source.heard.pieces), safe)
+            item_s = max(mean_s, source.heard.status.item_s if source.heard.status else 0.0)
+            for span in sorted(source.heard.pieces, key=length, reverse=True) if at_risk else ():
+                if ranges.size(at_risk) * item_s / source.cores <= least_s:
+                    break
+                if ranges.intersect([span], at_risk) and (target := self._target(span, source, edges, turns)):
+                    at_risk = ranges.subtract(at_risk, [span])
+                    self._transfers[span] = self._pieces.copy(span, source, target, HEIRS_PATIENCE_S, self._ended)
+                    for edge in span:
+                        edges[edge].append(target)
+
+    def _order(self, member: Member, period_s: float, in_use: set[Span]) -> None:
+        ordered, status = member.ordered, member.heard.status
+        before = ordered.piece_items, ordered.surplus
+        if status and status.item_s:
+            items = period_s * member.cores / status.item_s
+            if not items / 2.5 < ordered.piece_items <= max(1.25 * items, 1):
+                ordered.piece_items = floor_power_of_two(items)
+        if self._roster.is_up_to_date(member):
+            ordered.surplus = []
+        reached, pieces = 0, dict(member.heard.pieces)
+        for span in sorted(pieces, key=lambda span: (span[0], -span[1])):
+            if span[1] <= reached and span not in in_use and not (ordered.round and not ordered.round.chunk_bytes):
+                ordered.surplus = [*ordered.surplus, span]
+                del pieces[span]
+            reached = max(reached, span[1])
+        if before != (ordered.piece_items, ordered.surplus):
+            self._pieces.note(member, pieces)
+            self._roster.touched.add(member.id)
+
+    def _target(
+        self, span: Span, source: Member, edges: dict[int, list[Member]], turns: deque[Member]
+    ) -> Member | None:
+        """Where its sibling is, if that can be, so that the two become one piece."""
+
+        def can_take(member: Member) -> bool:
+            is_cut = member.id in source.cut_from or self._pieces.failures[source][member] > 1
+            has_room = self._pieces.has_room(member, source.heard.pieces[span].nbytes)
+            is_new = not ranges.intersect([span], member.ordered.wanted)
+            return member is not source and member.live and has_room and is_new and not is_cut
+
+        above = self._roster.goals.parent(span)
+        edge = span[0] if above and children(above)[1] == span else span[1]
+        is_own = ranges.contains(source.ordered.wanted, span)
+        buddy = [self._buddies[source]] if is_own and source in self._buddies else []
+        if not (target := next(filter(can_take, (*edges[edge], *buddy)), None)):
+            candidates = sorted(islice(turns, MOST_CANDIDATES), key=lambda member: member.rack == source.rack)
+            if target := next(filter(can_take, candidates), None):
+                turns.remove(target)
+                turns.append(target)
+        if target and is_own:
+            self._buddies[source] = target
+        return target
+
+    def _ended(self, transfer: Transfer, _: Ending, __: float) -> None:
+        del self._transfers[transfer.copy.span]
