@@ -7,7 +7,7 @@ from treefold._core import ranges
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
-from treefold._core.timings import LEAST_OVERDUE_S
+from treefold._core.timings import LEAST_OVERDUE_S, NO_NODES_S
 
 from .cluster import Cluster
 from .common import Mishap
@@ -170,6 +170,10 @@ def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
             if spec.on_error is not None and _is_hopeless(world, run):
                 return True
             return is_bad or _has_run_out_of_tries(world, run)
+        case errors.NoNodesLeft():
+            nodes = (link.node for link in world.drivers[spec.driver].links.values() if link.node.alive)
+            fit = (node.spec.memory >= spec.enough_memory and node.spec.gpus >= spec.gpus_per_worker for node in nodes)
+            return world.clock.now >= NO_NODES_S and not any(fit)
         case errors.EnvironmentMismatch():
             return all(world.hosts[node].spec.gpus < spec.gpus_per_worker for node in run.coordinator.members)
         case errors.InputTooLarge() | errors.OutOfMemory():

@@ -120,6 +120,8 @@ class Node(NodeState):
                 self.jobs[command.job].fetch_page(command)
             case do.FetchPiece():
                 self.jobs[command.job].fetch_piece(command)
+            case do.OfferPieces():
+                self.jobs[command.job].offer(command)
             case do.StopCopy(job):
                 self.jobs[job].stop_copy()
             case do.Exit():

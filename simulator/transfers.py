@@ -1,11 +1,12 @@
 """Everything that moves over the network for one job on one node, after `_node/job_transfers.py`."""
 
+import contextlib
 from collections.abc import Generator
 
 from treefold._core.messages import DRIVER, Admit, DriverId, Flow, JobId, Peer, Round, Traffic
-from treefold._core.node.commands import FetchPage, FetchPiece, ValueId
+from treefold._core.node.commands import FetchPage, FetchPiece, OfferPieces, ValueId
 from treefold._core.stand_ins import Makers
-from treefold._core.timings import MOST_PATIENCE_S
+from treefold._core.timings import HEIRS_PATIENCE_S, MOST_PATIENCE_S
 from treefold._core.tree import Span
 
 from .broadcast import Broadcast
@@ -63,6 +64,9 @@ class Transfers(NodeJob):
         scope = self._round_scope if command.round else self._copy_scope
         scope.start(self._in_round(command.round, command.patience_s, command.source, self._receive_piece, command))
 
+    def offer(self, command: OfferPieces) -> None:
+        self.scope.start(self._offer(command))
+
     def stop_copy(self) -> None:
         self._copy_scope.cancel()
 
@@ -95,6 +99,14 @@ class Transfers(NodeJob):
                 raise ConnectionResetError
             nbytes = piece.form.nbytes
         yield from self._fetch(route, command.value, bits, nbytes, sender, makers)
+
+    def _offer(self, command: OfferPieces) -> Steps:
+        node, held = self.node, None
+        with contextlib.suppress(OSError):
+            heir = (yield from self.connect(command.heir, HEIRS_PATIENCE_S)).source
+            held = heir.scheduler.offered(self.id, command.bequest)
+            heir.decide_soon()
+        node.post(node.scheduler.heir_answered, self.id, held, node.clock.now)
 
     def _fetch_page(self, command: FetchPage) -> Steps:
         while True:

@@ -154,6 +154,14 @@ class Copy(Struct, frozen=True, array_like=True):
     patience_s: float
 
 
+class Bequest(Struct, frozen=True, array_like=True):
+    """What a leaving node asks another to fetch, while their driver is silent."""
+
+    copies: list[Copy]
+    notes: list[bytes]
+    """As in `Status`. The heir passes them on."""
+
+
 class Probe(Struct, frozen=True, array_like=True):
     """Map an item that is known to be sound and drop its value, unless a task numbered above `after` has succeeded."""
 
@@ -233,6 +241,8 @@ class Orders(Message):
     """Those that it has a part in, in order. No task or piece crosses their edges. None: the whole job is one."""
     delivered: list[Span] = field(default_factory=list)
     """It drops all that it has of these items."""
+    heirs: tuple[Peer, list[Peer]] | None = None
+    """How others reach it, and to which of them it offers its pieces if it has to leave while the driver is silent."""
     piece_items: int = 0
     """If not 0, a partial of so many items becomes a piece, and it merges its pieces as it can."""
     surplus: list[Span] = field(default_factory=list)

@@ -151,6 +151,8 @@ LAST_ITEMS_S = 10.0
 """After SIGTERM, running items get so long to finish. SIGKILL commonly follows after 30 s."""
 HEIRS_PATIENCE_S = MOST_PATIENCE_S / 6
 """For a transfer from a leaving node. There has to be time for another heir, and then for a way through the driver."""
+UNAIDED_S = 3 * PING_S
+"""Once their driver has been silent for so long, nodes hand over to each other without it."""
 CLOSING_S = MOST_PATIENCE_S
 """A worker gets so long to close the files that a job has left open, and the call waits for that."""
 LINGER_S = NO_NODES_S

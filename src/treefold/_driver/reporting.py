@@ -62,9 +62,9 @@ def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool =
 def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]) -> Report:
     members, pieces = coordinator.members.values(), len(coordinator.reduction.holders)
     reducing_at = coordinator.reduction.reducing_since or tally.ended_at
-    ready_at = min(
-        median_low([member.heard.ready_at for member in members if member.heard.ready_at] or [reducing_at]), reducing_at
-    )
+    ready = [(member.heard.ready_at, member.joined_at) for member in members if member.heard.ready_at]
+    first_at = min(ready)[0] if ready else reducing_at
+    ready_at = min(median_low([at for at, joined_at in ready if joined_at <= first_at] or [first_at]), reducing_at)
     marks = pairwise([tally.called_at, tally.admitted_at, ready_at, reducing_at, tally.ended_at])
     plan, map_phase = coordinator.reduction, (ready_at, reducing_at)
     # A piece that was copied to another node during the map counts for the node that made it.
@@ -150,6 +150,8 @@ def _node_report(
         memory_stops=work.memory_stops,
         waited=Cause.WAITING in member.past_causes,
         id=member.id,
+        joined_s=member.joined_at - tally.called_at,
+        slow_link_rate=member.crawl_rate * (not work.has_shared),
     )
 
 
@@ -157,7 +159,9 @@ def _idle_s(member: Member, map_began: float, map_ended: float) -> dict[IdleCaus
     if member.outcome == "sat out" or (member.cause is Cause.WAITING and member.heard.ready_at is None):
         return {}
     silent = [(start, stop) for (start, doing), (stop, _) in pairwise(member.timeline) if doing == "silent"]
-    began = min(max(member.heard.ready_at or (silent[0][0] if silent else map_ended), map_began), map_ended)
+    map_began = min(max(map_began, member.joined_at), map_ended)
+    gone_at = silent[0][0] if silent else member.heard.at if member.outcome == "left" else map_ended
+    began = min(max(member.heard.ready_at or gone_at, map_began), map_ended)
     late_s, has_waited = member.slots * (began - map_began), Cause.WAITING in member.past_causes
     silent_s = sum(max(min(stop, map_ended) - max(start, began), 0) for start, stop in silent)
     idle_s: dict[IdleCause, float] = {

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Executor
 
-from .._core.messages import DRIVER, DriverId, Message, Peer, Status
+from .._core.messages import DRIVER, DriverId, JobId, Message, Peer, Status
 from .._core.timings import PATIENCE_S
 from .._wire.channel import Channel
 from .._wire.control import Control
@@ -85,6 +85,9 @@ class Client:
         if (message := OpenFiles(calls, unfinished, dict(self.lost_output))) != self._open_files and self.control:
             self.control.send(message)
         self._open_files = message
+
+    def may_lose_output(self, job: JobId) -> bool:
+        return job in self.lost_output or bool(self._open_files and job in self._open_files.unfinished)
 
     def _send_output(self, message: Output | Logged) -> None:
         if self.control:

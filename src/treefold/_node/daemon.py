@@ -51,6 +51,7 @@ from .._wire.protocol import (
     DriverSays,
     Hello,
     NodeSize,
+    Offer,
     Overview,
     PeersRequest,
     Received,
@@ -295,6 +296,8 @@ class _Node:
             if self._head and request.size:
                 self._head.note_node(request.size, len(self._membership.addresses()) - 1)
             channel.send(members)
+        elif isinstance(request, Offer):
+            channel.send(self._runtime.answer_offer(request))
         elif isinstance(request, PeersRequest):
             self._runtime.serve(channel, request)
         else:

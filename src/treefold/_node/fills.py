@@ -18,6 +18,9 @@ class FillRelay:
         self._unsent += [each for each in fills if each not in self._all]
         self._all.update(fills)
 
+    def all(self) -> list[bytes]:
+        return [*self._all]
+
     def send(self, control: Control | None) -> None:
         """Before each status, so that the driver learns of no value whose fills it has not compared."""
         if control:

@@ -23,13 +23,14 @@ from .._system.threads import Threads
 from .._values.float_state import reset_float_state
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
-from .._wire.protocol import Later, PeersRequest, PullAnswer, PullChunks, PullPiece
+from .._wire.protocol import Held, Later, Offer, PeersRequest, PullAnswer, PullChunks, PullPiece
 from .arena import Segment, Storage, most_shared_bytes
 from .block_store import BlockStore
 from .broadcast import STARVED_S
 from .chronicle import Chronicle
 from .client import Client
 from .job_transfers import JobTransfers
+from .offers import offer
 from .owners import Owners
 from .pythons import Pythons
 from .tasks import Tasks
@@ -156,6 +157,20 @@ class Runtime:
             self._owners.blame(request.job, error)
             raise Cancelled from None
 
+    def answer_offer(self, request: Offer) -> Held:
+        def consider() -> Held:
+            held = self.scheduler.offered(request.job, request.bequest)
+            if held is not None:
+                self._jobs[request.job].fills.add(tuple(request.fills))
+            return Held(held)
+
+        return self._owners.ask(request.job, consider)
+
+    def _offer(self, command: do.OfferPieces, client: Client, fills: list[bytes]) -> None:
+        """No item counts whose output may be lost without the driver's hearing of it."""
+        held = None if client.may_lose_output(command.job) else offer(command, client, fills)
+        self._owners.post(command.job, lambda: self.scheduler.heir_answered(command.job, held, time.monotonic()))
+
     def start(self, job: JobId, work: Callable[..., object], *args: object) -> None:
         self._owners.start(job, work, *args)
 
@@ -263,6 +278,8 @@ class Runtime:
                 self._jobs[command.job].fetch_page(command)
             case do.FetchPiece():
                 self._jobs[command.job].fetch_piece(command)
+            case do.OfferPieces(job_id):
+                self.start(job_id, self._offer, command, self._jobs[job_id].client, self._jobs[job_id].fills.all())
             case do.StopCopy(job_id):
                 self._jobs[job_id].stop_copy()
             case do.Join(_, value, joins, left_bytes):

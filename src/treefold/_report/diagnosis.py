@@ -5,15 +5,16 @@ from dataclasses import dataclass
 from typing import Literal
 
 from treefold._report.model import NodeReport, ReportData
-from treefold._report.words import count, duration
+from treefold._report.words import count, duration, first_few
 from treefold._sizes import format_size
 
 _TOO_SHORT_TO_TUNE_S = 0.05
 _WORTH_TUNING = 0.2  # of the wall time; more nodes would only make such a part larger
 _SMALL_RESULT_BYTES = 4_000_000  # a gigabit link carries that in 30 ms
+_ABSENCES = ("lost nodes", "nodes that left")
 _UNEXPLAINED = "starting and between tasks"
 
-Cost = Literal["math", "transfer", "idle workers", "preparing"]
+Cost = Literal["math", "transfer", "idle workers", "preparing", "waiting for nodes"]
 
 
 @dataclass(frozen=True)
@@ -36,30 +37,48 @@ def worker_count(report: ReportData) -> int:
 
 
 def diagnose(report: ReportData) -> Diagnosis:
-    phases_s = report.phases_s
+    phases_s, (workers, idle_s) = report.phases_s, _capacity(report)
     # Nodes that already hold the inputs map during the broadcast, so there can be more math than map phase.
-    math_s = min(phases_s["map"], sum(node.busy_s for node in report.nodes) / max(1, worker_count(report)))
+    math_s = min(phases_s["map"], sum(node.busy_s for node in report.nodes) / max(1, workers))
+    first_joined_s = min((node.joined_s for node in working_nodes(report)), default=0.0)
+    waiting_s = min(max(first_joined_s - phases_s["prepare"], 0.0), phases_s["broadcast"])
     costs_s: dict[Cost, float] = {
         "math": math_s,
-        "transfer": phases_s["broadcast"] + phases_s["reduce"],
+        "transfer": phases_s["broadcast"] - waiting_s + phases_s["reduce"],
         "idle workers": phases_s["map"] - math_s,
         "preparing": phases_s["prepare"],
     }
+    if waiting_s:
+        costs_s["waiting for nodes"] = waiting_s
     costs_s = dict(sorted(costs_s.items(), key=lambda cost: -cost[1]))
     busy_fraction = math_s / phases_s["map"] if phases_s["map"] else 0.0
-    idle_fractions = _idle_fractions(report, busy_fraction)
+    idle_fractions = _idle_fractions(idle_s, phases_s["map"] * workers, busy_fraction)
     overhead = next(cost for cost in costs_s if cost != "math")
     target = overhead if costs_s[overhead] >= _WORTH_TUNING * report.wall_s else "math"
     return Diagnosis(costs_s, busy_fraction, idle_fractions, _advice(report, target, next(iter(idle_fractions), "")))
 
 
-def _idle_fractions(report: ReportData, busy_fraction: float) -> dict[str, float]:
-    if not (all_s := report.phases_s["map"] * worker_count(report)) or busy_fraction >= 1:
-        return {}
+def _capacity(report: ReportData) -> tuple[float, dict[str, float]]:
+    """The map's mean number of workers, and their idle time by cause. A node that joins makes up for one that went."""
+    map_s, map_began_s = report.phases_s["map"], report.phases_s["prepare"] + report.phases_s["broadcast"]
     idle_s: dict[str, float] = defaultdict(float)
+    workers = joined_s = 0.0
     for node in working_nodes(report):
+        if node.joined_s > map_began_s:
+            joined_s += node.workers * max(map_began_s + map_s - node.joined_s, 0.0)
+        else:
+            workers += node.workers
         for cause, seconds in node.idle_s.items():
             idle_s[cause] += seconds
+    if gone_s := sum(idle_s[cause] for cause in _ABSENCES):
+        for absence in _ABSENCES:
+            idle_s[absence] *= max(1 - joined_s / gone_s, 0.0)
+    return workers + (max(joined_s - gone_s, 0.0) / map_s if map_s else 0.0), idle_s
+
+
+def _idle_fractions(idle_s: dict[str, float], all_s: float, busy_fraction: float) -> dict[str, float]:
+    if not all_s or busy_fraction >= 1:
+        return {}
     # Nodes' counts begin and end a moment away from the phase, so they may add up to more than there was.
     idle_s[_UNEXPLAINED] = max((1 - busy_fraction) * all_s - sum(idle_s.values()), 0)
     scale = (1 - busy_fraction) / sum(idle_s.values())
@@ -69,7 +88,15 @@ def _idle_fractions(report: ReportData, busy_fraction: float) -> dict[str, float
 def _advice(report: ReportData, target: Cost, idle_cause: str) -> str:
     if report.wall_s < _TOO_SHORT_TO_TUNE_S:
         return "Nothing: the job is too short to tune. If you run many like it, join them into one."
+    if target != "math" and (slow := [node for node in report.nodes if node.slow_link_rate]):
+        links = [f"{node.address} ({format_size(round(node.slow_link_rate))}/s)" for node in slow]
+        return f"A slow link held the job up. Mend it, or drain its node: {first_few(links)}."
+    again = sum(node.items_mapped for node in report.nodes) + report.items_resumed - report.items
     match target:
+        case "waiting for nodes":
+            return "The job waited for its first node to join. Start the nodes sooner, or keep some up."
+        case "math" if again >= _WORTH_TUNING * report.items and _has_lost_nodes(report):
+            return f"{count(again, 'item')} went with their nodes, and had to be mapped again. Keep nodes for longer."
         case "math" if report.items <= worker_count(report):
             return "Make fn faster, or split the items: each has a worker already, so more nodes won't help."
         case "math":
@@ -85,6 +112,10 @@ def _advice(report: ReportData, target: Cost, idle_cause: str) -> str:
             return _broadcast_advice(report)
         case "transfer":
             return _reduce_advice(report)
+
+
+def _has_lost_nodes(report: ReportData) -> bool:
+    return any(node.outcome in ("lost", "left") for node in report.nodes)
 
 
 def _idle_advice(report: ReportData, cause: str) -> str:
@@ -132,8 +163,8 @@ def _broadcast_advice(report: ReportData) -> str:
 
 
 def _reduce_advice(report: ReportData) -> str:
-    if report.rounds > 1:
-        return "The reduction had to start again after a failure. Find out why nodes were lost or silent."
+    if report.rounds > 1 and any(node.note or node.outcome != "ok" for node in working_nodes(report)):
+        return "The reduction took several rounds, since nodes failed or left. Find out why they were lost or silent."
     if report.driver_bytes_relayed:
         return (
             "Let the nodes reach each other: their partials went through the caller. Check --advertise and firewalls."

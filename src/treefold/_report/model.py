@@ -62,6 +62,9 @@ class NodeReport:
     """How often it stopped an item or a merge because memory ran out."""
     id: str = ""
     """A node that is restarted keeps its address, but not this."""
+    joined_s: float = 0.0
+    slow_link_rate: float = 0.0
+    """Bytes a second, if its link held others up. Otherwise 0."""
 
 
 @dataclass(frozen=True)

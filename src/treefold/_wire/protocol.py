@@ -6,7 +6,7 @@ from typing import Any, Literal
 from msgspec import Struct, field
 
 from .._core.blocks import Place
-from .._core.messages import JobId, Message, NodeId, Peer, Status, ToNode
+from .._core.messages import Bequest, JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.stand_ins import Makers
 from .._core.tree import Span
 from .._system.interpreter import Interpreter
@@ -334,6 +334,19 @@ class PullStripes(Message):
     """Each frame is announced by a `Ready`."""
 
 
+class Offer(Message):
+    """Answered by `Held`."""
+
+    job: JobId
+    bequest: Bequest
+    fills: list[bytes]
+    """As in `Filled`. The heir passes them on."""
+
+
+class Held(Message):
+    items: list[Span] | None
+
+
 class Relay(Message):
     """Asks a driver to pass everything that follows to and from `peer`."""
 
@@ -402,5 +415,5 @@ class Done(Message):
 
 PeersRequest = PullChunks | PullAnswer | PullPiece | PullStripes
 """What a node serves for a job."""
-Request = PeersRequest | PullPage | Relay | Register
-Reply = Chunk | StripeFrame | Elsewhere | Later | Ready | Done | Members
+Request = PeersRequest | PullPage | Relay | Register | Offer
+Reply = Chunk | StripeFrame | Elsewhere | Later | Ready | Done | Members | Held

@@ -92,7 +92,7 @@ class Coordinator:
         assignment_type = SpeculativeAssignment if policy.speculate else Assignment
         self._assignment = assignment_type(admit, roster, self.attempts, policy, link_rate or ASSUMED_LINK_RATE)
         self.pieces = pieces = Pieces(roster)
-        self._handover = Handover(admit.count, roster, pieces)
+        self._handover = Handover(admit.count, roster, pieces, now)
         self._sending_ahead = SendingAhead(admit.count, roster, pieces)
         self._relays = Relays(admit, roster)
         self._retries = policy.retries
@@ -181,7 +181,7 @@ class Coordinator:
         self._note_pieces(member, earlier, status, now)
         if status.failure and Cause.FAILED not in member.causes:
             self._node_failed(member, status.failure, now)
-        self._roster.mark_while(member, Cause.WAITING, status.state == "waiting", now)
+        self._roster.mark_while(member, Cause.WAITING, status.state == "waiting" and not status.is_leaving, now)
         self._health.heard(member, status, now)
         self.attempts.heard(member, status, now)
         was_staying = _DEPARTURES.isdisjoint(member.causes)
@@ -351,7 +351,8 @@ class Coordinator:
             gone = f"the job has lost all its nodes ({self.kinds.chosen})"
             return errors.NoNodesLeft(f"{gone}, and others cannot go on from the part that those have delivered")
         awake_now = now - self._health.paused_s
-        if self._roster.live or any(member.answers and member.outcome != "sat out" for member in self.members.values()):
+        answering = (member for member in self.members.values() if member.answers and member.outcome != "sat out")
+        if self._roster.live or self.expects_nodes or any(answering):
             self._answered_at = awake_now
         elif awake_now - self._answered_at >= UNREACHED_S:
             silent = ", ".join([each.address for each in self.members.values() if Cause.SILENT in each.causes][-10:])

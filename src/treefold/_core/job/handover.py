@@ -8,7 +8,7 @@ import functools
 from dataclasses import dataclass, field
 
 from .. import ranges
-from ..messages import Status
+from ..messages import Peer, Status
 from ..ranges import Ranges
 from ..timings import HEIRS_PATIENCE_S, LAST_ITEMS_S, LAST_RESULTS_S, MOST_PATIENCE_S, REDIAL_S
 from ..tree import Span, children, length, parent
@@ -16,6 +16,8 @@ from .member import Member
 from .pieces import Ending, Pieces, Transfer
 from .roster import Roster
 from .standing import Cause
+
+NAMED_HEIRS, NAME_HEIRS_S = 4, 2.0
 
 
 @dataclass
@@ -34,9 +36,10 @@ class _Leaver:
 
 
 class Handover:
-    def __init__(self, count: int, roster: Roster, pieces: Pieces) -> None:
+    def __init__(self, count: int, roster: Roster, pieces: Pieces, now: float) -> None:
         self._count, self._roster, self._pieces = count, roster, pieces
         self._leavers: dict[Member, _Leaver] = {}
+        self._name_heirs_at = now + NAME_HEIRS_S
 
     def heard(self, member: Member, status: Status, was_silent: bool, now: float) -> None:
         roster = self._roster
@@ -57,6 +60,8 @@ class Handover:
 
         A node stays for a round that it has a part in, or each departure would have that planned again.
         """
+        if now >= self._name_heirs_at:
+            self._name_heirs(now)
         if not self._leavers:
             return
         roster = self._roster
@@ -77,6 +82,17 @@ class Handover:
                 self._release(member, now, f", and {ranges.size(at_risk)} of its items were mapped again")
             elif at_risk and now >= leaver.retry_at:
                 self._begin_transfers(member, leaver, self._due(member, leaver, at_risk, now))
+
+    def _name_heirs(self, now: float) -> None:
+        """For a node that has to leave while the driver is away. They lie far apart, since neighbours go together."""
+        self._name_heirs_at, members = now + NAME_HEIRS_S, self._roster.members
+        able = [member for member in self._roster.live if member.heard.may_map]
+        count = min(NAMED_HEIRS, len(able) - 1)
+        for at, member in enumerate(able):
+            if sum(members[heir.id].live for heir in member.ordered.heirs) < count:
+                heirs = (able[(at + turn * len(able) // (count + 1)) % len(able)] for turn in range(1, count + 1))
+                member.ordered.heirs = [Peer(heir.id, heir.address) for heir in heirs]
+                self._roster.touched.add(member.id)
 
     def _is_quicker_to_redo(self, member: Member, leaver: _Leaver, now: float) -> bool:
         """If the handover stands still, or has come to pieces that each take longer to send than to make."""

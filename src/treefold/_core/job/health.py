@@ -220,7 +220,8 @@ class Health:
                 self._note_lapse(member)
             if now - member.quiet_since > member.patience_s:
                 member.patience_s = min(2 * member.patience_s, MOST_PATIENCE_S)
-                detail = " when it was sent large packets, though small ones had passed" * member.ordered.owes_echo
+                is_still_heard = member.ordered.owes_echo and member.heard.at > member.quiet_since
+                detail = " when it was sent large packets, though small ones still passed" * is_still_heard
                 self._lose(member, Cause.SILENT, now, detail)
 
     def _note_lapse(self, member: Member) -> None:

@@ -43,7 +43,7 @@ class Losses:
         if items > self._most_items or root_bytes > self._most_bytes:
             self._advanced_at, self._most_delivered = now, delivered
             self._most_items, self._most_bytes = max(items, self._most_items), max(root_bytes, self._most_bytes)
-        elif now - self._advanced_at >= NO_PROGRESS_S and self._generations(members) >= MOST_GENERATIONS:
+        elif now - self._advanced_at >= NO_PROGRESS_S and self._is_outrun(members, now):
             lost = sum(at > self._advanced_at for at in self._lost_at.values())
             self.error = NoProgress(
                 f"nodes are lost faster than the job advances: it has stayed at or below {self._most_items} of"
@@ -58,6 +58,15 @@ class Losses:
             LEAST_TRANSFERS * transfer_s, min(sqrt(2 * transfer_s * self.life_s), MOST_AT_RISK_S), LEAST_AT_RISK_S
         )
 
+    def _is_outrun(self, members: list[Member], now: float) -> bool:
+        """Only at a further loss, and while no node has outlived those that came and went."""
+        lives_s = (
+            at - member.joined_at for member, at in self._lost_at.items() if member.joined_at > self._advanced_at
+        )
+        oldest_s = now - min((member.joined_at for member in self._roster.live), default=now)
+        goes_on = now in self._lost_at.values() and oldest_s <= max(lives_s, default=0.0)
+        return goes_on and self._generations(members) >= MOST_GENERATIONS
+
     def _generations(self, members: list[Member]) -> int:
         """How often all nodes have been replaced since the job advanced. A node that lasts stops the count."""
         generations, since, ended = 0, self._advanced_at, None
@@ -66,7 +75,8 @@ class Losses:
                 generations, since, ended = generations + 1, ended, None
             if (lost_at := self._lost_at.get(member, inf)) == inf and member.live:
                 break
-            if since < lost_at < inf:
+            has_had_its_turn = 2 * member.heard.work.for_other_jobs_s < member.slots * (lost_at - member.joined_at)
+            if since < lost_at < inf and has_had_its_turn:
                 since, ended = max(since, member.joined_at), max(ended or lost_at, lost_at)
         return generations
 

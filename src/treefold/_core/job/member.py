@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from .. import ranges
-from ..messages import JobId, NodeId, Orders, Running, Status
+from ..messages import JobId, NodeId, Orders, Peer, Running, Status
 from ..node_order import OrderKey, order_key
 from ..ranges import Ranges
 from ..timings import ACKNOWLEDGE_S, BLOCKED_S
@@ -176,6 +176,7 @@ class Member:
             likely_peers=ordered.likely_peers,
             piece_items=ordered.piece_items,
             surplus=ordered.surplus,
+            heirs=(Peer(self.id, self.address), ordered.heirs) if ordered.heirs and self.holds else None,
             may_leave=Cause.LEFT in self.causes,
             stand_ins_heard=(status.maker, status.work.maps_with_stand_ins) if status else ("", 0),
         )

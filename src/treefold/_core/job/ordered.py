@@ -24,6 +24,7 @@ class Ordered:
     place: float = 0.0
     nodes: int = 1
     delivered: Ranges = field(default_factory=list)
+    heirs: list[Peer] = field(default_factory=list)
     piece_items: int = 0
     surplus: list[Span] = field(default_factory=list)
     owes_echo: bool = False

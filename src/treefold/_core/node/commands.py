@@ -5,7 +5,7 @@ from math import inf
 from typing import Literal
 
 from ..blocks import BlockKey
-from ..messages import Admit, DriverId, JobId, Peer, Round, Sources, Status, Traffic
+from ..messages import Admit, Bequest, DriverId, JobId, Peer, Round, Sources, Status, Traffic
 from ..stand_ins import Makers, StandIns
 from ..tree import Span, shifted
 
@@ -149,6 +149,15 @@ class PauseWorker:
 
 
 @dataclass(frozen=True)
+class OfferPieces:
+    """Say what the heir answers, or that it does not."""
+
+    job: JobId
+    heir: Peer
+    bequest: Bequest
+
+
+@dataclass(frozen=True)
 class Join:
     """`value` now stands for these two, which stay where they are until it is discarded."""
 
@@ -245,6 +254,7 @@ Command = (
     | FetchPage
     | FetchPiece
     | StopCopy
+    | OfferPieces
     | Prepare
     | StartTask
     | Stop

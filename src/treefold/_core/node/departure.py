@@ -5,7 +5,8 @@ from math import inf
 
 from ..messages import JobId
 from ..timings import LAST_ITEMS_S, LAST_RESULTS_S, LINGER_S
-from .commands import Task
+from .bequests import Bequeathing
+from .commands import OfferPieces, Task
 from .holds import Hold
 from .job import NodeJob
 from .workers import WorkerTable
@@ -15,6 +16,7 @@ class Departure:
     def __init__(self, workers: WorkerTable, now: float) -> None:
         self._workers, self._began_at = workers, now
         self._terminated_at, self._items_until = -inf, inf
+        self.bequests: dict[JobId, Bequeathing] = {}
         self._headway: dict[JobId, tuple[object, float]] = {}
 
     def terminate(self, now: float) -> None:
@@ -45,10 +47,21 @@ class Departure:
         """A call that runs as stages may have no work here, but its driver finds a new node only through an old one."""
         return not call.has_other_nodes and self._items_until == inf and now < driver_heard_at + LINGER_S
 
+    def offers(self, unaided: Iterable[NodeJob], now: float) -> list[OfferPieces]:
+        """`unaided` are the jobs whose drivers are silent."""
+        self.bequests = {
+            job.id: self.bequests.get(job.id) or Bequeathing(job, *job.orders.heirs, now)
+            for job in unaided
+            if job.admitted and job.orders and job.orders.heirs
+        }
+        return [offer for each in self.bequests.values() if (offer := each.next_offer(now))]
+
     def is_needed_by(self, job: NodeJob, driver_heard_at: float, now: float) -> bool:
         folding = job.folding
         if not job.admitted or (job.orders and job.orders.may_leave) or not (folding.running or folding.done()):
             return False
+        if (bequest := self.bequests.get(job.id)) and (bequest.is_complete or bequest.has_hope(now)):
+            return not bequest.is_complete
         headway = (job.traffic.partials_sent, len(folding.shelf.pieces))
         if job.id not in self._headway or self._headway[job.id][0] != headway:
             self._headway[job.id] = headway, now

@@ -9,7 +9,7 @@ import msgspec
 from .. import ranges
 from ..form import Checking, Form
 from ..joining import join_siblings
-from ..messages import Admit, Copy, Doubt, FailedAttempt, Opinion, Orders, Work, WorkKind
+from ..messages import Admit, Copy, Doubt, FailedAttempt, NodeId, Opinion, Orders, Work, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandIns
 from ..tree import Span, children, first_span, length
@@ -79,6 +79,17 @@ class Folding:
             self.backlog.changes += 1
             self._copies.want([])
             self._rethink()
+
+    def inherit(self, copies: list[Copy]) -> None:
+        """Beside those that it was ordered to fetch, and only until the next orders."""
+        awaited = self._copies.awaited
+        self._want_copies([*awaited, *(copy for copy in copies if all(copy.span != each.span for each in awaited))])
+        self._rethink()
+
+    def disinherit(self, source: NodeId) -> None:
+        """A copy that has failed would hold up those behind it."""
+        self._want_copies([copy for copy in self._copies.awaited if copy.source.id != source])
+        self._rethink()
 
     def expects(self, value: ValueId) -> bool:
         is_fetching = value in self.shelf.fetching or value in self.pages.fetching or value == self._copies.value

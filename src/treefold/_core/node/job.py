@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from .. import ranges
 from ..blocks import DIGEST_BYTES, BlockKey
-from ..messages import Admit, Broken, DriverId, Failure, JobId, Names, Orders, Running, State, Status, Traffic
+from ..messages import Admit, Broken, DriverId, Failure, JobId, Names, NodeId, Orders, Running, State, Status, Traffic
 from ..timings import STOP_S
 from ..tree import Span, length
 from .backlog import MOST_UNACKNOWLEDGED
@@ -40,6 +40,8 @@ class NodeJob:
     """It goes back once, or a slow link would be filled with it."""
     failure: Failure | None = None
     broken: list[Broken] = field(default_factory=list)
+    refused: set[NodeId] = field(default_factory=set)
+    """Leaving nodes whose pieces it has failed to fetch while its driver was silent."""
     traffic: Traffic = field(default_factory=Traffic)
     notes: dict[bytes, None] = field(default_factory=dict)
     """What its workers have had to tell the driver, each once."""

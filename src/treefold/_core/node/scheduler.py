@@ -3,11 +3,13 @@
 from itertools import count
 from math import inf
 
+from .. import ranges
 from ..blocks import all_block_sizes
 from ..form import NOT_CHECKED, Checking, Form
 from ..messages import (
     LOST_ITS_CALLER,
     Admit,
+    Bequest,
     Broken,
     DriverId,
     End,
@@ -20,8 +22,9 @@ from ..messages import (
     Ping,
     ToNode,
 )
+from ..ranges import Ranges
 from ..stand_ins import Makers, StandIns
-from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, NO_NODES_S, RECONNECT_S, YIELD_S
+from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, NO_NODES_S, RECONNECT_S, UNAIDED_S, YIELD_S
 from .admission import Admission
 from .budget import MemoryBudget
 from .commands import (
@@ -85,6 +88,8 @@ class Scheduler:
         )
         self._broken_serials = count(1)
         self.departure: Departure | None = None
+        self._unaided: dict[JobId, NodeJob] = {}
+        """The jobs whose drivers are too silent to see to a handover."""
 
     def leave(self, now: float, *, is_terminated: bool) -> None:
         """Hand over all finished work, and exit."""
@@ -163,6 +168,23 @@ class Scheduler:
     def transfer_broke(self, job_id: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None:
         if job := self.jobs.get(job_id):
             job.broken = [*job.broken[-31:], Broken(next(self._broken_serials), peer, round_id, unreachable)]
+            if job.admitted and peer and not round_id and job.id in self._unaided:
+                job.refused.add(peer)
+                job.folding.disinherit(peer)
+
+    def offered(self, job_id: JobId, bequest: Bequest) -> Ranges | None:
+        """By a leaving node. Says which of the items are safe here, or None if it is not to count on this node."""
+        job, source = self._admitted(job_id), bequest.copies[0].source.id
+        if not job or self.departure or job_id not in self._unaided or source in job.refused:
+            return None
+        job.notes |= dict.fromkeys(bequest.notes)
+        held = ranges.union(job.folding.done(), job.folding.backlog.delivered)
+        job.folding.inherit([copy for copy in bequest.copies if not ranges.contains(held, copy.span)])
+        return ranges.intersect(ranges.union(copy.span for copy in bequest.copies), held)
+
+    def heir_answered(self, job_id: JobId, held: Ranges | None, now: float) -> None:
+        if self.departure and (bequest := self.departure.bequests.get(job_id)):
+            bequest.answered(held, now)
 
     def spilled(self, *, is_refused: bool = False, is_optional: bool = False) -> None:
         if self.budget.spill and (job := self.jobs.get(self.budget.spill.job)):
@@ -327,6 +349,7 @@ class Scheduler:
             job.has_lost_its_promise |= job.is_fetching and job.unnamed_bytes > 0
             if job.is_held_back:
                 self.jobs[job.id] = self.jobs.pop(job.id)  # to the end of the queue
+        self._unaided = {j.id: j for j in self.jobs.values() if now - self._heard_at[j.driver] > UNAIDED_S}
         if self.departure:
             self.departure.wind_down(self.jobs.values(), now)
         idle = [job for job in self.jobs.values() if job.may_map and now - job.wanted_at > YIELD_S]
@@ -352,6 +375,7 @@ class Scheduler:
             self._keep_up(job, now)
         self._reports.send_due(now)
         if departure := self.departure:  # every job is asked, since its wait begins when it first is
+            self._commands += departure.offers(self._unaided.values(), now)
             jobs = (job for job in self.jobs.values() if job.driver not in lost)
             is_needed = sum(departure.is_needed_by(job, self._heard_at[job.driver], now) for job in jobs)
             holds = (hold for hold in self._holds.by_call.values() if hold.driver not in lost)
