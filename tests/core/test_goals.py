@@ -40,7 +40,7 @@ def test_seeds_with_sections_keep_every_promise(first):
     ("owner", "name", "bug", "verdict"),
     [
         (Backlog, "parent", lambda self, span: parent(span, self._count), "across an edge"),
-        (Shelf, "release", lambda self: None, "not released"),
+        (Shelf, "release", lambda self, *_: None, "not released"),
         (Shelf, "discard_released", lambda self, running: None, "not released"),
         (Member, "release", lambda self, goal: None, "mapped again"),
         (Pieces, "oldest_tiled", lambda self: max(self._tilings, default=None), "out of turn"),

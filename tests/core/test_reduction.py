@@ -1,7 +1,5 @@
 """When a round's flows go through the driver, and what a new round keeps of the last."""
 
-from types import SimpleNamespace
-
 import msgspec
 import pytest
 
@@ -52,14 +50,26 @@ def strip(start, stop, **changes):
     return msgspec.structs.replace(FORM, sparse=True, blank=blank, **changes)
 
 
-def lose_a_holder(pieces, members, form):
+def mapped_again(form):
+    return msgspec.structs.replace(form, making=form.making + 1)
+
+
+def hand_over(pieces, members, form):
     pieces.note(members["n000"], {(0, 1): FORM, (1, 2): form})
     pieces.note(members["n001"], {})
 
 
+def hand_over_and_merge(pieces, members, form):
+    pieces.note(members["n000"], {(0, 1): FORM, (0, 2): form})
+    pieces.note(members["n001"], {})
+
+
+def lose_a_holder(pieces, members, form):
+    hand_over(pieces, members, mapped_again(form))
+
+
 def make_a_piece_again(pieces, members, form):
-    pieces.note(members["n001"], {(1, 2): form})
-    members["n001"].heard.status = SimpleNamespace(since=7.0)
+    pieces.note(members["n001"], {(1, 2): mapped_again(form)})
 
 
 def make_a_spare_copy(pieces, members, form):
@@ -72,6 +82,9 @@ def make_a_spare_copy(pieces, members, form):
         (lose_a_holder, FORM, FORM, []),
         (make_a_piece_again, FORM, FORM, []),
         (make_a_spare_copy, FORM, FORM, [(1, 9)]),
+        (hand_over, FORM, FORM, [(1, 9)]),
+        (hand_over_and_merge, mapped_again(FORM), mapped_again(FORM), [(1, 9)]),
+        (hand_over_and_merge, FORM, mapped_again(FORM), []),
         (lose_a_holder, strip(2, 4), strip(2, 4), [(1, 2), (4, 9)]),
         (make_a_piece_again, strip(2, 4), strip(6, 7), [(1, 2), (4, 6), (7, 9)]),
         (lose_a_holder, strip(2, 4), FORM, []),

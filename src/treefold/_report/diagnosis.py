@@ -163,8 +163,8 @@ def _broadcast_advice(report: ReportData) -> str:
 
 
 def _reduce_advice(report: ReportData) -> str:
-    if report.rounds > 1 and any(node.note or node.outcome != "ok" for node in working_nodes(report)):
-        return "The reduction took several rounds, since nodes failed or left. Find out why they were lost or silent."
+    if report.rounds > 1:
+        return "The reduction had to start again after a failure. Find out why nodes were lost or silent."
     if report.driver_bytes_relayed:
         return (
             "Let the nodes reach each other: their partials went through the caller. Check --advertise and firewalls."

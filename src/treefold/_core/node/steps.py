@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from hashlib import blake2b
 from typing import Literal
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from ..form import Form, making_of
@@ -88,7 +88,7 @@ def with_making(step: Step, form: Form, task: str) -> Form:
         return form
     if step.kind == "add":
         return replace(form, making=making_of(each.form for each in step.operands))
-    return replace(form, making=int.from_bytes(blake2b(task.encode(), digest_size=8).digest()))
+    return replace(form, making=int.from_bytes(blake3(task.encode()).digest(8)))
 
 
 def are_numbers(*partials: Partial) -> bool:
