@@ -48,9 +48,11 @@ class Client:
         saves: Path | None,
         file: Path | None,
         outputs_top: Path | None,
+        long: bool,
     ) -> None:
         self._file, self._outputs_top = file, outputs_top
-        self._saves, self._draw = saves, jobs.draw_metered if metered else jobs.draw_saved if saves else jobs.draw
+        usual = jobs.draw_saved if saves else jobs.draw_long if long else jobs.draw
+        self._saves, self._draw = saves, jobs.draw_metered if metered else usual
         self._cluster, self._record, self._metered, self._folder = cluster, record, metered, folder
         self._rng = random.Random(seed)
         self._numbers = itertools.count()
@@ -263,6 +265,7 @@ def main() -> None:
     )
     parser.add_argument("--file", type=Path, help="with --saves: an input to write, in a folder that the nodes share")
     parser.add_argument("--outputs", type=Path, metavar="FOLDER", help="a shared one, in which items write files")
+    parser.add_argument("--long", action="store_true", help="only jobs of about 80 core-seconds")
     options = parser.parse_args()
     if options.saves:
         options.saves.mkdir(exist_ok=True)
@@ -273,7 +276,7 @@ def main() -> None:
         deadline, stop = time.monotonic() + options.seconds, threading.Event()
         faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)
         places = options.attempts, options.saves, options.file, options.outputs
-        client = Client(cluster, record, options.seed, options.metered, *places)
+        client = Client(cluster, record, options.seed, options.metered, *places, options.long)
         # A gap between ticks tells the checker that this process was not running.
         watchers = [_repeat(lambda: record("tick"), TICK_S, stop), _repeat(client.record_status, STATUS_S, stop)]
         client.resume()

@@ -1,10 +1,12 @@
 """Random faults, in episodes: a few begin one after another, all are undone, and a calm follows."""
 
 import contextlib
+import itertools
 import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -14,10 +16,11 @@ import psutil
 
 from soak.attempts import mark_of_a_lost_mount
 from soak.site import SAVING_HOST, Site
-from testbed.sickness import SICKNESSES
+from testbed.sickness import SICKNESSES, repeat
 
 LONG_EPISODE_S = (25.0, 70.0)
 DRAIN_S = 180.0
+CHURN_S = 25.0
 
 
 @dataclass
@@ -37,7 +40,8 @@ class Nemesis:
         self._site, self._bed, self._rng = site, site.bed, random.Random(seed)
         self._spare_nodes: list[int] = []
         self._spare_drivers: list[int] = []
-        self._kinds = list(only or (kind for kind in KINDS if site.is_wider or kind not in WIDER_KINDS))
+        kinds = [kind for kind in KINDS if (site.is_wider or kind not in WIDER_KINDS) and kind not in CHURN_KINDS]
+        self._kinds = list(only or kinds + [*CHURN_KINDS] * 2 * site.has_churn)
         self._deck: list[str] = []
 
     def run(self) -> None:
@@ -200,6 +204,30 @@ class Nemesis:
         fault = Fault(loop.nodes, undo, details=loop.details)
         return fault
 
+    def _churn(self, notice_s: float) -> Fault:
+        """Nodes are replaced in turn, for long enough that each goes more than once."""
+        began, gap_s, hosts = time.monotonic(), self._rng.choice([1.5, 3]), self._nodes(len(self._spare_nodes))
+        turns, nodes = itertools.cycle(hosts), self._site.nodes
+
+        def evict() -> Callable[[], None]:
+            host = next(turns)
+            if notice_s:
+                nodes.processes[host].terminate()
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    nodes.processes[host].wait(notice_s)
+            self._bed.kill(host)
+            return lambda: nodes.start_node(host)
+
+        end = repeat(evict, 0, gap_s)
+        self._sleep(CHURN_S)
+
+        def undo() -> None:
+            end()
+            fault.restarts = 1 + int((time.monotonic() - began) / gap_s / len(hosts))
+
+        fault = Fault(hosts, undo, details={"gap_s": gap_s, "notice_s": notice_s})
+        return fault
+
     def _pause_driver(self, reset: bool = False) -> Fault:
         host = self._spare_drivers.pop()
         self._bed.pause(host)
@@ -242,6 +270,7 @@ KINDS: dict[str, Callable[[Nemesis], Fault]] = {
     "saving driver killed": lambda self: self._kill_driver(SAVING_HOST),
 }
 WIDER_KINDS = {"one mount lost": Nemesis._lose_a_mount, "temporary files removed": Nemesis._clean_temporary_files}
-KINDS |= WIDER_KINDS
+CHURN_KINDS = {"churn": lambda self: self._churn(0), "churn with notice": lambda self: self._churn(3)}
+KINDS |= WIDER_KINDS | CHURN_KINDS
 if os.geteuid() == 0:  # Linux lets nobody else rewrite packets
     KINDS["corruption"] = Nemesis._corrupt

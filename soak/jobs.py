@@ -190,6 +190,12 @@ def draw(rng: random.Random, last_model: Spec | None, last_records: Spec | None 
     return spec
 
 
+def draw_long(rng: random.Random, last_model: Spec | None, *_last: Spec | None) -> Spec:
+    """A job with no checkpoint, which lasts long enough to outlive some of its nodes."""
+    spec = draw_saved(rng, last_model)
+    return spec | {"saved": False, "blocking": rng.random() < 0.5, "item_s": min(80 / spec["count"], 1.5)}
+
+
 def draw_saved(rng: random.Random, last_model: Spec | None, *_last: Spec | None) -> Spec:
     """A job with a checkpoint, which lasts long enough for a kill of its driver to fall between saves."""
     while (spec := draw(rng, last_model))["trouble"] or spec["habit"] or spec["records"] or spec["count"] < 32:

@@ -22,10 +22,13 @@ from tests.memory.gauge import Gauge
 WORKERS = 2
 SEED_NODES = 2
 SAVING_HOST = 1  # the first also runs the metered jobs
+LONG_HOST = 2
 SMALL_BYTES = 250 * 10**6  # room for a few dense partials, so that those which wait go to disk
 SAMPLE_S = 0.05
 FIRST_WIDER_SEED = 1_000_000
 """From here on items write files, and there are more kinds of fault. Lower seeds keep their workloads."""
+FIRST_CHURN_SEED = 2_000_000
+"""From here on nodes are also replaced in turn, and one driver's jobs last long enough to lose several."""
 
 
 class Nodes(BedCluster):
@@ -41,6 +44,7 @@ class Nodes(BedCluster):
 class Site:
     def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: int, scratch: str) -> None:
         self.bed, self.folder, self.scratch, self.is_wider = bed, folder, scratch, seed >= FIRST_WIDER_SEED
+        self.has_churn = seed >= FIRST_CHURN_SEED
         self.record = Recorder(folder / "faults.jsonl")
         hosts = range(drivers, bed.hosts)
         options = {"workers": WORKERS, "memory": memory, "hosts": hosts, "tell_racks": bool(bed.rack_size)}
@@ -61,6 +65,7 @@ class Site:
         argv = [sys.executable, "-m", "soak.client", "--cluster", addresses, "--seed", seed, *self._options]
         argv += ["--seconds", max(self.seconds_left(), 0), "--record", self.folder / f"client{seed}.jsonl"]
         argv += ["--attempts", self.folder, *["--outputs", self.folder / "outputs"] * self.is_wider]
+        argv += ["--long"] * (self.has_churn and host == LONG_HOST)
         if host == SAVING_HOST:
             argv += ["--saves", self.folder / "saves", "--file", self.folder / "input.txt"]
         self.clients[host] = start_logged(self.bed, host, argv, self.folder / f"client{seed}.log", self.nodes.env)

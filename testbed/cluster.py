@@ -67,14 +67,16 @@ class BedCluster:
     def log(self, host: int) -> Path:
         return self.logs / f"node{host}.log"
 
-    def start_node(self, host: int, *, workers: int | None = None, memory: str | None = None) -> None:
+    def start_node(
+        self, host: int, *, workers: int | None = None, memory: str | None = None, join: Iterable[int] = ()
+    ) -> None:
         """Start a node on `host`: a new one, or an empty one in place of one that was killed."""
         argv = [sys.executable, "-m", "treefold", "node", "--listen", self.address(host)]
         argv += ["--workers", self.workers if workers is None else workers, "--memory", memory or self.memory]
         if self.tell_racks:
             argv += ["--rack", f"rack{self.bed.rack(host)}"]
         if host != self.seed:
-            argv += ["--join", self.address(self.seed)]
+            argv += ["--join", ",".join(map(self.address, join or [self.seed]))]
         self.processes[host] = start_logged(self.bed, host, argv, self.log(host), self.env)
 
     def start_driver(self, host: int = 0, *, min_nodes: int | None = None) -> Driver:

@@ -1,0 +1,87 @@
+"""Jobs on nodes that keep failing, on a slow link, and without their caller, in the simulator."""
+
+from dataclasses import replace
+
+import pytest
+
+from simulator import churn
+from simulator.churn import Trial
+from simulator.scale import healthy_job
+from simulator.scenario import FIRST_WITH_CHURN, MB, Fault
+from simulator.seeds import try_seed
+from simulator.values import Violation
+from simulator.world import World
+from treefold._core.timings import UNREACHED_S
+
+LIGHT = Trial(nodes=4, items=320, partial_mb=1, model_mb=1)
+
+
+def play(*faults, nodes=4, items=32, partial_bytes=40 * MB, **job):
+    scenario = healthy_job(nodes, 2, items, 1.0, "even")
+    jobs = [replace(scenario.jobs[0], partial_bytes=partial_bytes, **job)]
+    world = World(replace(scenario, jobs=jobs, faults=list(faults), link_rate=125e6, heal_at=900))
+    world.run_jobs()
+    members = list(world.ended["job0"].coordinator.members.values())
+    return world.clock.now, members, sum(member.heard.work.items for member in members) - items
+
+
+@pytest.mark.parametrize("first", [0, 8])
+def test_seeds_with_churn_keep_every_promise(first):
+    assert not [*filter(None, map(try_seed, range(FIRST_WITH_CHURN + first, FIRST_WITH_CHURN + first + 8)))]
+
+
+@pytest.mark.parametrize("kind", ["striped", "whole"])
+def test_a_job_ends_on_nodes_that_each_live_for_half_of_it(kind):
+    figures = churn.play(replace(LIGHT, life=20, kind=kind))
+    assert figures["outcome"] == "right" and figures["losses"] > 2 * LIGHT.nodes
+    assert figures["wall_s"] < 2 * figures["ideal_s"]
+
+
+def test_a_further_loss_costs_little_of_what_was_mapped_before_the_first():
+    figures = churn.play(replace(LIGHT, life=240, items=800, item_s=2))
+    assert figures["outcome"] == "right" and figures["losses"] == 3
+    assert figures["most_at_risk_s"] < 30
+
+
+def test_a_job_that_losses_outrun_says_so():
+    figures = churn.play(replace(LIGHT, life=20, items=8, item_s=30))
+    assert "nodes are lost faster than the job advances" in figures["outcome"]
+
+
+def test_losses_outrun_no_job_while_one_node_lasts():
+    figures = churn.play(replace(LIGHT, life=20, items=4, item_s=130, lasting=1, shape="even", limit_s=900))
+    assert figures["outcome"] == "right"
+
+
+@pytest.mark.parametrize("kind", ["striped", "whole"])
+@pytest.mark.parametrize("slowdown", [200, 5000])
+@pytest.mark.parametrize("victim", [0, 3])
+def test_a_slow_link_holds_up_no_round(kind, slowdown, victim):
+    seconds, members, _ = play(Fault("slow_link", "map", 2, None, (victim,), 0, slowdown=slowdown), kind=kind)
+    assert seconds < 30
+    assert "its link carried only" in members[victim].reason
+
+
+def test_a_slow_link_is_waited_for_if_its_items_would_take_longer():
+    _, members, again = play(Fault("slow_link", "map", 2, None, (1,), 0, slowdown=50), items=512)
+    assert not again and [member.role == "slow" for member in members] == [False, True, False, False]
+
+
+def test_no_node_is_blamed_if_all_links_are_slow():
+    _, members, again = play(Fault("slow_link", "map", 2, None, (0, 1, 2, 3), 0, slowdown=200))
+    assert not again and all(member.role != "slow" for member in members)
+
+
+@pytest.mark.parametrize("on_error", [None, dict.fromkeys(range(5, 128, 16), "raises")])
+@pytest.mark.parametrize("kind", ["striped", "whole", "gathered"])
+def test_nodes_hand_over_while_their_caller_is_cut_off(kind, on_error):
+    """The simulator raises if a stand-in that the caller never heard of is missing from `bad_items`."""
+    away, leave = Fault("cut_driver", "map", 4, 40, (), 0), Fault("terminate", "map", 20, None, (1, 2, 3), 0, 10)
+    _, members, _ = play(away, leave, items=128, partial_bytes=MB, kind=kind, on_error=on_error)
+    assert on_error or members[0].heard.work.items == 32
+
+
+def test_a_caller_waits_out_a_partition_but_not_for_ever():
+    assert play(Fault("cut_driver", "map", 2, UNREACHED_S - 20, (), 0))[0] > UNREACHED_S - 20
+    with pytest.raises(Violation, match=r"NoNodesLeft.*has answered"):  # to the simulator, the nodes are still there
+        play(Fault("cut_driver", "map", 2, None, (), 0))
