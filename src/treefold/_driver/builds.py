@@ -3,6 +3,8 @@
 import asyncio
 import os
 import sys
+import time
+import weakref
 
 from .._core.messages import NodeId
 from .._core.timings import HANDSHAKE_S, NO_NODES_S, QUESTION_S
@@ -30,7 +32,7 @@ def is_undecided(node: Welcome) -> bool:
 
 def ask_for_builds(link: Link, folders: list[str]) -> None:
     known = checksum_of(link.facts.versions)
-    link.send(AskVersions([*map(os.fsencode, folders)], known, python_to_ask_for(link.facts)))
+    link.send(AskVersions([*map(os.fsencode, folders)], known, python_to_ask_for(link.facts), time.monotonic()))
 
 
 def mismatches(node: Welcome, requirements: dict[str, str]) -> str:
@@ -49,7 +51,8 @@ def mismatches(node: Welcome, requirements: dict[str, str]) -> str:
 
 class NodeBuilds:
     def __init__(self) -> None:
-        self._answers: dict[NodeId, asyncio.Future[None]] = {}
+        self._answers: dict[NodeId, weakref.WeakKeyDictionary[asyncio.Future[None], float]] = {}
+        """Those that jobs wait for, with the times of their questions."""
         self._late: set[NodeId] = set()
         """No job waits for these again until they have answered."""
         self.upgrades = 0
@@ -68,9 +71,9 @@ class NodeBuilds:
     ) -> None:
         """A job goes by a node's last answer if no new one comes in time. Its workers check for themselves."""
         loop, asked = asyncio.get_running_loop(), [link for link in links if link.control]
-        self.ask(asked, folders)
         awaited = [link for link in asked if not (link.silent or link.facts.node in self._late)]
-        answers = [self._answers.setdefault(link.facts.node, loop.create_future()) for link in awaited]
+        answers = [self._next_answer(link) for link in awaited]
+        self.ask(asked, folders)
         await self._wait_for_pythons(dict(zip(answers, awaited, strict=True)), folders, needed, deadline)
         # After an install a node reads all its metadata again, which is worth a wait if it would otherwise sit out.
         unfit = [answer for link, answer in zip(awaited, answers, strict=True) if mismatches(link.facts, needed)]
@@ -78,6 +81,11 @@ class NodeBuilds:
             if some:
                 await asyncio.wait(some, timeout=seconds_until(min(loop.time() + wait_s, deadline or float("inf"))))
         self._late.update(link.facts.node for link, answer in zip(awaited, answers, strict=True) if not answer.done())
+
+    def _next_answer(self, link: Link) -> asyncio.Future[None]:
+        answer = asyncio.get_running_loop().create_future()
+        self._answers.setdefault(link.facts.node, weakref.WeakKeyDictionary())[answer] = time.monotonic()
+        return answer
 
     async def _wait_for_pythons(
         self,
@@ -108,5 +116,9 @@ class NodeBuilds:
             link.facts.versions = now
         link.facts.python, link.facts.processor = answer.python, answer.processor
         self._late.discard(link.facts.node)
-        if waiting := self._answers.pop(link.facts.node, None):
-            waiting.set_result(None)
+        if (awaited := self._answers.get(link.facts.node)) is not None:
+            for each in [each for each, asked_at in awaited.items() if asked_at <= answer.asked_at]:
+                del awaited[each]
+                each.set_result(None)
+            if not awaited:
+                del self._answers[link.facts.node]

@@ -88,7 +88,8 @@ class Pythons:
         python, why = self.choose(question.python)
         versions = python.versions(question.folders)
         where = WorkersPython(os.fsencode(python.executable), why, is_shared=question.python is None)
-        return Versions(None if checksum_of(versions) == question.known else versions, where, python.processor)
+        news = None if checksum_of(versions) == question.known else versions
+        return Versions(news, where, python.processor, question.asked_at)
 
     def choose(self, callers: Interpreter | None) -> tuple[Python, str]:
         """With the reason, if it is the node's own in place of the caller's. It may take long, so not on the loop."""

@@ -111,6 +111,7 @@ class AskVersions(Message):
     """The `checksum_of` the versions that the asker has."""
     python: Interpreter | None = None
     """The caller's, unless the node runs in the same."""
+    asked_at: float = 0.0
 
 
 class Versions(Message):
@@ -118,6 +119,8 @@ class Versions(Message):
     """None if the asker has these."""
     python: WorkersPython
     processor: str
+    asked_at: float = 0.0
+    """The question's, by its caller's clock. An answer to an earlier one may be from before an install."""
 
 
 def checksum_of(versions: dict[str, str]) -> int:
