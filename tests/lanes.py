@@ -35,7 +35,7 @@ LANES = {
         answers/test_late_imports answers/test_modules_classes answers/test_newer_syntax answers/test_state_of_classes
         answers/test_users_modules answers/test_what_travels answers/test_writes_are_refused
         usercode/test_exceptions_that_travel usercode/test_fold usercode/test_last_use usercode/test_modules
-        usercode/test_purity
+        usercode/test_purity sharing/test_own_pythons
         """,
     ),
     # These need processor time when they ask for it.
