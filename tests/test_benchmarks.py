@@ -20,6 +20,7 @@ from treefold._launch.local import LocalNodes
 ROOT = Path(__file__).parent.parent
 LOCAL = [
     "busy_cores even heavy-dense --toy --costs",
+    "fake_nodes 24 4 4000 --item-s 0.3 --lose 1",
     "full_node --workers 2 --megabytes 2 --items 20 --runs 1",
     "items --count 100 --stream-gb 0.002",
     "last_round --nodes 2 --pieces 5 --mb 1 --runs 1",
@@ -95,6 +96,12 @@ def test_target_job():
     with contextlib.closing(LocalNodes(2, 1, None, key)) as nodes:
         printed = run(f"{command} --cluster {nodes.address} --nodes 2 --mbit 1000", TREEFOLD_KEY=key)
     assert re.search(r"digest \w+", run(f"{command} --digests"))[0] in printed
+
+
+def test_scale_driver():
+    size, key = "--waves 20 --item-s 0.001 --image-mb 1 --runs 1 --repeats 1", secrets.token_hex(32)
+    with contextlib.closing(LocalNodes(2, 1, None, key)) as nodes:
+        assert "answers were right" in run(f"-m benchmarks.scale_driver {nodes.address} 2 {size}", TREEFOLD_KEY=key)
 
 
 def test_core_share():

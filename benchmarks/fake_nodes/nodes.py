@@ -1,0 +1,178 @@
+"""Nodes on virtual time. They obey real orders and send real statuses, but have no memory, merges or sockets."""
+
+import heapq
+import itertools
+from bisect import bisect_right
+from collections import deque
+from math import inf
+
+import msgspec
+
+from treefold._core import ranges
+from treefold._core.form import Form
+from treefold._core.messages import Orders, Running, Status, Traffic, Work
+from treefold._core.node.backlog import Backlog
+from treefold._core.timings import beat_s
+from treefold._core.tree import cover
+
+JOB = "0" * 12
+MODEL_BYTES, IMAGE_BYTES = 2_000_000_000, 400_000_000
+BROADCAST_S, ADD_S = 0.8, 0.05
+BEAT, READY, MAIL = -1, -2, -3  # the events other than an item's end
+
+
+class Cluster:
+    def __init__(self, nodes, workers, seconds, window_bytes, link_rate):
+        self.workers, self.seconds, self.count = workers, seconds.data, len(seconds)
+        self.link_rate, self.beat_s, self._window_bytes = link_rate, beat_s(nodes), window_bytes
+        self.nodes = [Node(self, at) for at in range(nodes)]
+        self.events, self.serials = [], itertools.count()
+        self.statuses = deque()
+        self.last_item_at = 0.0
+        self._with_sources = 0
+
+    def form(self, span):
+        """A Window lies as far into the image as its items lie among all."""
+        if not self._window_bytes:
+            return Form(IMAGE_BYTES, bytes(16), IMAGE_BYTES)
+        start, stop = (each * IMAGE_BYTES // self.count for each in span)
+        nbytes = min(stop - start + self._window_bytes, IMAGE_BYTES)
+        start = min(start, IMAGE_BYTES - nbytes)
+        blank = tuple(ranges.subtract([(0, IMAGE_BYTES)], [(start, start + nbytes)]))
+        return Form(nbytes, bytes(16), IMAGE_BYTES, sparse=True, blank=blank)
+
+    def note_sources(self, now):
+        """The broadcast takes a fixed time from when the last node knows its sources."""
+        self._with_sources += 1
+        for node in self.nodes if self._with_sources == len(self.nodes) else ():
+            heapq.heappush(self.events, (now + BROADCAST_S + node.at % 16 * 0.005, node.at, READY))
+
+    def run_until(self, now):
+        events, nodes = self.events, self.nodes
+        while events and events[0][0] <= now:
+            at, node, event = heapq.heappop(events)
+            nodes[node].handle(event, at)
+
+
+class Node:
+    def __init__(self, cluster, at):
+        self.at, self.name, self.dies_at, self.slowdown = at, f"{at:016x}", inf, 1.0
+        self._cluster, self._backlog, self._mail = cluster, Backlog(cluster.count), []
+        self._queue, self._begun, self._running = deque(), [], {}
+        self._pieces, self._asked_for = {}, set()
+        self._targets, self._items_left = [], []
+        self._timings, self._work, self._item_s = [], Work(), 0.0
+        self._serial, self._padding, self._has_sources, self._is_ready = 0, b"", False, False
+        self._reported, self._beat_at, self._progress_at = None, 0.0, 0.0
+
+    def post(self, message, at):
+        """`message` may also be a span, which then becomes a piece."""
+        heapq.heappush(self._mail, (at, next(self._cluster.serials), message))
+        heapq.heappush(self._cluster.events, (at, self.at, MAIL))
+
+    def handle(self, event, now):
+        if now >= self.dies_at or (event >= 0 and not self._finish(event, now)):
+            return
+        if event == READY:
+            self._is_ready, self._progress_at = True, now
+        elif event == MAIL:
+            message = heapq.heappop(self._mail)[2]
+            if isinstance(message, Orders):
+                self._obey(message, now)
+            elif isinstance(message, tuple):
+                self._pieces[message] = self._cluster.form(message)
+        self._start(now)
+        news = self._is_ready, len(self._pieces), bool(self._queue), self._backlog.changes, bool(self._running)
+        if news != self._reported or self._padding or now >= self._beat_at:
+            self._reported = news
+            self._report(now)
+
+    def _obey(self, orders, now):
+        cluster, self._begun = self._cluster, ranges.union(self._begun)
+        self._backlog.obey(orders)
+        if stopped := ranges.subtract(self._mapping(), orders.wanted):
+            self._begun = ranges.subtract(self._begun, stopped)
+            self._running = {it: at for it, at in self._running.items() if not ranges.contains(stopped, (it, it + 1))}
+        self._backlog.refill(self._begun, None)
+        self._queue, self._serial, self._padding = deque(self._backlog.queue), orders.serial, orders.padding
+        unfinished = ranges.subtract(orders.wanted, ranges.union(self._pieces))
+        if (targets := [span for items in unfinished for span in cover(*items, cluster.count)]) != self._targets:
+            done = ranges.subtract(self._begun, self._mapping())
+            self._targets, self._items_left = targets, [ranges.size(ranges.subtract([span], done)) for span in targets]
+            self._pieces |= {span: cluster.form(span) for span in targets if ranges.contains(done, span)}
+        if orders.sources and not self._has_sources:
+            self._has_sources = True
+            cluster.note_sources(now)
+        copies = [(copy.span, copy.form.nbytes / cluster.link_rate) for copy in orders.copies]
+        for span, seconds in (*copies, (orders.add, ADD_S)):
+            if span and span not in self._asked_for:
+                self._asked_for.add(span)
+                self.post(span, now + seconds)
+
+    def _mapping(self):
+        return ranges.union((item, item + 1) for item in self._running)
+
+    def _start(self, now):
+        cluster, queue = self._cluster, self._queue
+        while queue and len(self._running) < cluster.workers and self._is_ready:
+            item, stop = queue.popleft()
+            if item + 1 < stop:
+                queue.appendleft((item + 1, stop))
+            self._running[item] = now
+            self._begun.append((item, item + 1))
+            heapq.heappush(cluster.events, (now + cluster.seconds[item] * self.slowdown, self.at, item))
+
+    def _finish(self, item, now):
+        """Whether that may be news."""
+        if self._running.get(item, inf) + self._cluster.seconds[item] * self.slowdown > now:  # it was stopped
+            return False
+        seconds, work = now - self._running.pop(item), self._work
+        self._timings.append((item, item + 1, seconds))
+        work.items, work.busy_s = work.items + 1, work.busy_s + seconds
+        if seconds > work.longest_task_s:
+            work.longest_task_s = work.longest_item_s = seconds
+        self._item_s += (seconds - self._item_s) * (0.3 if self._item_s else 1)
+        self._progress_at = self._cluster.last_item_at = now
+        at = bisect_right(self._targets, (item, inf)) - 1
+        if at < 0 or item >= self._targets[at][1]:  # a copy of its piece has come
+            return True
+        self._items_left[at] -= 1
+        if not self._items_left[at]:
+            self._pieces[self._targets[at]] = self._cluster.form(self._targets[at])
+        self._start(now)
+        return not (self._items_left[at] and self._queue)
+
+    def _report(self, now):
+        cluster, work, self._begun = self._cluster, self._work, ranges.union(self._begun)
+        running = [Running((it, it + 1), now - at, True, 1000, it, now - at) for it, at in self._running.items()]
+        mapping = self._mapping()
+        done = ranges.union(ranges.subtract(self._begun, mapping), self._pieces)
+        if work.items:
+            work.returned, work.sound, work.dense_bytes = work.items, done[:8], IMAGE_BYTES
+            work.partial_bytes = cluster.form((0, work.items // 2 + 1)).nbytes
+        status = Status(
+            job=JOB,
+            serial=self._serial,
+            clock=now,
+            state="admitted",
+            may_map=self._is_ready,
+            has_inputs=self._is_ready,
+            pieces=[*self._pieces.items()],
+            unstarted=ranges.subtract(self._backlog.wanted, self._begun),
+            mapping=mapping,
+            done=done,
+            running=running,
+            item_s=max(self._item_s, now - sum(self._running.values()) / len(running) if running else 0.0),
+            quiet_s=now - self._progress_at if running else 0.0,
+            failed=[],
+            broken=[],
+            failure=None,
+            traffic=Traffic(),
+            work=work,
+            timings=self._timings,
+            padding=self._padding,
+            cores=cluster.workers,
+        )
+        cluster.statuses.append((self.name, msgspec.msgpack.encode(status)))
+        self._timings, self._padding, self._beat_at = [], b"", now + cluster.beat_s
+        heapq.heappush(cluster.events, (self._beat_at, self.at, BEAT))
