@@ -42,10 +42,11 @@ def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
     if not bad <= run.bad_items:
         raise Violation(f"silently short: {run.id} does not list {bad - run.bad_items}")
     for item in unlucky:
-        struck = [mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= item < mishap.span[1]]
-        if raised_on := {*world.garbled.get((run.id, item), ())}:
+        job = f"job{world.salt(run.id)}" if run.sections and item in run.sections.earlier_bad_items else run.id
+        struck = [mishap for mishap in world.mishaps[job] if mishap.span[0] <= item < mishap.span[1]]
+        if raised_on := {*world.garbled.get((job, item), ())}:
             has_failed_twice = len(raised_on | {mishap.node for mishap in struck}) > 1
-            if has_failed_twice or not run.spec.retries or item in world.unwitnessed[run.id]:
+            if has_failed_twice or not run.spec.retries or item in world.unwitnessed[job]:
                 continue
         if sum(mishap.has_passed for mishap in struck) <= run.spec.retries:
             raise Violation(f"needless replacement: item {item} of {run.id}")

@@ -2,11 +2,16 @@
 
 from collections.abc import Callable
 
+from treefold._core.messages import JobId
+
 from .common import Common
 from .driver import Driver
 from .network import Machine, put_in_racks
 from .node import Node
+from .run import Run
 from .scenario import Scenario
+
+RESTART_S = 0.5
 
 
 class Cluster(Common):
@@ -43,8 +48,15 @@ class Cluster(Common):
 
     def abandon_jobs_of(self, driver: Driver) -> None:
         for job, spec in self.specs.items():
-            if self.drivers[spec.driver] is driver:
-                self.ended.setdefault(job, None)
+            if self.drivers[spec.driver] is driver and job not in self.ended:
+                self.ended[job] = None
+                for rerun in self.reruns_of(job):
+                    self.sections[rerun].resume(self.sections[job])
+                    heir = self.drivers[self.specs[rerun].driver]
+                    heir.after(RESTART_S, Run, heir, rerun)
+
+    def reruns_of(self, job: JobId) -> list[JobId]:
+        return [other for other, spec in self.specs.items() if spec.sections and f"job{spec.sections.resumes}" == job]
 
     def while_jobs_run(self, action: Callable, *args) -> None:
         if not self.all_ended():

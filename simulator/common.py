@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from random import Random
 from typing import Any
 
@@ -13,7 +14,8 @@ from treefold._core.tree import Span
 from .clock import Clock
 from .network import Host, Network
 from .overlaps import Contacts, Overlaps
-from .scenario import Phase, Scenario
+from .saves import Saves
+from .scenario import DEPARTURES, DRIVER_FAULTS, Phase, Scenario
 from .sections import Sections
 
 
@@ -40,7 +42,7 @@ class Common(ABC):
         self.random, self.clock = Random(scenario.seed), Clock()
         self.network = Network(self.clock, scenario.latency_s)
         self.specs = {f"job{number}": spec for number, spec in enumerate(scenario.jobs)}
-        self.sections = {job: Sections(spec, self.salt(job)) for job, spec in self.specs.items() if spec.sections}
+        self.sections = {job: self._sections_of(job) for job, spec in self.specs.items() if spec.sections}
         self.hosts: dict[str, Host] = {}
         """Every node and driver that there has been."""
         self.mishaps: dict[JobId, list[Mishap]] = defaultdict(list)
@@ -66,7 +68,20 @@ class Common(ABC):
         """A driver's run of a job is over."""
 
     def salt(self, job: JobId) -> int:
-        return int(job.removeprefix("job"))
+        sections = self.specs[job].sections
+        return sections.resumes if sections and sections.resumes is not None else int(job.removeprefix("job"))
+
+    def _sections_of(self, job: JobId) -> Sections:
+        """Saves keep their promise while nodes and drivers are lost, but not while a node holds up every round."""
+        spec, scenario = self.specs[job], self.scenario
+        if not spec.sections.cadence:
+            return Sections(spec, self.salt(job))
+        has_only_losses = all(
+            each.kind in ("kill", "power_off", *DEPARTURES, *DRIVER_FAULTS) for each in scenario.faults
+        )
+        has_short_items = max(b - a for a, b in pairwise(spec.elapsed_s)) < 30 and spec.merge_s < 1
+        is_promised = has_only_losses and has_short_items and not spec.sections.cadence_from_s
+        return Saves(spec, self.salt(job), sum(node.workers for node in scenario.nodes) if is_promised else None)
 
     def trace(self, who: str, verb: str, what: object) -> None:
         if self._tracing:

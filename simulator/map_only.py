@@ -10,10 +10,13 @@ from collections.abc import Sequence
 from treefold._core import ranges
 from treefold._core.job.assignment import Assignment
 from treefold._core.job.attempts import Attempts
+from treefold._core.job.costs import Costs
 from treefold._core.job.goals import Goals
 from treefold._core.job.member import Member
+from treefold._core.job.pieces import Pieces
 from treefold._core.job.policy import Policy
 from treefold._core.job.roster import Roster
+from treefold._core.job.sections import Sections
 from treefold._core.job.standing import Cause
 from treefold._core.messages import Admit, Orders, Running, Status, Traffic, Work
 from treefold._core.node.backlog import Backlog
@@ -100,7 +103,8 @@ def play_map(
     """When the last item ended, and the nodes that were left."""
     beat, roster = beat_s(len(slowdowns)), Roster(Goals(job.count))
     admit = Admit("job", job.count, [0], 0, 0, 0, b"", beat_s=beat)
-    assignment = Assignment(admit, roster, Attempts(0, roster), Policy(costs=job.costs), link_rate)
+    sections = Sections(admit, roster, Pieces(roster), Costs(job.count, job.costs), None)
+    assignment = Assignment(admit, roster, Attempts(0, roster), sections, Policy(costs=job.costs), link_rate)
     nodes = {f"{at:04}": PlainNode(job, workers, slowdown) for at, slowdown in enumerate(slowdowns)}
     for name in nodes:
         roster.add(Member(name, f"host{name}", workers, 0.0, PATIENCE_S))

@@ -5,14 +5,15 @@ from dataclasses import replace
 
 from treefold._core import ranges
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes, chunk_size
-from treefold._core.job.coordinator import ASSUMED_LINK_RATE, TICK_S, Fail, Reraise, Send
+from treefold._core.job.coordinator import ASSUMED_LINK_RATE, TICK_S, Fail, Reraise, Send, StartAgain
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import CollectRoot
+from treefold._core.job.remote_merge import CollectMerge
 from treefold._core.job.standing import Cause
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Status
 from treefold._core.node.ledger import fit_chunks
 from treefold._core.stand_ins import Makers
-from treefold._core.timings import BLOCKED_S, DIAL_S, PATIENCE_S, beat_s
+from treefold._core.timings import BLOCKED_S, DIAL_S, DRIVER_PATIENCE_S, PATIENCE_S, beat_s
 from treefold._core.tree import Span, children
 from treefold._driver.run import DECIDE_S_PER_NODE
 
@@ -57,7 +58,7 @@ class Run:
             deadline=deadline,
             link_rate=driver.link_rate,
         )
-        self._scope = Scope(driver)
+        self._scope, self._merges = Scope(driver), Scope(driver)
         self._chunks: dict[Span, int] = {}
         """The value that each range of the result's bytes has."""
         self._progress: tuple[int, list[Span]] = (0, [])
@@ -67,6 +68,8 @@ class Run:
         self.bad_items = {*self.sections.earlier_bad_items} if self.sections else set()
         self._due = float("inf")
         driver.runs[job] = self
+        if self.sections:
+            self.sections.begin(self.coordinator, driver, self._end_if_complete)
         for link in driver.links.values():
             self.connected(link)
         self._decide_in(0)
@@ -97,6 +100,7 @@ class Run:
             self._world.job_ended(self, outcome)
             self.coordinator.end(self._clock.now)
             self._scope.cancel()
+            self._merges.cancel()
             driver.link_rate = self.coordinator.link_rate
             for node in self.coordinator.members:
                 if link := driver.links.get(node):
@@ -161,6 +165,11 @@ class Run:
                     self._world.reached("round")
                     self._makers = command.makers
                     self._collect(command)
+                case CollectMerge():
+                    self._merges.start(self._collect_merge(command))
+                case StartAgain():
+                    self.bad_items.clear()
+                    self.coordinator.start_again(self.sections.start_again(), self._clock.now)
                 case Fail(error):
                     self.end(error)
                 case Reraise(exception):
@@ -228,6 +237,21 @@ class Run:
             return
         self._world.trace(self.id, "has", plan.goal)
         self.sections.deliver(plan.goal.span, bits, self.bad_items, self._clock.now)
-        if self.coordinator.goals.are_met:
+        self._end_if_complete()
+
+    def _collect_merge(self, merge: CollectMerge) -> Steps:
+        route = Route([self._driver, self._world.hosts[merge.source.id]], DRIVER_PATIENCE_S)
+        try:
+            yield from route.answer()
+            bits, sender, _ = yield from await_piece(route, self.id, merge.order.span)
+            yield from route.carry(self.spec.partial_bytes, sender)
+        except OSError:
+            self.coordinator.remote_merge.broke(merge.order)
+        else:
+            if self.coordinator.remote_merge.accepts(merge.order):
+                self._driver.after(0, self.sections.merged, merge.order.span, bits)
+
+    def _end_if_complete(self) -> None:
+        if self.sections.is_complete:
             self.end({self.sections.root()})
         self._decide_soon()

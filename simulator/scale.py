@@ -8,6 +8,7 @@ from dataclasses import replace
 from random import Random
 
 from treefold._core.job.coordinator import Coordinator, Send
+from treefold._core.job.sections import SAVES
 from treefold._core.messages import NodeId, Status
 from treefold._core.tree import cover
 
@@ -29,6 +30,10 @@ def in_sections(scenario: Scenario, items: int, **options) -> Scenario:
     job = scenario.jobs[0]
     sections = SectionsSpec(list(cover(0, job.count, job.count, items)), **options) if items else None
     return replace(scenario, jobs=[replace(job, sections=sections)])
+
+
+def with_saves(scenario: Scenario, **options) -> Scenario:
+    return replace(scenario, jobs=[replace(scenario.jobs[0], sections=SectionsSpec(cadence=SAVES, **options))])
 
 
 def driver_cost(scenario: Scenario, meter: Callable[[], float] = time.process_time) -> Counter[str]:

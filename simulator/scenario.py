@@ -9,6 +9,7 @@ from typing import Literal
 
 import numpy as np
 
+from treefold._core.job.sections import SAVES, Cadence
 from treefold._core.node.ledger import DAEMON_BYTES, HEADROOM, WORKER_BYTES
 from treefold._core.tree import Span, children, cover, length
 
@@ -29,6 +30,8 @@ FIRST_WITH_SECTIONS = 200_000_000
 FIRST_WITH_PEOPLE = 50_000_000
 """From here to the end of each hundred million, a user may have several callers, and a caller its own Python."""
 INTERPRETER_BYTES = 32 * MB
+FIRST_WITH_CHECKPOINTS = 300_000_000
+"""From here on they have a cadence instead, and a job whose driver is killed is run again."""
 FIRST_WITH_CHURN = 400_000_000
 """From here on jobs are longer, and nodes keep being replaced or have links that crawl."""
 BAD_ITEMS = ("raises", "errs", "crashes")
@@ -45,11 +48,18 @@ class NodeSpec:
 
 @dataclass(frozen=True)
 class SectionsSpec:
-    spans: list[Span]
+    spans: list[Span] = field(default_factory=list)
     """They tile the items, and become goals in this order."""
     most_open: int = 1 << 30
     done: list[Span] = field(default_factory=list)
     """Those that an earlier run has delivered."""
+    cadence: Cadence | None = None
+    """With one, the job cuts its own sections, and saves them."""
+    cadence_from_s: float = 0.0
+    save_s: float = 0.0
+    merges_on_workers: bool = False
+    resumes: int | None = None
+    """The number of a job. This one starts once that one's driver has died, from what it has saved."""
 
 
 @dataclass(frozen=True)
@@ -212,6 +222,9 @@ def _draw(seed: int) -> Scenario:
     if seed >= FIRST_WITH_SECTIONS:
         jobs = [replace(job, sections=_draw_sections(Random(f"{seed} goals {at}"), job)) for at, job in enumerate(jobs)]
         departures *= seed % 2
+    if FIRST_WITH_CHECKPOINTS <= seed < FIRST_WITH_CHURN:
+        jobs, kills = _draw_checkpoints(Random(f"{seed} checkpoints"), jobs, workers)
+        departures += kills
     if seed % FIRST_WITH_DEPARTURES >= FIRST_WITH_PEOPLE:
         jobs = [_draw_person(Random(f"{seed} person {job.driver}"), job) for job in jobs]
     has_on_error, garbles = any(job.on_error is not None for job in jobs), Random(f"{seed} garbles")
@@ -317,6 +330,38 @@ def _draw_sections(random: Random, job: JobSpec) -> SectionsSpec | None:
     share, fatal = random.choice([0, 0, 0, 0.3, 0.9]), job.bad_item[1] if job.bad_item else -1
     done = [span for span in spans[:-1] if random.random() < share and not span[0] <= fatal < span[1]]
     return SectionsSpec(spans, random.choice([1, 2, 3, len(spans), len(spans)]), done)
+
+
+def _draw_checkpoints(random: Random, jobs: list[JobSpec], workers: list[int]) -> tuple[list[JobSpec], list[Fault]]:
+    def with_saves(job: JobSpec) -> JobSpec:
+        cadence = random.choice(
+            [SAVES, Cadence(_between(random, 0.5, 3), random.choice([1, 16]), random.randint(1, 8))]
+        )
+        from_s = _between(random, 0.01, 20) if random.random() < 0.25 else 0.0
+        timing = {"cadence_from_s": from_s, "save_s": _between(random, 0.001, 1)}
+        return replace(job, sections=SectionsSpec(cadence=cadence, merges_on_workers=random.random() < 0.4, **timing))
+
+    if len(jobs) == 1 and len(workers) < 10 and random.random() < 0.4:
+        jobs = [_lengthened(random, jobs[0], workers)]
+    jobs = [*map(with_saves, jobs)]
+    kinds = random.sample(["kill_driver", "power_off_driver", "pause_driver", "pause_driver"], random.choice([0, 1, 2]))
+    faults = [Fault(kind, "map", _between(random, 0.1, 15), _between(random, 2, 15), (0,), 0) for kind in kinds]
+    if {*kinds} - {"pause_driver"}:
+        driver, sections = 1 + max(job.driver for job in jobs), replace(jobs[0].sections, resumes=0)
+        jobs.append(replace(jobs[0], driver=driver, sections=sections, timeout_s=None))
+    return jobs, faults
+
+
+def _lengthened(random: Random, job: JobSpec, workers: list[int]) -> JobSpec:
+    """So that sections are sized by the clock. Quick items may be followed by slow ones."""
+    work_s = min(_between(random, 15, 250) * sum(workers), 250 * max(workers[0] // job.threads, 1))
+    count = max(job.count, min(round(work_s / _between(random, 0.2, 3)), 500))
+    quick = random.choice([0, random.randrange(count // 2 + 1)])
+    slow = item_costs(random, count - quick, work_s / count, random.choice(["even", "noisy", "clustered"]))
+    elapsed_s = [1e-4 * item for item in range(quick)] + [1e-4 * quick + seconds for seconds in slow]
+    page_items = job.page_items << (count // job.count).bit_length()
+    kind = "whole" if job.kind == "gathered" else job.kind
+    return replace(job, count=count, elapsed_s=elapsed_s, costs=None, page_items=page_items, kind=kind, merge_s=1e-3)
 
 
 def _draw_nodes(random: Random, workers: list[int], enough: int, healthy: bool) -> list[NodeSpec]:

@@ -1,13 +1,15 @@
 """A job's sections as its caller adds and receives them, and the checks of what goals promise."""
 
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 
 from treefold._core import ranges
+from treefold._core.job.coordinator import Coordinator
 from treefold._core.job.goals import Agenda, Goal, Goals
 from treefold._core.job.member import Member
 from treefold._core.messages import NodeId, Orders, Status
 from treefold._core.tree import Span, tile
 
+from .network import Host
 from .scenario import JobSpec
 from .values import Violation, reference, tree
 
@@ -34,6 +36,17 @@ class Sections:
         sound = (item for span in self._plan.done for item in range(*span) if item not in self.earlier_bad_items)
         return Agenda([*self._due_goals(0)], self._plan.done, next(sound, None))
 
+    def begin(self, coordinator: Coordinator, driver: Host, on_saved: Callable[[], None]) -> None:
+        pass
+
+    @property
+    def is_complete(self) -> bool:
+        return self._delivered == [(0, self._spec.count)]
+
+    def is_for_the_driver(self, span: Span) -> bool:
+        """Whether a node may have its value although it has been delivered."""
+        return False
+
     def add_to(self, goals: Goals) -> None:
         for goal in self._due_goals(goals.needs_more):
             goals.add(goal)
@@ -45,7 +58,7 @@ class Sections:
         return map(Goal, spans)
 
     def deliver(self, span: Span, bits: set[int], bad_items: Container[int], now: float) -> None:
-        if span not in self._open:
+        if ranges.intersect([span], self._delivered):
             raise Violation(f"delivered twice: {span}")
         if bits != {reference(self._salt, *span, bad_items)}:
             raise Violation(f"wrong bits: section {span}")
@@ -78,6 +91,7 @@ class Sections:
         self._told[node, orders.serial] = self._delivered
 
     def check_released(self, node: NodeId, status: Status, stored: Iterable[Span]) -> None:
+        stored = (span for span in stored if not self.is_for_the_driver(span))
         if kept := ranges.intersect(ranges.union(stored), self._told.get((node, status.serial), [])):
             raise Violation(f"not released: {node} keeps {kept}")
 

@@ -61,7 +61,7 @@ class Transfers(NodeJob):
         self.scope.start(self._fetch_page(command))
 
     def fetch_piece(self, command: FetchPiece) -> None:
-        scope = self._round_scope if command.round else self._copy_scope
+        scope = self._round_scope if command.round else self.scope if command.source.id == DRIVER else self._copy_scope
         scope.start(self._in_round(command.round, command.patience_s, command.source, self._receive_piece, command))
 
     def offer(self, command: OfferPieces) -> None:
@@ -92,6 +92,11 @@ class Transfers(NodeJob):
         yield from pull_stripes(route, self.id, plan, flow, self.spec.partial_bytes, deliver)
 
     def _receive_piece(self, route: Route, command: FetchPiece) -> Steps:
+        if command.source.id == DRIVER:
+            route.source.serve(self.id)
+            bits = self.node.world.sections[self.id].operand(command.span)
+            yield from self._fetch(route, command.value, bits, self.spec.partial_bytes)
+            return
         bits, sender, makers = yield from await_piece(route, self.id, command.span)
         nbytes = self.spec.partial_bytes
         if not command.round and (job := route.source.scheduler.jobs.get(self.id)):  # a joined piece is larger

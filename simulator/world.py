@@ -30,7 +30,8 @@ class World(Cluster):
         for machine, spec in self._node_specs.items():
             self.clock.after(spec.joins_at, self.while_jobs_run, self.join, machine)
         for job, spec in self.specs.items():
-            self.drivers[spec.driver].after(spec.starts_at, Run, self.drivers[spec.driver], job)
+            if not spec.sections or spec.sections.resumes is None:
+                self.drivers[spec.driver].after(spec.starts_at, Run, self.drivers[spec.driver], job)
         self.clock.after(self.scenario.jobs[0].starts_at - 0.002, self.reached, "start")
 
     def run_jobs(self) -> None:
@@ -56,7 +57,11 @@ class World(Cluster):
     def job_ended(self, run: Run, outcome: set[int] | Exception) -> None:
         self.trace(run.id, "ends with", outcome)
         check_outcome(self, run, outcome)
-        self.ended[run.id] = run
+        self.ended |= {run.id: run} | dict.fromkeys(self.reruns_of(run.id))
+
+    def _running(self) -> set[JobId]:
+        jobs = self.specs.keys() - self.ended.keys()
+        return jobs - {rerun for job in jobs for rerun in self.reruns_of(job)}
 
     def _strike(self, fault: Fault) -> None:
         if not self.healed:
@@ -64,7 +69,7 @@ class World(Cluster):
 
     def _mend_all_if_the_first_is_too_small(self) -> None:
         """A merge of gathered values may not fit on the mended node. The job then rightly waits for the lost ones."""
-        late = [self.drivers[spec.driver].runs.get(job) for job, spec in self.specs.items() if job not in self.ended]
+        late = [self.drivers[spec.driver].runs.get(job) for job, spec in self.specs.items() if job in self._running()]
         if all(run and is_too_small(self, run, self.machines[0].host.id) for run in late):
             faults.heal(self, self.machines)
             self.clock.run(LONGEST_S, until=self.all_ended)
@@ -83,7 +88,7 @@ class World(Cluster):
                 allowance_s = 600 * 2 ** (hangs - 1) if longest_s is None else 10 * longest_s * (hangs == 1)
                 if (stop_at := worker.hung_at + allowance_s + 5) > self.clock.now and not self.specs[job].speculate:
                     due_at[job] = max(due_at.get(job, 0), stop_at + AFTER_A_STOP_S)
-        if hung := self.specs.keys() - self.ended.keys() - due_at.keys():
+        if hung := self._running() - due_at.keys():
             raise Violation(f"hang: {sorted(hung)} did not end")
         if any(hangs > 1 for (job, _), hangs in self.hangs.items() if job in due_at):
             for pool in pools:

@@ -13,7 +13,6 @@ import time
 import typing
 import warnings
 import weakref
-from concurrent.futures import Future
 
 import numpy as np
 import psutil
@@ -21,7 +20,6 @@ import pytest
 
 import treefold
 from treefold._checkpoint.folder import MOST_FINISHED
-from treefold._checkpoint.reports import StageReports
 from treefold._values.compare import digest
 
 
@@ -85,7 +83,7 @@ VALUES = {
 
 
 def failing_at(fn, flag, item):
-    """While the flag is there. It waits for the earlier stages to be saved, and for as long as the flag has text."""
+    """While the flag is there. It waits for the earlier sections to be saved, and for as long as the flag has text."""
 
     def map_one(i):
         if (i if type(i) is int else i[0]) == item and flag.exists():
@@ -204,7 +202,7 @@ def test_the_timeout_is_the_whole_calls_and_keeps_what_was_saved(cluster, tmp_pa
     assert cluster.last_report.items_resumed >= saved > 0
 
 
-def test_cancelling_and_closing_end_the_stages(nodes, tmp_path):
+def test_cancelling_and_closing_end_the_sections(nodes, tmp_path):
     with treefold.Cluster(nodes["TREEFOLD_CLUSTER"], key=nodes["TREEFOLD_KEY"]) as own:
         first, second = (own.submit(time.sleep, max, [0.1] * count, checkpoint=tmp_path) for count in (4000, 5000))
         first.cancel()
@@ -227,7 +225,7 @@ def test_saving_now_waits_for_every_item_that_has_begun(cluster, tmp_path):
     assert job.cancel()
 
 
-def test_a_worker_loads_the_job_once_for_all_its_stages_and_lets_go_of_it_afterwards(tmp_path):
+def test_a_worker_loads_the_job_once_for_all_its_sections_and_lets_go_of_it_afterwards(tmp_path):
     def setup():
         weakref.finalize(model, (tmp_path / "unloaded").touch)
         with open(tmp_path / "loads", "a") as file:
@@ -427,14 +425,14 @@ def test_items_that_on_error_replaced_stay_listed_after_a_resume(cluster, tmp_pa
     ("count", "bad"),
     [(17, range(16, 17)), (1025, range(1024, 1025)), (64, range(8)), (64, range(16)), (24, range(16, 24))],
 )
-def test_a_stage_of_only_bad_items_is_replaced_too(cluster, tmp_path, fail, count, bad):
+def test_a_section_of_only_bad_items_is_replaced_too(cluster, tmp_path, fail, count, bad):
     items, options = [np.full(3000, i) for i in range(count)], {"on_error": lambda *_: 0, "checkpoint": tmp_path}
     with pytest.warns(UserWarning, match=str(bad[0])):
         total = cluster.map_reduce(lambda i: fail() if i[0] in bad else i[0], operator.add, items, **options)
     assert (total, [*cluster.last_report.bad_items]) == (sum(range(count)) - sum(bad), [*bad])
 
 
-def test_the_only_sound_item_is_found_in_any_stage(cluster, tmp_path):
+def test_the_only_sound_item_is_found_in_any_section(cluster, tmp_path):
     paths = ["/" if item == 28 else "/missing/shot" for item in range(80)]
     with pytest.warns(UserWarning, match="on_error"):
         total = cluster.map_reduce(os.path.getsize, max, paths, on_error=operator.is_, checkpoint=tmp_path)
@@ -446,17 +444,6 @@ def test_a_call_of_only_bad_items_fails_as_it_does_without_a_checkpoint(cluster,
         cluster.map_reduce(
             lambda i: os.stat("/missing/shot"), max, range(20), on_error=lambda *_: 0, checkpoint=tmp_path
         )
-
-
-def test_a_node_that_sits_out_a_later_stage_is_not_reported_as_lost():
-    with treefold.Cluster.local(nodes=1, workers=1) as cluster:
-        assert cluster.map_reduce(abs, operator.add, range(4)) == 6
-        first = cluster.last_report
-    reports = StageReports(dataclasses.replace(first, nodes=()))
-    for stage in (first, dataclasses.replace(first, nodes=(dataclasses.replace(first.nodes[0], outcome="sat out"),))):
-        reports.add(reporter := Future())
-        reporter.set_result(lambda stage=stage: stage)
-    assert [node.outcome for node in reports.whole(first.wall_s, dict).nodes] == ["sat out"]
 
 
 def test_a_lost_node_is_in_the_whole_calls_report_and_the_model_travels_once(tmp_path):

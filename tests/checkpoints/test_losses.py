@@ -87,7 +87,7 @@ def test_a_call_changes_its_kind_of_node_once_and_keeps_the_first_kinds_saves(tm
 
 def test_a_call_that_changes_its_kind_takes_up_that_kinds_saves_and_bad_items(tmp_path, start_node):
     def fail_on_the_usual_kind(item):
-        if item == 1 and processor() == usual_processor:
+        if item == 1 and processor.__wrapped__() == usual_processor:
             raise ValueError("busy")
         return [1]
 
@@ -121,7 +121,7 @@ def test_a_call_that_changes_its_kind_takes_up_that_kinds_saves_and_bad_items(tm
 
 def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monkeypatch):
     def kernel(_):
-        return {processor()}
+        return {processor.__wrapped__()}
 
     def save(work, real=FinishedWork.save):
         real(work)
@@ -138,7 +138,7 @@ def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monke
     assert len(got) == 1 and got != {processor()}
 
 
-def test_a_stage_waits_for_the_only_fit_node_to_come_back(tmp_path, start_node, monkeypatch):
+def test_a_section_waits_for_the_only_fit_node_to_come_back(tmp_path, start_node, monkeypatch):
     def save(work, real=FinishedWork.save):
         real(work)
         if work.done == [(0, 16)] and kills:
@@ -262,12 +262,12 @@ print(treefold.map_reduce(migrate, treefold.add, range(20), checkpoint="saved"),
     assert [run_script()[0] for _ in range(2)] == ["Stack(fold=20) 0\n", "Stack(fold=20) 20\n"]
 
 
-def test_booleans_and_numbers_that_meet_between_stages_are_refused(cluster, tmp_path):
+def test_booleans_and_numbers_that_meet_between_sections_are_refused(cluster, tmp_path):
     with pytest.raises(treefold.NotAssociative):
         cluster.map_reduce(lambda i: np.ones(2, float if i < 8 else bool), operator.add, range(16), checkpoint=tmp_path)
 
 
-def test_an_overflow_between_stages_raises_if_setup_has_asked_for_that(cluster, tmp_path):
+def test_an_overflow_between_sections_raises_if_setup_has_asked_for_that(cluster, tmp_path):
     options = {"checkpoint": tmp_path, "setup": lambda: np.seterr(over="raise")}
     with pytest.raises(FloatingPointError):
         cluster.map_reduce(lambda i: np.full(2, 1.5e307), operator.add, range(16), **options)
@@ -277,7 +277,7 @@ def test_an_overflow_between_stages_raises_if_setup_has_asked_for_that(cluster, 
 def test_a_caller_with_another_processor_merges_only_what_has_the_same_bits(
     cluster, tmp_path, monkeypatch, op, is_here
 ):
-    monkeypatch.setattr("treefold._checkpoint.call.processor", lambda: "another")
+    monkeypatch.setattr("treefold._call.sections.processor", lambda: "another")
     op = (lambda a, b: np.concatenate([a, b])) if op is np.concatenate else op
     got = cluster.map_reduce(lambda i: np.full(9000, i), op, range(16), checkpoint=tmp_path)
     assert np.array_equal(got, treefold.serial_map_reduce(lambda i: np.full(9000, i), op, range(16)))

@@ -1,4 +1,4 @@
-"""A stage sees only its own items fail, so it cannot tell a bad item from an outage by their number."""
+"""A section sees only its own items fail, so it cannot tell a bad item from an outage by their number."""
 
 import contextlib
 import operator
@@ -15,7 +15,7 @@ from treefold._checkpoint.script import script
 from treefold._driver import node_states
 
 
-def test_an_outage_that_strikes_one_item_of_a_stage_earns_no_stand_in(tmp_path):
+def test_an_outage_that_strikes_one_item_of_a_section_earns_no_stand_in(tmp_path):
     def fn(item):
         if item == 7 and (crashes := len([*tmp_path.glob("crash*")])) < 2:
             (tmp_path / f"crash{crashes}").touch()

@@ -1,28 +1,24 @@
-"""No stage puts off the saves for long, whatever its items were expected to cost."""
+"""No section puts off the saves for long, whatever its items were expected to cost."""
 
 import operator
 import queue
 import time
-from types import SimpleNamespace
 
 import pytest
 
 import treefold
-from treefold._checkpoint import overruns, pace, sizing
 from treefold._checkpoint.folder import CheckpointFolder
 from treefold._core import ranges
-from treefold._core.job.costs import Costs
-from treefold._core.tree import length
-from treefold._driver.stages import Stages
+from treefold._core.job import sections
+from treefold._core.job.remote_merge import RemoteMerge
 
 
 @pytest.fixture
 def quick_clock(monkeypatch):
-    """A stage is meant to take half a second."""
-    monkeypatch.setattr(sizing, "LONGEST_S", 0.5)
-    monkeypatch.setattr(sizing, "SAVES_A_STAGE", 0)
-    monkeypatch.setattr(overruns, "OVERDUE_S", 0.5)
-    monkeypatch.setattr(overruns, "LOOK_S", 0.1)
+    """A section is meant to take half a second."""
+    monkeypatch.setattr("treefold._driver.cluster.SAVES", sections.SAVES._replace(longest_s=0.5))
+    for name, value in {"DELIVERIES": 0, "FEWEST_DELIVERIES": 0, "OVERDUE_S": 0.5, "LOOK_S": 0.1}.items():
+        monkeypatch.setattr(sections, name, value)
 
 
 def first_save_beyond(items, cluster, fn, count, **options):
@@ -43,13 +39,13 @@ def test_slow_items_after_quick_ones_are_saved_soon(cluster, tmp_path, quick_clo
     assert first_save_beyond(quick, cluster, fn, 8192, checkpoint=tmp_path) < quick + 256
 
 
-def test_a_stage_is_sized_for_the_items_that_fit_in_memory_at_once(tmp_path):
+def test_a_section_is_sized_for_the_items_that_fit_in_memory_at_once(tmp_path):
     with treefold.Cluster.local(workers=64, memory="1GB") as cluster:
         options = {"checkpoint": tmp_path, "memory_per_item": "600MB"}
         assert first_save_beyond(0, cluster, lambda item: time.sleep(0.2) or item, 256, **options) < 64
 
 
-def test_the_items_of_a_stage_that_was_given_up_count_once_and_in_order(cluster, tmp_path, quick_clock):
+def test_the_items_of_a_section_that_was_cut_again_count_once_and_in_order(cluster, tmp_path, quick_clock):
     def fn(item):
         time.sleep(0.05 * (item >= 700))
         return [item]
@@ -58,7 +54,7 @@ def test_the_items_of_a_stage_that_was_given_up_count_once_and_in_order(cluster,
     assert treefold.read_checkpoint(tmp_path).value == [*range(1024)]
 
 
-def test_a_stage_is_not_given_up_for_one_long_item(cluster, tmp_path, quick_clock):
+def test_one_long_item_is_not_stopped_for_its_section(cluster, tmp_path, quick_clock):
     def fn(item):
         if item == 200:
             with open(tmp_path / "tries", "a") as tries:
@@ -70,44 +66,13 @@ def test_a_stage_is_not_given_up_for_one_long_item(cluster, tmp_path, quick_cloc
     assert (tmp_path / "tries").read_text() == "."
 
 
-@pytest.mark.parametrize("slots", [1, 4])
-def test_items_behind_one_long_item_are_left_to_idle_workers(slots):
-    task = SimpleNamespace(is_map=True, span=(0, 64), item=8, item_s=0.0)
-    member = SimpleNamespace(holds=True, slots=slots, running=[task], done=[])
-    stage = SimpleNamespace(members={0: member}, admit=SimpleNamespace(count=64))
-    overrun, verdicts = overruns.Overrun(1.0, 1.0), []
-    for task.item_s in range(30):
-        verdicts.append(overrun.is_too_late(stage, 1))
-    assert any(verdicts) == (slots == 1)
-    task.item_s = 45  # Nobody has taken them.
-    assert any(overrun.is_too_late(stage, 1) for _ in range(5))
-
-
-def test_a_stage_of_quick_items_among_long_ones_does_not_make_the_next_one_long(monkeypatch):
-    monkeypatch.setattr(pace, "running_maps", lambda job: [SimpleNamespace(item_s=29.0)] * 4)
-    monkeypatch.setattr(overruns.Overrun, "is_too_late", lambda *_: False)
-    learnt, sizes = pace.SavePace(Costs(4096, None)), []
-    for now, item_s in enumerate([15, 15, 2, 15]):
-        stage = learnt.next_stage((1024 * now, 4096), 4, 0, is_hurried=False)
-        sizes.append(count := length(stage.span))
-        learnt.first_too_late([(stage, None)], now)
-        learnt.note_times(stage, SimpleNamespace(timed=count, total_s=count * item_s))
-    assert sizes[1:] == [4, 4, 4]
-
-
-def test_stages_are_saved_while_a_merge_waits_for_a_core(cluster, tmp_path, monkeypatch):
-    def start(stages, job, span, operands, policy, real=Stages._start):
-        if not operands:
-            return real(stages, job, span, operands, policy)
-        merges.append(span)
-        return SimpleNamespace(job=job, id="", coordinator=None, paced=None)  # It never gets one.
-
+def test_sections_are_saved_while_a_merge_waits_for_a_core(cluster, tmp_path, monkeypatch):
     def saved():
         indexes = (index for entry in CheckpointFolder(tmp_path).entries() for _, index in entry.indexes([]))
         return max((ranges.size(part.span for part in index.parts) for index in indexes), default=0)
 
     merges, deadline = [], time.monotonic() + 100
-    monkeypatch.setattr(Stages, "_start", start)
+    monkeypatch.setattr(RemoteMerge, "request", lambda _, operands: merges.append(operands))  # It never gets one.
     job = cluster.submit(slowly, lambda a, b: (a + b).upper(), "A" * 256, checkpoint=tmp_path)
     try:
         while saved() < 32 and time.monotonic() < deadline:
@@ -132,7 +97,7 @@ def test_one_worker_saves_long_items_before_it_has_mapped_a_trials_run(one_worke
     assert first_save_beyond(0, one_worker, slowly, 64, checkpoint=tmp_path) < 8
 
 
-def test_stages_that_split_a_trial_save_plain_values(one_worker, tmp_path, quick_clock):
+def test_sections_that_split_a_trial_save_plain_values(one_worker, tmp_path, quick_clock):
     def look(progress):
         if progress.items_saved:
             seen.append(treefold.read_checkpoint(tmp_path))
@@ -145,7 +110,7 @@ def test_stages_that_split_a_trial_save_plain_values(one_worker, tmp_path, quick
 @pytest.mark.parametrize(
     ("op", "count"), [(operator.sub, 4), (lambda a, b: (a + b) / 2, 6), (lambda a, b: a - b, 8)], ids=["4", "6", "8"]
 )
-def test_op_is_tried_although_stages_split_its_run(one_worker, tmp_path, quick_clock, op, count):
+def test_op_is_tried_although_sections_split_its_run(one_worker, tmp_path, quick_clock, op, count):
     with pytest.raises(treefold.NotAssociative):
         one_worker.map_reduce(slowly, op, [3.0**each for each in range(count)], checkpoint=tmp_path)
     with pytest.raises(FileNotFoundError):

@@ -11,7 +11,6 @@ import sys
 import warnings
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 import treefold
@@ -20,10 +19,9 @@ from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.files import Content
 from treefold._checkpoint.folder import MOST_FINISHED, MOST_UNFINISHED, CheckpointFolder
 from treefold._checkpoint.script import script
-from treefold._checkpoint.sizing import next_stage
 from treefold._checkpoint.work import FinishedWork
 from treefold._core import ranges
-from treefold._core.tree import children, length
+from treefold._core.tree import children, first_span, floor_power_of_two, length
 from treefold._system import file_stamps
 
 
@@ -34,7 +32,9 @@ def tree(span, name="job"):
 
 def merge(operands, span):
     return [
-        operands[span] if span in operands else "({} {})".format(*(merge(operands, half)[0] for half in children(span)))
+        operands[span].look()
+        if span in operands
+        else "({} {})".format(*(merge(operands, half)[0] for half in children(span)))
     ]
 
 
@@ -68,7 +68,7 @@ class Call:
     def adopt(self, facts, files, bad_items, entry):
         self.bad |= bad_items
 
-    def forget_values(self):
+    def forget_values(self, span):
         self.bad.clear()
 
     def encode(self, value):
@@ -82,19 +82,23 @@ class Driver:
         self.work.resume({processor})
         self.resumed = self.work.done
 
+    def merge(self):
+        self.work.merge_siblings(merge)
+        self.work.add_up(merge)
+
     def finish(self, *spans):
         for span in spans:
             self.work.add(span, tree(span, self.call.name), self.processor)
-            self.work.merge(merge)
+            self.merge()
             self.work.save()
         return self
 
     def finish_the_rest(self):
         count = self.call.count
-        self.work.merge(merge)
+        self.merge()
         while gaps := ranges.subtract([(0, count)], self.work.done):
-            self.finish(next_stage(gaps[0], range(count + 1), count, 1))
-        assert self.work.result() == [tree((0, count), self.call.name)]
+            self.finish(first_span(*gaps[0], count, count))
+        assert self.work.result() == tree((0, count), self.call.name)
         self.die()
 
     def die(self):
@@ -227,7 +231,7 @@ def test_one_value_is_not_taken_for_another(tmp_path):
 
 @pytest.mark.parametrize("seed", range(40))
 def test_seeded_histories_of_kills_and_restarts(tmp_path, monkeypatch, seed):
-    """Two jobs share a folder and a disk that is sometimes full. Stages end in any order, and the items grow."""
+    """Two jobs share a folder and a disk that is sometimes full. Sections end in any order, and the items grow."""
     dice, counts, reported = random.Random(seed), {"a": 70, "b": 200}, {"a": [], "b": []}
     real_rename = os.rename
 
@@ -249,7 +253,8 @@ def test_seeded_histories_of_kills_and_restarts(tmp_path, monkeypatch, seed):
         with contextlib.suppress(KeyboardInterrupt):
             while (unbegun or running) and dice.random() > 0.1:
                 if unbegun and (not running or dice.random() < 0.5):
-                    running.append(next_stage(unbegun[0], range(count + 1), dice.randrange(40), dice.randrange(1, 20)))
+                    most = max(dice.randrange(40), floor_power_of_two(dice.randrange(1, 20)), 8)
+                    running.append(first_span(*unbegun[0], count, most))
                     unbegun = ranges.subtract(unbegun, running[-1:])
                 elif not driver.finish(running.pop(dice.randrange(len(running)))).work.failure:
                     reported[name] = list(driver.work._parts)
@@ -372,9 +377,9 @@ def test_a_reader_is_not_misled_by_the_writers_removals(tmp_path, monkeypatch):
     driver, real_load = Driver(tmp_path).finish((0, 8)), work_module.Entry.load
     spans = [[(8, 16), (16, 32), (32, 64)]]
 
-    def load_late(entry, name):
+    def load_late(entry, *file):
         driver.finish(*(spans.pop() if spans else ()))
-        return real_load(entry, name)
+        return real_load(entry, *file)
 
     monkeypatch.setattr(work_module.Entry, "load", load_late)
     with warnings.catch_warnings(action="error"):
@@ -597,11 +602,3 @@ def test_a_run_whose_values_are_wrong_takes_back_only_its_own(tmp_path):
     driver.finish((8, 16), (16, 32), (32, 64)).work.withdraw()
     driver.die()
     assert Driver(tmp_path).resumed == [(0, 8)]
-
-
-def test_a_stage_is_a_span_of_about_the_cost_and_fills_the_workers():
-    sums = np.append(0, np.repeat([1.0, 10.0], 512).cumsum())
-    assert next_stage((0, 1024), sums, 300, 4) == (0, 256)
-    assert next_stage((512, 1024), sums, 300, 4) == (512, 528)
-    assert next_stage((512, 1024), sums, 300, 50) == (512, 544)
-    assert next_stage((8, 1024), sums, 300, 50) == (8, 16)

@@ -1,4 +1,4 @@
-"""A stage judges stuck items and sick nodes by what its whole call knows."""
+"""A section judges stuck items and sick nodes by what its whole call knows."""
 
 import contextlib
 import operator
@@ -21,7 +21,7 @@ def spin():
 @pytest.mark.parametrize(
     ("hang", "allowance", "stuck", "count"),
     [(lambda: time.sleep(3600), "IDLE_STALL_S", 16, 17), (spin, "BUSY_STALL_S", 15, 16)],
-    ids=["idle and alone in its stage", "busy in a stage of 8"],
+    ids=["idle and alone in its section", "busy in a section of 8"],
 )
 def test_a_stuck_item_is_stopped_as_in_a_plain_job(cluster, tmp_path, monkeypatch, hang, allowance, stuck, count):
     def fn(item):
@@ -48,7 +48,7 @@ def sound_and_sick(monkeypatch):
             yield cluster, sound
 
 
-def test_a_node_on_which_items_hang_is_left_out_of_later_stages(sound_and_sick, tmp_path, monkeypatch):
+def test_a_node_on_which_items_hang_is_left_out_of_later_sections(sound_and_sick, tmp_path, monkeypatch):
     def fn(item):
         if "IS_SICK" in os.environ.copy():
             (tmp_path / f"hung {item}").touch()
@@ -92,7 +92,7 @@ def test_a_node_whose_fault_has_passed_is_asked_before_an_item_is_replaced(sound
 
 
 @pytest.mark.parametrize("first_missed", [8, 16])
-def test_an_outage_that_meets_a_new_stage_is_waited_out(tmp_path, first_missed):
+def test_an_outage_that_meets_a_new_section_is_waited_out(tmp_path, first_missed):
     def fn(item):
         if item == first_missed and not began.exists():
             began.touch()

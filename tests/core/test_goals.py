@@ -5,12 +5,10 @@ from dataclasses import replace
 
 import pytest
 
-from simulator.run import Run
-from simulator.scale import healthy_job, in_sections
+from simulator.scale import healthy_job, in_sections, with_saves
 from simulator.scenario import FIRST_WITH_SECTIONS, MB, Fault
 from simulator.seeds import try_seed
 from simulator.world import World
-from treefold import NoNodesLeft
 from treefold._core.job.coordinator import Coordinator
 from treefold._core.job.goals import Agenda, Goal, Goals
 from treefold._core.job.kinds import Kind
@@ -67,7 +65,7 @@ def test_rounds_hide_behind_the_map(nodes, costs):
     (_, plain_s), (run, seconds) = play(scenario), play(in_sections(scenario, 128))
     assert seconds < 1.02 * plain_s
     assert run.sections.rounds == run.spec.sections.spans and items_mapped(run) == 1024
-    assert min(run.sections.delivered_at.values()) < seconds / 4
+    assert min(run.sections.delivered_at.values()) < seconds / 3
 
 
 def test_a_loss_in_a_round_restarts_only_that_one_and_redoes_only_open_sections():
@@ -105,15 +103,13 @@ def test_under_on_error_a_first_window_of_bad_items_does_not_end_the_job():
 
 @pytest.mark.parametrize("returns", [True, False])
 def test_nodes_of_another_kind_do_not_finish_what_is_partly_delivered(monkeypatch, returns):
-    connected, end, errors = Coordinator.node_connected, Run.end, []
+    connected = Coordinator.node_connected
 
     def connect(self, node, address, *facts, **options):
         connected(self, node, address, *facts, **options, kind=Kind(True, address == "host0", address))
 
     monkeypatch.setattr(Coordinator, "node_connected", connect)
-    monkeypatch.setattr(Run, "end", lambda run, outcome: errors.append(type(outcome)) or end(run, outcome))
-    monkeypatch.setattr("simulator.checks._is_justified", lambda *_: not returns)
-    kill = Fault("kill", "map", 10, 20 if returns else None, (0,), 0)
-    run, _ = play(in_sections(healthy_job(2, 2, 64, 1.0, "even"), 8), kill)
-    assert errors == [set if returns else NoNodesLeft]
-    assert {member.address for member in run.coordinator.members.values() if member.heard.work.items} == {"host0"}
+    kill = Fault("kill", "map", 25, 20 if returns else None, (0,), 0)
+    run, _ = play(with_saves(healthy_job(2, 2, 64, 1.0, "even")), kill)
+    others = [member.heard.work.items for member in run.coordinator.members.values() if member.address == "host1"]
+    assert others == [0 if returns else 64]

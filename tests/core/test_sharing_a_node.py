@@ -9,7 +9,7 @@ from simulator.scenario import MB, Fault, JobSpec, NodeSpec, Scenario
 from simulator.world import World
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
 from treefold._core.form import Form
-from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan, Stage
+from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan
 from treefold._core.node.commands import EndWorker, Log, PauseWorker, SendStatus, Spill, StartTask
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.timings import ABSENCE_S, NO_NODES_S, RECONNECT_S
@@ -420,16 +420,15 @@ def test_two_callers_that_are_back_do_not_wait_for_each_other():
     assert world.clock.now < 60
 
 
-def test_an_ended_stages_inputs_count_while_a_worker_keeps_them_through_another_jobs_item():
+def test_an_ended_jobs_inputs_count_while_a_worker_keeps_them_through_another_jobs_item():
     node = Node(1, memory=10 * GB)
-    scheduler, kept = node.scheduler, {"stage"}
+    scheduler, kept = node.scheduler, {"first"}
     scheduler.workers.has_loaded = lambda _, job: job in kept
-    node.submit("stage", "user", model_bytes=7 * GB, count=1, stage=Stage("call", (0, 1)))
+    node.submit("first", "user", model_bytes=7 * GB, count=1)
     node.settle(waves=1)
-    scheduler.heard("user", End("stage"), node.now)
+    scheduler.heard("user", End("first"), node.now)
     node.submit("long", "user", count=1)
     node.decide()
-    scheduler.heard("user", Ping(["long"]), node.now)  # the call has ended
     node.submit("second", "user", model_bytes=7 * GB)
     assert node.admitted() == {"long"}
     kept.clear()

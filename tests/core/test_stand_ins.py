@@ -3,12 +3,11 @@
 import msgspec
 import pytest
 
-from simulator.scale import healthy_job
+from simulator.scale import healthy_job, with_saves
 from simulator.scenario import Fault
 from simulator.values import reference
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
-from treefold._core.job.coordinator import Coordinator
 from treefold._core.stand_ins import StandIns, StandInTable, in_a_row
 
 
@@ -140,31 +139,25 @@ def test_no_outage_of_any_length_earns_a_verdict(nodes, on_error):
         assert world.ended["job0"].bad_items == set()
 
 
-def test_a_node_that_an_earlier_stage_set_aside_is_asked_before_a_stand_in(monkeypatch):
-    compute, connected = Workers._compute, Coordinator.node_connected
+def test_a_node_that_an_earlier_section_set_aside_is_asked_before_a_stand_in(monkeypatch):
+    compute = Workers._compute
 
     def lack_a_file(workers, worker, spec, operands):
         node, task = workers._node, worker.task
         if (
             task.kind == "map"
-            and task.span[0] <= 5 < task.span[1]
+            and task.span[0] <= 50 < task.span[1]
             and node.machine.address == "host0"
             and not task.replaced
         ):
-            worker.item = 5
+            worker.item = 50
             node.after(0.01, workers._raised, worker, b"an OSError")
         else:
             compute(workers, worker, spec, operands)
 
-    def set_aside_host1(coordinator, node, address, *arguments, **options):
-        if address == "host1":
-            coordinator._history.set_aside[node] = float("inf"), "a mount was away"
-        connected(coordinator, node, address, *arguments, **options)
-
     monkeypatch.setattr(Workers, "_compute", lack_a_file)
-    monkeypatch.setattr(Coordinator, "node_connected", set_aside_host1)
-    earlier = Fault("raise_always", "start", 0.0, 0.001, (1,), 0)
-    world, _ = play(healthy_job(2, 1, 16, 0.1, "even"), earlier, on_error={}, partial_bytes=8)
+    earlier = Fault("raise_always", "start", 0.0, 2.0, (1,), 0)
+    world, _ = play(with_saves(healthy_job(2, 1, 64, 0.1, "even")), earlier, on_error={}, partial_bytes=8)
     assert world.ended["job0"].bad_items == set()
 
 

@@ -157,7 +157,7 @@ def test_the_last_node_of_a_checkpointed_call_waits_for_an_heir(site, is_cancell
         session = cluster._session
         job = site.submit(cluster, "numbers", checkpoint=site.folder / "saved")
         site.open(range(6))
-        wait_until(lambda: len(site.begun("numbers")) >= 8)  # The running items are the last of the first stage.
+        wait_until(lambda: len(site.begun("numbers")) >= 8)  # The running items are the last of the first section.
         pinged_at = session._pinged_at
         wait_until(lambda: session._pinged_at > pinged_at)
         with site.drain(first) as drain:

@@ -1,7 +1,9 @@
 """A job that reduces in sections gives the tree's bits, and a node's death costs nothing that has been delivered."""
 
+import decimal
 import functools
 import operator
+import time
 
 import numpy as np
 import pytest
@@ -10,9 +12,10 @@ import treefold
 from tests.nodes.test_leaving import COUNT, KINDS, check_result, site, wait_until  # noqa: F401
 from treefold._core.job.goals import Agenda, Goal
 from treefold._core.job.policy import Policy
+from treefold._core.job.sections import Cadence
 from treefold._core.tree import cover
 from treefold._driver.collector import Collector
-from treefold._driver.run import Run
+from treefold._driver.receiver import Receiver
 
 GOALS = [Goal(span) for span in cover(0, COUNT, COUNT, 8)]
 
@@ -64,7 +67,9 @@ def test_nodes_are_killed_in_a_sections_map_and_in_its_round(site, use_agenda, m
             statuses = {member.address: member.heard.status for member in list(run.coordinator.members.values())}
             return {address: status.done[0][0] for address, status in statuses.items() if status and status.done}
 
-        wait_until(lambda: len(run.sections) == 2 and min(held().values(), default=0) >= 16)  # the nodes have let go
+        wait_until(
+            lambda: run.coordinator.sections_delivered == 2 and min(held().values(), default=0) >= 16
+        )  # the nodes have let go
         assert max(site.begun(kind)) < 24
         before, earlier_rounds = site.begun(kind), len(rounds)
         kill(next(iter(held())))
@@ -77,24 +82,51 @@ def test_nodes_are_killed_in_a_sections_map_and_in_its_round(site, use_agenda, m
 
 @pytest.mark.parametrize("most", [1, 4, 32])
 @pytest.mark.parametrize("kind", KINDS)
-def test_sections_of_any_length_give_the_same_bits(cluster, use_agenda, kind, most):
+def test_sections_of_any_length_give_the_same_bits(cluster, use_agenda, monkeypatch, kind, most):
     use_agenda(goals := [Goal(span) for span in cover(0, 43, 43, most)])
+    taken, take = [], Receiver.take
+    monkeypatch.setattr(
+        Receiver, "take", lambda receiver, span, *rest: taken.append(span) or take(receiver, span, *rest)
+    )
     total = cluster.map_reduce(*KINDS[kind], range(43), timeout=90)
     np.testing.assert_equal(total, treefold.serial_map_reduce(*KINDS[kind], range(43)))
-    assert cluster.last_report.rounds >= len(goals)
+    assert sorted(taken) == [goal.span for goal in goals]
 
 
-def test_a_resumed_job_maps_only_what_is_left(cluster, use_agenda, monkeypatch):
-    use_agenda([GOALS[0], GOALS[2]])
-    run = run_of(cluster, job := cluster.submit(*KINDS["dense"], range(COUNT)))
-    wait_until(lambda: len(run.sections) == 2)
-    saved, begin = dict(run.sections), Run.__init__
-    job.cancel()
+def test_sections_are_merged_under_what_setup_has_set(cluster, use_agenda):
+    def set_precision():
+        decimal.getcontext().prec = 6
 
-    monkeypatch.setattr(Run, "__init__", lambda run, *a, **k: begin(run, *a, **k) or run.sections.update(saved))
-    use_agenda([goal for goal in GOALS if goal.span not in saved], [*saved])
-    check_result(job := cluster.submit(*KINDS["dense"], range(COUNT), timeout=90), "dense")
-    assert sum(node.items_mapped for node in job.report.nodes) == COUNT - 16
+    use_agenda(GOALS)
+    call, options = (
+        (lambda i: decimal.Decimal(i) / 7, operator.add, range(COUNT)),
+        {"setup": set_precision, "check_op": False},
+    )
+    total = cluster.map_reduce(*call, **options)
+    with decimal.localcontext():
+        assert str(total) == str(treefold.serial_map_reduce(*call, **options))
+
+
+def test_the_callers_own_objects_come_back_from_a_merge_on_a_worker(cluster, use_agenda):
+    class Shot:
+        def __init__(self, rms):
+            self.rms = rms
+
+    use_agenda(GOALS)
+    shots = [Shot(item % 29) for item in range(COUNT)]
+    assert cluster.map_reduce(lambda shot: shot, lambda a, b: a if a.rms >= b.rms else b, shots) is shots[28]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_running_job_can_be_given_a_cadence(cluster, monkeypatch, kind):
+    (fn, op), items = KINDS[kind], [item % COUNT for item in range(200)]
+    monkeypatch.setattr("treefold._core.job.sections.OVERDUE_S", 0.0)
+    monkeypatch.setattr("treefold._core.job.sections.LOOK_S", 0.0)
+    run = run_of(cluster, job := cluster.submit(lambda item: time.sleep(0.05) or fn(item), op, items))
+    wait_until(lambda: not run.coordinator.goals.undealt)
+    run.coordinator.sections.cadence = Cadence(0.0)
+    np.testing.assert_equal(job.result(), treefold.serial_map_reduce(fn, op, items))
+    assert run.coordinator.sections_delivered > 1 and sum(node.items_mapped for node in job.report.nodes) == 200
 
 
 @pytest.mark.parametrize("most", [1, 2, 16])

@@ -31,9 +31,9 @@ def test_nodes_are_totalled_and_a_job_is_one_row():
     ]
 
 
-def test_the_stages_of_a_call_are_one_row():
-    stages = [share(100, 4, "ready", items_before=2000), share(10, 0, "ready", items_before=2200, items_waiting=5)]
-    assert format_status([node("n1:1", *stages)]).endswith("2,110 of 5,000  4        running on 1 node")
+def test_resumed_items_count_once():
+    nodes = [node(f"n{done}:1", share(done, 2, "ready", items_before=2000)) for done in (100, 10)]
+    assert format_status(nodes).endswith("2,110 of 5,000  4        running on 2 nodes")
 
 
 def test_a_terminal_is_sent_no_control_characters():

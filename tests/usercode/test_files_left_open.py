@@ -32,7 +32,8 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
-from treefold._driver import stages
+from treefold._core.job.sections import SAVES
+from treefold._driver.receiver import Receiver
 from treefold._launch.local import LocalNodes
 from treefold._supervision.protocol import CLOSE_FILES
 
@@ -260,20 +261,22 @@ def test_another_callers_short_jobs_keep_no_checkpointed_calls_file_open(tmp_pat
 
 @pytest.mark.parametrize("is_submitted", [False, True])
 @pytest.mark.parametrize("gap", ["another job", "a paused caller"])
-def test_no_file_is_opened_again_between_two_stages(warm, tmp_path, folder, monkeypatch, gap, is_submitted):
+def test_no_file_is_opened_again_between_two_sections(warm, tmp_path, folder, monkeypatch, gap, is_submitted):
     @functools.cache
     def own_rows():
         return open(folder / str(os.getpid()), "w")
 
-    def begin(self, real=stages.Stages._begin):
+    def take(*arguments, real=Receiver.take):
         begun.append(True)
-        if gap == "a paused caller" and len(begun) == 2:
+        if gap == "a paused caller" and len(begun) == 1:
             time.sleep(2.5)
-        real(self)
+        real(*arguments)
 
     begun, call = [], (lambda item: own_rows().write(f"{item}\n") and item, operator.add, range(100))
-    monkeypatch.setattr(stages, "_is_running_out", lambda _: False)  # so each stage ends before the next begins
-    monkeypatch.setattr(stages.Stages, "_begin", begin)
+    monkeypatch.setattr(
+        "treefold._driver.cluster.SAVES", SAVES._replace(most_open=1)
+    )  # so each ends before the next begins
+    monkeypatch.setattr(Receiver, "take", take)
     with contextlib.ExitStack() as stack:
         if gap == "another job":
             stack.callback(warm.submit(time.sleep, max, [600]).cancel)

@@ -1,6 +1,5 @@
 """Turns the root's bytes into the call's result, and a worker's exception into the caller's."""
 
-import functools
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NoReturn
@@ -10,7 +9,6 @@ from treefold._call.findings import holds_a_generator
 from treefold._call.globals_at_submit import GlobalsAtSubmit
 from treefold._call.inputs import PackedInputs
 from treefold._call.last_step import LastStep
-from treefold._call.sections import merge_sections
 from treefold._core.tree import Span
 from treefold._errors import JobError, WorkerCrashed
 from treefold._ops import joins
@@ -56,10 +54,10 @@ class Delivery:
         return dict(sorted(self._bad_items.copy().items()))
 
     def note_bad_items(self, span: Span, errors: dict[int, str]) -> None:
-        """Those in the value of `span` that counts, by their indexes from its start. It may replace an earlier one."""
+        """Those in the value of `span` that counts. It may replace an earlier one."""
         for item in [item for item in self._bad_items.copy() if span[0] <= item < span[1]]:
             del self._bad_items[item]
-        self._bad_items.update({span[0] + item: error for item, error in errors.items()})
+        self._bad_items.update(errors)
 
     def reraise(self, data: bytes, node: str) -> NoReturn:
         raise rebuild(data, node, self._inputs.originals())
@@ -73,11 +71,6 @@ class Delivery:
         """A large value keeps using the memory of `root` if that is writable, since a copy might not fit beside it."""
         with copying_arrays(len(root)):
             return joins.load([copy_memory(root) if root.readonly else root], span, self._inputs.originals(), op)
-
-    def load_sections(self, sections: dict[Span, memoryview], op: Op) -> Any:
-        """Likewise for values that tile the items."""
-        folder = Folder(self._inputs.fn, self.frozen_op(), self.initial, check_op=self._inputs.manifest.check_op)
-        return merge_sections(sections, folder, functools.partial(self.load, op=op))
 
     def finish(self, load: Callable[[Op], Any], bad_items: dict[int, str]) -> Any:
         """`load` takes `op`, and gives the root's value."""

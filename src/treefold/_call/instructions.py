@@ -11,7 +11,7 @@ _FACT = "instructions "
 
 
 class LateInstructions:
-    """They hold for all of a call's stages, and for a run that resumes it."""
+    """They hold for the whole job, and for a run that resumes it."""
 
     def __init__(self, foreseen: frozenset[str]) -> None:
         self._foreseen = foreseen

@@ -4,7 +4,6 @@ import functools
 import reprlib
 import threading
 import time
-from collections import ChainMap
 from typing import Any
 
 from treefold._call.findings import SharedContainers
@@ -28,8 +27,8 @@ class ItemAnswers:
         """`lock` guards the shipment."""
         self._inputs, self._lock = inputs, lock
         self._shared: SharedContainers | None = None
-        self.verdicts = ChainMap[int, Verdict]()
-        """Each of the call's jobs adds its own."""
+        self.verdicts = dict[int, Verdict]()
+        """The job's own table, once it runs."""
         self.expected: dict[int, tuple[str, str]] = {}
         """For `verify=`: the digest and the look of the values that the caller has mapped, by index."""
 

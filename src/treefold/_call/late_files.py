@@ -17,7 +17,7 @@ class LateFiles:
         return frozenset(pickle.loads(self._first_bundle))
 
     def numbers_for(self, bundle: bytes) -> list[int]:
-        """The bundles that have those files. So every node and stage gets one text of a module that is being edited."""
+        """The bundles that have those files. So every node gets one text of a module that is being edited."""
         files: dict[str, Any] = pickle.loads(bundle) if bundle != self._first_bundle else {}
         files = {name: file for name, file in files.items() if name not in self.first_names}
         if new := {name: file for name, file in files.items() if name not in self._numbers}:

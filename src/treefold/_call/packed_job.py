@@ -15,6 +15,8 @@ from treefold._call.inputs import PackedInputs
 from treefold._call.instructions import LateInstructions
 from treefold._call.iterators import as_sequence
 from treefold._call.late_globals import LateGlobals
+from treefold._call.sections import SectionValues
+from treefold._core.messages import Evidence
 from treefold._core.tree import Span
 from treefold._libraries.arithmetic import dispatch, for_a_job, processor
 from treefold._ops.serial import check_arguments
@@ -74,6 +76,8 @@ class PackedJob:
         )
         self.answers = Answers(inputs, late)
         self.delivery = Delivery(inputs, options["initial"], items)
+        self.sections = SectionValues(inputs, self.delivery)
+        self.evidence: Evidence = "none"
 
         self.count, self.buffer_sizes = len(sequence), [len(buffer) for buffer in inputs.buffers]
         self.blocks = cut_into_blocks(inputs.buffers)
@@ -156,14 +160,14 @@ class PackedJob:
         self.moment.enter()
         apply_in_thread(self.inputs.manifest.settings)
 
+    def forget_values(self, span: Span) -> None:
+        """These items are mapped again, so what was known of their values is not true of the result."""
+        self.sections.forget(span)
+        self.delivery.note_bad_items(span, {})
+
     def deliver(self, root: memoryview) -> Any:
-        return self._deliver(functools.partial(self.delivery.load, root, (0, self.count)))
-
-    def deliver_sections(self, sections: dict[Span, memoryview]) -> Any:
-        return self._deliver(functools.partial(self.delivery.load_sections, sections))
-
-    def _deliver(self, load: Callable[[Op], Any]) -> Any:
         """What the job's future gets. A caller that waits takes the last step itself, under its thread's settings."""
+        load = functools.partial(self.delivery.load, root, (0, self.count))
         if not self.is_submitted:
             return functools.partial(self.finish, load)
         self.take_callers_settings()

@@ -85,7 +85,7 @@ class DataFiles:
         self.news: queue.SimpleQueue[tuple[list[Use], int | None]] = queue.SimpleQueue()
         """What workers have used, with the item if its attempt failed. Any thread may add to it."""
         self._of_failures = defaultdict[int, list[Use]](list)
-        self._of_stages: queue.SimpleQueue[tuple[Span, list[Use]]] = queue.SimpleQueue()
+        self._of_tasks: queue.SimpleQueue[tuple[Span, list[Use]]] = queue.SimpleQueue()
         self._known = {Use("read", working_folder, FOLDER)}  # Every worker looks for it, and few jobs need it.
         self._sealed: list[FileList] = []
         self._open = _empty()
@@ -98,15 +98,15 @@ class DataFiles:
         if not is_vouched_for:
             flush_maps()
 
-    def note(self, uses: list[Use], stage: Span, failed_item: int | None) -> None:
-        """From any thread. What a stage has made counts once that is saved, since a repeat may rewrite it."""
+    def note(self, uses: list[Use], task: Span, failed_item: int | None) -> None:
+        """From any thread. What a task has made counts once any of it is saved, since a repeat may rewrite it."""
         self.news.put(([use for use in uses if use.how == REWRITTEN or use.state == UPDATED], None))  # It is said once.
         self.skipped_writes.note(uses)
         inputs = [use for use in uses if use.how not in (*OUTPUTS, REWRITTEN)]
         beside = self._callers_copies.uses_beside(use for use in inputs if use not in self._known)
         self.news.put(([*inputs, *beside], failed_item))
         if made := [use for use in uses if use.how in OUTPUTS]:
-            self._of_stages.put((stage, made))
+            self._of_tasks.put((task, made))
 
     def lists(self, bad_items: Container[int], sources: Container[str], done: Iterable[Span] = ()) -> list[FileList]:
         """All so far. Only the last may differ the next time. The job's facts cover the Python files in `sources`."""
@@ -117,11 +117,11 @@ class DataFiles:
         for item in [item for item in self._of_failures if item in bad_items]:
             uses += self._of_failures.pop(item)
         saved = ranges.union(done)
-        for stage, made in [self._of_stages.get() for _ in range(self._of_stages.qsize())]:
-            if ranges.contains(saved, stage):
+        for task, made in [self._of_tasks.get() for _ in range(self._of_tasks.qsize())]:
+            if ranges.touching(saved, task):
                 uses += made
             else:
-                self._of_stages.put((stage, made))
+                self._of_tasks.put((task, made))
         needed = (use for use in uses if not (use.how == "source" and use.name in sources))
         self._want(self._add(use._replace(how="read") if use.how == "source" else use for use in needed))
         self._add(each._replace(state=f"{each.state}\0{content}") for each, content in self._contents.news())

@@ -334,7 +334,10 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
                 return _object(kind, state, *recipes) if kind else stand_in(**state)
         raise ValueError(f"it holds the unknown form {[*itertools.islice(form, 1)]}")
 
-    return build(tree)
+    try:
+        return build(tree)
+    finally:  # The functions above are a cycle, which would keep the value's memory until the collector runs.
+        stored, arrays = [], memoryview(b"")
 
 
 class _Key(types.SimpleNamespace):

@@ -129,18 +129,26 @@ def failure(path: Path, error: OSError | MemoryError) -> Damaged:
 def load(path: Path, folder: int | None = None) -> Loaded:
     try:
         with reader(path, folder) as file:
-            check_version(first := file.readline(2 * len(FIRST_LINE)), path)
-            checksum, status = file.read(_CHECKSUM_BYTES), os.fstat(file.fileno())
-            if first not in (FIRST_LINE, _first_line(VALUES_VERSION)) or not re.fullmatch(rb"[0-9a-f]+\n", checksum):
-                raise Damaged(f"{path} is damaged")
-            if status.st_size > _LARGEST_INDEX_BYTES and path.suffix == ".index":
-                raise MemoryError
-            text = file.readline()
-            room = np.empty((rest := max(status.st_size - file.tell(), 0)) + 2 * ALIGNMENT, np.uint8)
-            # The arrays are aligned in the file, and so must be in memory.
-            start, padding = (file.tell() - room.ctypes.data) % ALIGNMENT, -file.tell() % ALIGNMENT
-            body = room[start : start + rest].data
-            body = body[: file.readinto(body)]
+            return read(file, path)
+    except OSError as error:
+        raise failure(path, error) from None
+
+
+def read(file: io.BufferedReader, path: Path) -> Loaded:
+    try:
+        file.seek(0)
+        check_version(first := file.readline(2 * len(FIRST_LINE)), path)
+        checksum, status = file.read(_CHECKSUM_BYTES), os.fstat(file.fileno())
+        if first not in (FIRST_LINE, _first_line(VALUES_VERSION)) or not re.fullmatch(rb"[0-9a-f]+\n", checksum):
+            raise Damaged(f"{path} is damaged")
+        if status.st_size > _LARGEST_INDEX_BYTES and path.suffix == ".index":
+            raise MemoryError
+        text = file.readline()
+        room = np.empty((rest := max(status.st_size - file.tell(), 0)) + 2 * ALIGNMENT, np.uint8)
+        # The arrays are aligned in the file, and so must be in memory.
+        start, padding = (file.tell() - room.ctypes.data) % ALIGNMENT, -file.tell() % ALIGNMENT
+        body = room[start : start + rest].data
+        body = body[: file.readinto(body)]
     except (OSError, MemoryError) as error:
         raise failure(path, error) from None
     actual = blake3(text, max_threads=blake3.AUTO if rest > 1 << 24 else 1).update(body).hexdigest()

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import io
 import os
 import re
 import secrets
@@ -114,12 +115,17 @@ class Entry:
         except OSError as error:
             damage.append(files.failure(self.path, error))
 
-    def load(self, name: str) -> files.Loaded:
-        """One of the files that an index names."""
+    def open(self, name: str) -> io.BufferedReader:
+        with self._opened() as folder:
+            return files.reader(self.path / name, folder)
+
+    def load(self, name: str, file: io.BufferedReader | None = None) -> files.Loaded:
+        """One of the files that an index names, which may be open already."""
+        if not (named := _NAMED.fullmatch(name)):
+            raise Damaged(f"{self.path / name} is not the file that was saved")
         try:
-            with self._opened() as folder:
-                named = _NAMED.fullmatch(name)
-                if not named or not (loaded := files.load(self.path / name, folder)).checksum.startswith(named[1]):
+            with contextlib.nullcontext(file) if file else self.open(name) as source:
+                if not (loaded := files.read(source, self.path / name)).checksum.startswith(named[1]):
                     raise Damaged(f"{self.path / name} is not the file that was saved")
         except OSError as error:
             raise files.failure(self.path / name, error) from None
@@ -128,11 +134,14 @@ class Entry:
         self._sound.add(name)
         return loaded
 
-    def value(self, part: Part, find_class: FindClass, *, stand_ins: bool) -> Any:
-        loaded = self.load(part.file)
+    def value(
+        self, part: Part, find_class: FindClass, *, stand_ins: bool, file: io.BufferedReader | None = None
+    ) -> Any:
+        """With `file`, this process has had the value before, and the checksum in its name shows it to be the same."""
+        loaded = self.load(part.file, file)
         try:
             # To make an object of a class is to choose code that will run, if only its `__del__`.
-            find_class = find_class if loaded.is_ours else lambda module, name: None
+            find_class = find_class if loaded.is_ours or file else lambda module, name: None
             with copying_arrays(len(loaded.arrays)):
                 return decode(loaded.data, loaded.arrays, find_class, stand_ins=stand_ins)
         except Exception as error:  # Anybody can make a checksum.
@@ -228,6 +237,10 @@ class Entry:
     def has(self, name: str) -> bool:
         with self._opened() as folder:
             return name in self._sound and os.access(name, os.F_OK, dir_fd=folder)
+
+    def distrust(self, name: str) -> None:
+        """If the same value is stored again, it is written again."""
+        self._sound.discard(name)
 
     def write(self, name: str, content: Content) -> None:
         with self._opened() as folder:

@@ -1,5 +1,9 @@
 """The values of a job's finished spans: found in its folder at the start, merged as they come, and saved."""
 
+import contextlib
+import functools
+import io
+import os
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -7,19 +11,20 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
 
+from treefold._call.parts import Parts
 from treefold._checkpoint.data_files import FileList, Obstacle
-from treefold._checkpoint.durable import Encoded
+from treefold._checkpoint.durable import Encoded, FindClass
 from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
 from treefold._checkpoint.folder import CheckpointFolder, Entry, Index, Part
 from treefold._checkpoint.script import script
+from treefold._checkpoint.stored import Stored
 from treefold._core import ranges
-from treefold._core.tree import Span, children, first_span, length, parent
+from treefold._core.tree import Span, first_span
 from treefold._errors import InputChanged
 from treefold._report.words import first_few
 
-Merge = Callable[[dict[Span, Any], Span], list[Any]]
-"""Gives a span's value from those that make it up, in a list, which is empty if it declines. It changes none."""
-
+KEPT_BYTES = 4 << 20
+"""A larger value is kept only on disk, once it is saved."""
 _SELDOM_DIFFER = ("module ", "library ", "variable ", "settings ")
 _MOST_READINGS = 4
 """Of an entry whose writer keeps replacing its saves."""
@@ -38,15 +43,9 @@ class CallHooks(Protocol):
     def obstacle(self, files: list[FileList]) -> Obstacle | None: ...
     def bad_items(self) -> dict[int, str]: ...
     def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path) -> None: ...
-    def forget_values(self) -> None: ...
+    def forget_values(self, span: Span) -> None: ...
     def import_class(self, module: str, name: str) -> type | None: ...
     def encode(self, value: Any) -> Encoded: ...
-
-
-@dataclass
-class _Held:
-    value: Any
-    file: str = ""
 
 
 @dataclass
@@ -86,17 +85,17 @@ class _Match:
         return next(self.entry.indexes([]), None) != self.saves[0]
 
 
-class FinishedWork:
+class FinishedWork(Parts[Stored]):
     def __init__(self, folder: CheckpointFolder, entry: Entry, job: CallHooks, say: Callable[[str], None]) -> None:
         """`entry` is a new one. `say` is for what the user should know."""
+        super().__init__(job.count, Stored)
         self._folder, self._entry, self._job, self._say = folder, entry, job, say
-        self._parts: dict[Span, _Held] = {}
-        self._total: dict[Span, _Held] = {}
-        """The latest value of the items from the first on, which is the one that `read_checkpoint` gives."""
         self._items: dict[Span, str] = {}
         self._files: list[tuple[FileList, str]] = []
         """Each list of the job's files, and where it is stored."""
-        self._repeat, self._is_saved, self._has_entry = 0, True, False
+        self._repeat, self._has_entry = 0, False
+        self._saved_spans: tuple[set[Span], set[Span]] | None = None
+        """Those of the parts and of the total in this entry's last save."""
         self._inherited: Index | None = None
         """The earlier run's save, if this one goes on in its entry."""
         self._earlier_runs: dict[Path, Index | None] = {}
@@ -105,18 +104,17 @@ class FinishedWork:
         self._blocked: list[tuple[Index, Entry, Obstacle]] = []
         """Saves of this job of which no item can be used."""
         self._damage: list[Damaged] = []
-        self.processor = ""
         self.saved: ranges.Ranges = []
         self.failure = ""
         """Why the last save failed, if it did."""
 
     @property
-    def done(self) -> ranges.Ranges:
-        return ranges.union(self._parts)
+    def has_large_values(self) -> bool:
+        return any(held.is_on_disk for held in self._parts.values())
 
-    def result(self) -> list[Any]:
-        """The value of all the items, or nothing yet."""
-        return [held.value for span, held in self._total.items() if span == (0, self._job.count)]
+    @property
+    def _spans(self) -> tuple[set[Span], set[Span]]:
+        return {*self._parts}, {*self._total}
 
     # Resuming
 
@@ -239,7 +237,8 @@ class FinishedWork:
             self._job.adopt(newest.facts, match.files, dict(_among(self.done, newest.bad_items)), entry.path)
             # The next save would remove what cannot be read now.
             is_mine &= match.is_the_same_job and not any(isinstance(each, Unreadable) for each in damage + match.damage)
-            self.processor, self.saved, self._is_saved = newest.processor, self.done, is_mine and not damage
+            self.processor, self.saved = newest.processor, self.done
+            self._saved_spans = self._spans if is_mine and not damage else None
             if is_mine:
                 self._entry.remove()
                 self._entry, self._has_entry, self._inherited = entry, True, self._earlier_runs.get(entry.path, newest)
@@ -253,12 +252,14 @@ class FinishedWork:
         """A part that is damaged is made good from the earlier save, as far as that goes, and else mapped again."""
         damage: list[Damaged] = []
 
-        def load(part: Part) -> dict[Span, _Held]:
+        def load(part: Part) -> dict[Span, Stored]:
             try:
-                return {part.span: _Held(match.entry.value(part, self._job.import_class, stand_ins=False), part.file)}
+                held = Stored(match.entry.value(part, self._job.import_class, stand_ins=False), part.file)
             except Damaged as error:
                 damage.append(error)
-            return {}
+                return {}
+            self._leave_on_disk(match.entry, part.span, held)
+            return {part.span: held}
 
         for part in match.parts():
             if not ranges.intersect(self.done, [part.span]):
@@ -266,6 +267,15 @@ class FinishedWork:
         if (total := match.newest.total) and total.span[0] == 0 and ranges.contains(self.done, total.span):
             self._total = {total.span: self._parts[total.span]} if total.span in self._parts else load(total)
         return damage
+
+    def _leave_on_disk(self, entry: Entry, span: Span, held: Stored) -> None:
+        if held.is_on_disk or span == (0, self._job.count):
+            return
+        with contextlib.suppress(OSError), contextlib.ExitStack() as unless_kept:
+            file = unless_kept.enter_context(entry.open(held.file))
+            if os.fstat(file.fileno()).st_size > KEPT_BYTES:
+                held.leave_in(file, functools.partial(_read_back, entry, Part(span, held.file), self._job.import_class))
+                unless_kept.pop_all()
 
     def pin_inherited(self) -> None:
         """So that `withdraw` can go back to it."""
@@ -278,42 +288,33 @@ class FinishedWork:
         left = self.processor if self._parts else ""
         self._earlier_runs[self._entry.path] = self._inherited
         self.close()
-        self._job.forget_values()
         self._items, self._has_entry, self._inherited, self._damage = {}, False, None, []
-        self.processor, self.saved = processor, []
+        self.processor, self.saved, self._saved_spans = processor, [], None
         alike = [each for each in self._matches({processor}) if each.newest.repeat == self._repeat]
         if not self._take_up_the_best(alike, {processor}) and left:
             self._say(f"starting afresh, since the job has lost its nodes ({left}) and has others now")
 
     def add(self, span: Span, value: Any, processor: str) -> None:
         self._job.encode(value)  # Nothing is merged that could not be saved.
-        assert processor == self.processor or not self._parts
-        self._parts[span], self._items[span] = _Held(value), self._job.digest_of_items(span)
-        self.processor, self._is_saved = processor, False
+        super().add(span, value, processor)
+        self._items[span] = self._job.digest_of_items(span)
 
-    def merge(self, merge: Merge) -> None:
-        """As far as `merge` will. The tree's right edge stays in parts, since a longer job has other spans there."""
-        count = self._job.count
-        while whole := next(filter(None, map(self._full_parent, self._parts)), None):
-            if not (merged := merge({half: self._parts[half].value for half in children(whole)}, whole)):
-                return
-            self._parts = {span: held for span, held in self._parts.items() if span not in children(whole)}
-            self._parts[whole], self._is_saved = _Held(merged[0]), False
-        first = next(iter(self.done), (count, count))
-        if first[0] == 0 and first not in self._total:
-            operands = {span: self._parts[span].value for span in sorted(self._parts) if span[1] <= first[1]}
-            if first in self._parts:
-                self._total, self._is_saved = {first: self._parts[first]}, False
-            elif merged := merge(operands, first):
-                self._total, self._is_saved = {first: _Held(merged[0])}, False
-
-    def _full_parent(self, span: Span) -> Span | None:
-        whole = parent(span, self._job.count)
-        return whole if whole and length(whole).bit_count() == 1 and {*children(whole)} <= self._parts.keys() else None
+    def drop_the_lost(self) -> ranges.Ranges:
+        """After a `LostValue`. It gives the items that have none now."""
+        lost = {span: held for span, held in (self._total | self._parts).items() if held.is_lost}
+        items = ranges.union(lost.keys() & self._parts.keys())
+        for span, held in lost.items():
+            self._entry.distrust(held.file)
+            self._parts.pop(span, None)
+        for span in items:
+            self._job.forget_values(span)
+        self._items = {span: digest for span, digest in self._items.items() if not ranges.touching(items, span)}
+        self._total, self.saved, self._saved_spans = {}, ranges.subtract(self.saved, items), None
+        return items
 
     def save(self) -> None:
         """A failure costs only this save."""
-        if self._is_saved or not self._parts:
+        if self._saved_spans == self._spans or not self._parts:
             return
         try:
             if not self._entry.is_in_place():  # It has been closed, or somebody has removed it or its lock.
@@ -328,15 +329,18 @@ class FinishedWork:
             self._entry.make_room()
             self.failure = getattr(error, "strerror", "") or str(error)
             return
-        self.saved, self.failure, self._is_saved = self.done, "", True
-        if not self._has_entry or self.result():
+        self.saved, self.failure, self._saved_spans = self.done, "", self._spans
+        for span, held in (self._total | self._parts).items():
+            self._leave_on_disk(self._entry, span, held)
+        if not self._has_entry or self.is_complete:
             self._has_entry = True
             self._folder.prune(script.compacted)
 
     def _store(self) -> Index:
-        def stored(span: Span, held: _Held) -> Part:
+        def stored(span: Span, held: Stored) -> Part:
             if not self._entry.has(held.file):
-                encoded = self._job.encode(held.value)
+                encoded = self._job.encode(held.look())
+                held.let_go()
                 held.file = self._entry.store(Content(encoded.tree, encoded.arrays, encoded.version), "value")
             return Part(span, held.file)
 
@@ -388,7 +392,11 @@ class FinishedWork:
         if not self._has_entry:
             self._entry.remove()
         self._entry.release()
-        self._parts, self._total = {}, {}
+        super().close()
+
+
+def _read_back(entry: Entry, part: Part, find_class: FindClass, file: io.BufferedReader) -> Any:
+    return entry.value(part, find_class, stand_ins=False, file=file)
 
 
 def _among(done: ranges.Ranges, bad_items: Iterable[tuple[int, str]]) -> list[tuple[int, str]]:

@@ -35,24 +35,8 @@ class Peer(Struct, frozen=True, array_like=True):
     via_driver: bool = False
 
 
-class Stage(Struct, frozen=True, array_like=True):
-    """Where a job lies in a call with a checkpoint. Only its workers count the items as the call does."""
-
-    call: str
-    span: Span
-    operands: list[Span] = field(default_factory=list)
-    """If it has these, its one item is to merge their values, which the driver holds."""
-    sound_item: int | None = None
-    """One of the call's that has been mapped. If all its own items fail, a probe maps that one as its item -1."""
-    count: int = 0
-    items_before: int = 0
-    """Those two are for `treefold status`: the call's items, and how many of them were in earlier stages."""
-    is_watched: bool = False
-    """Whether its workers record the files that they use."""
-
-    def offset(self, span: Span) -> int:
-        """What to add to the indexes of one of its tasks, to get the call's."""
-        return self.sound_item + 1 if span[0] < 0 and self.sound_item is not None else self.span[0]
+Evidence = Literal["none", "modules", "files"]
+"""What workers tell the driver that they have used, for a checkpoint. Files include modules."""
 
 
 class Admit(Message):
@@ -83,7 +67,7 @@ class Admit(Message):
     """For each worker: a whole number, or a fraction of one."""
     kind: int = 0
     """It is equal for a driver's calls of the same code, whose items are taken to need the same memory."""
-    stage: Stage | None = None
+    evidence: Evidence = "none"
     name: str = ""
     priority: int = 0
     """A node gives a free core, and its memory, to the highest."""
@@ -92,11 +76,8 @@ class Admit(Message):
     """The key of the caller's interpreter. A node that was asked for it, and has it, starts workers in it."""
     caller: str = ""
     """It decides where the job's nodes begin. Workers are kept for each caller, so its calls should return to them."""
-
-    @property
-    def first(self) -> int:
-        """The call's index of this job's item 0."""
-        return self.stage.span[0] if self.stage else 0
+    items_resumed: int = 0
+    """For `treefold status`."""
 
 
 class Names(Message):
@@ -160,6 +141,14 @@ class Bequest(Struct, frozen=True, array_like=True):
     copies: list[Copy]
     notes: list[bytes]
     """As in `Status`. The heir passes them on."""
+
+
+class MergeOrder(Struct, frozen=True, array_like=True):
+    """Fetch these delivered spans' values from the driver, and keep what a worker makes of them for it to pull."""
+
+    serial: int
+    span: Span
+    operands: list[Span]
 
 
 class Probe(Struct, frozen=True, array_like=True):
@@ -247,6 +236,11 @@ class Orders(Message):
     """If not 0, a partial of so many items becomes a piece, and it merges its pieces as it can."""
     surplus: list[Span] = field(default_factory=list)
     """Pieces to drop, since it has longer ones with their items."""
+    merge: MergeOrder | None = None
+    unattended: list[Span] = field(default_factory=list)
+    """While its driver is silent, these items are wanted too, and go last."""
+    heard_clock: float = 0.0
+    """The `clock` of the last status that the driver has seen."""
 
 
 class End(Message):
@@ -256,7 +250,7 @@ class End(Message):
 
 
 class Ping(Message):
-    """The driver is alive, and these are all its jobs, and all its calls that run as stages."""
+    """The driver is alive, and these are all its jobs."""
 
     jobs: list[JobId]
     has_other_nodes: bool = True
@@ -453,6 +447,10 @@ class Status(Message):
     doubts: list[Doubt] = field(default_factory=list)
     """Their items are among `mapping`."""
     opinions: dict[int, Opinion] = field(default_factory=dict)
+    merged: int = 0
+    """The serial of the `MergeOrder` whose value it has."""
+    unattended: list[Span] = field(default_factory=list)
+    """The items that it takes for wanted, beyond its orders, until the driver has seen this."""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

@@ -37,6 +37,8 @@ LAPSE_S = 1.0
 """A longer gap in a node's reports is noted."""
 PATIENCE_S = 1.5
 """How long a node or a transfer may be silent. It doubles after a false alarm."""
+UNATTENDED_S = 2.5 * PING_S
+"""A node that runs out of a section's items goes on with far later ones, if its driver has been silent for so long."""
 ABSENCE_S = 10.0
 """After so long a silence, verdicts no longer wait for a node, nor nodes for a driver."""
 MOST_PATIENCE_S = 30.0

@@ -23,10 +23,6 @@ def length(span: Span) -> int:
     return span[1] - span[0]
 
 
-def shifted(span: Span, items: int) -> Span:
-    return span[0] + items, span[1] + items
-
-
 def children(span: Span) -> tuple[Span, Span]:
     start, stop = span
     middle = start + floor_power_of_two(stop - start - 1)

@@ -87,7 +87,9 @@ class _SaveFirst:
 def _save(number: int) -> None:
     name, deadline = signal.Signals(number).name, time.monotonic() + SAVE_S[number]
     script.was_warned = True
-    saves = {each: each.save_now() for each, pid in list(_sessions.items()) if pid == os.getpid() and each.savers}
+    saves = {
+        each: each.save_now() for each, pid in list(_sessions.items()) if pid == os.getpid() and each.saving_runs()
+    }
     for session, saved in saves.items():
         # At the time limit Slurm's SIGTERM reaches srun too, which kills the nodes.
         while session.links.by_node and time.monotonic() < deadline and wait([saved], POLL_S).not_done:

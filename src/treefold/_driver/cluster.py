@@ -18,12 +18,11 @@ from .._call.late_globals import LateGlobals
 from .._call.packed_job import PackedJob
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import CheckpointFolder
-from .._core.blocks import digest
 from .._core.job.coordinator import ASSUMED_LINK_RATE, NEW_NODES, Coordinator
 from .._core.job.costs import ItemTimes
-from .._core.job.history import History
 from .._core.job.policy import Policy
 from .._core.job.refusals import refusal
+from .._core.job.sections import SAVES
 from .._core.messages import Admit, Names
 from .._core.timings import SEEDS_REFUSE_S
 from .._errors import NotSerializable
@@ -54,11 +53,10 @@ from .loop import CLOSED, LoopThread
 from .naming import name_blocks
 from .preflight import Preflight
 from .printing import BRIEF_S, IMPATIENT
-from .reporting import Tally, empty_report
+from .reporting import empty_report
 from .run import Run
 from .saver import Saver
 from .session import Session
-from .stages import Stages
 from .updates import Updates
 
 Item = TypeVar("Item")
@@ -360,9 +358,10 @@ class Cluster:
         gone = self._session.links.lately_gone()
         admit = admit_for(need.id, packed, given, links, extent, link_rate, [node for node, _ in gone])
         away_since = {node.address: at for node, at in gone if not refusal(admit, [(node.memory, node.gpus)])}
-        policy = dataclasses.replace(policy, history=History(away_since=away_since))
+        policy = dataclasses.replace(policy, away_since=away_since)
         admit.environment += b":%d" % self._session.builds.upgrades
         admit.user, admit.caller = self._session.links.user, self._session.links.driver
+        admit.evidence = packed.evidence
         admit.kind = hash(kind_of_call(fn, None, 0))
         admit.name, admit.priority, need.items = need.name, need.priority, packed.count
         job.id, job.name = admit.job, admit.name
@@ -377,6 +376,7 @@ class Cluster:
         call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
         heads.add(job, need)
         self._session.witnesses.add(job, need, tally.called_at)
+        saver = None
         if folder and isinstance(packed, CheckpointedJob):
             with (
                 progress_sink(given["progress"], job.name)
@@ -388,9 +388,9 @@ class Cluster:
                 saver = Saver.resuming(folder, packed, {processor for processor, _ in packed.instructions.nodes})
                 call.unless_launched = saver.work.close
             save_before_signals(self._session, job)
-            self._launch_in_stages(call, packed, saver, admit, updates, policy)
-        else:
-            self._launch(job, packed, admit, tally, policy, call=call, updates=updates)
+            policy = dataclasses.replace(policy, agenda=saver.agenda(), cadence=SAVES)
+            admit.items_resumed = tally.items_resumed = saver.items_resumed
+        self._launch(call, packed, admit, policy, updates, saver)
         if is_submitted:
             if updates:
                 show = functools.partial(_show_progress, job, given["progress"], updates)
@@ -399,39 +399,11 @@ class Cluster:
                 job._afterwards += self._report_files.add(job._reporter, call.report_file)
                 call.report_file = None
 
-    def _launch_in_stages(
-        self, call: Call, packed: CheckpointedJob, saver: Saver, admit: Admit, updates: Updates | None, policy: Policy
-    ) -> None:
-        job, session, is_submitted = call.job, self._session, call.is_submitted
-
-        def launch(stage: Job[Any], packed: PackedJob, admit: Admit, tally: Tally, policy: Policy) -> None:
-            self._launch(stage, packed, admit, tally, policy, is_submitted=is_submitted)
-
-        def start() -> None:
-            self._check_open()
-            Stages(job, packed, saver, admit, policy, call.tally, updates, call.deadline, session, launch)
-            call.is_launched = True
-
-        packed.digests = packed.digests or b"".join(self._hashers.map(digest, packed.blocks))
-        job.add_done_callback(self._jobs.discard)
-        self._jobs.add(job)  # from here on, closing cancels it
-        self._loop.call(start)
-
     def _launch(
-        self,
-        job: Job[Any],
-        packed: PackedJob,
-        admit: Admit,
-        tally: Tally,
-        policy: Policy,
-        *,
-        call: Call | None = None,
-        updates: Updates | None = None,
-        is_submitted: bool = False,
+        self, call: Call, packed: PackedJob, admit: Admit, policy: Policy, updates: Updates | None, saver: Saver | None
     ) -> None:
-        """A stage has no `call` of its own."""
         session, loop, jobs, blocks = self._session, self._loop, self._jobs, packed.blocks
-        deadline, is_submitted = (call.deadline, call.is_submitted) if call else (None, is_submitted)
+        job, tally, deadline, is_submitted = call.job, call.tally, call.deadline, call.is_submitted
 
         def make_run() -> Run:
             coordinator = Coordinator(admit, time.monotonic(), policy, deadline=deadline, link_rate=session.link_rate)
@@ -448,11 +420,11 @@ class Cluster:
                 printing=session.printing,
                 on_closed=session.run_closed,
                 news=session.news,
+                saver=saver,
             )
 
         def start() -> None:
-            if call:
-                call.is_launched = True
+            call.is_launched = True
             session.start(job, admit, make_run, deadline, is_submitted)
             if session.is_closed:
                 session.close()

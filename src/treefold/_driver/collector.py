@@ -41,7 +41,7 @@ def check_room_for(result_bytes: int) -> None:
         )
 
 
-def _new_root(nbytes: int) -> memoryview:
+def new_root(nbytes: int) -> memoryview:
     check_room_for(nbytes)
     return zeros_outside_the_heap(nbytes)
 
@@ -122,10 +122,10 @@ class Collector:
         self._root = memoryview(b"")
         part = plan.part
         if not plan.sizes:
-            return self._pull_piece(part, part.inbound[0], _new_root, scope)
-        root = _new_root(plan.form.nbytes)
+            return self._pull_piece(part, part.inbound[0], new_root, scope)
+        root = new_root(plan.form.nbytes)
         places: dict[Span, memoryview] = {}
-        lay_out(root, (0, max(stop for _, stop in plan.sizes)), plan.sizes, places)
+        lay_out(root, plan.goal.span, plan.sizes, places)
 
         def pull(number: int) -> None:
             flow = part.inbound[number]
@@ -170,7 +170,7 @@ class Collector:
             raise Cancelled
         else:
             self._root, self._flags = memoryview(b""), 0  # so that two never take up memory at once
-            self._root = root = _new_root(nbytes)
+            self._root = root = new_root(nbytes)
         with self._lock:
             self._part, self._chunks = part, []
         return root

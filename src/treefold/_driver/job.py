@@ -142,13 +142,16 @@ def describe_error(error: BaseException) -> str:
 
 def fail(job: Job[Any], error: BaseException) -> None:
     """End a job for what went wrong in the driver. From any thread."""
-    if not isinstance(error, JobError):
-        cause = error
-        if isinstance(cause, MemoryError):
-            error = OutOfMemory(f"the calling process ran out of memory. {cause}")
-        else:
-            error = JobError(f"treefold's driver, in the calling process, failed with {cause!r}")
-        error.__cause__ = cause
-
     with contextlib.suppress(InvalidStateError):  # it is over already
-        job.set_exception(error)
+        job.set_exception(as_job_error(error))
+
+
+def as_job_error(cause: BaseException) -> JobError:
+    if isinstance(cause, JobError):
+        return cause
+    if isinstance(cause, MemoryError):
+        error: JobError = OutOfMemory(f"the calling process ran out of memory. {cause}")
+    else:
+        error = JobError(f"treefold's driver, in the calling process, failed with {cause!r}")
+    error.__cause__ = cause
+    return error

@@ -31,13 +31,15 @@ class Tally:
     result_bytes: int = 0
     error: str = ""
     bad_items: dict[int, str] = field(default_factory=dict)
+    items_resumed: int = 0
+    checkpoint_notes: list[str] = field(default_factory=list)
     item_times: ItemTimes = field(default_factory=lambda: ItemTimes(0))
 
 
 def phase(coordinator: Coordinator) -> Phase:
     if coordinator.waiting_for():
         return "waiting"
-    if coordinator.reduction.is_final:
+    if coordinator.reduction.is_final or coordinator.goals.are_met:
         return "reduce"
     return "map" if any(member.heard.may_map for member in coordinator.members.values()) else "broadcast"
 
@@ -47,15 +49,17 @@ def progress(coordinator: Coordinator, tally: Tally, now: float, *, done: bool =
     live = [member for member in members if member.live]
     items_done = count if done or coordinator.reduction.is_final else coordinator.items_done()
     mapping_s = now - min((member.heard.ready_at for member in members if member.heard.ready_at), default=now)
+    mapped = items_done - tally.items_resumed
     return Progress(
         phase="done" if done else phase(coordinator),
         items_done=items_done,
         items=count,
         elapsed_s=now - tally.called_at,
-        remaining_s=mapping_s * (count - items_done) / items_done if items_done else None,
+        remaining_s=mapping_s * (count - items_done) / mapped if mapped > 0 else 0.0 if done else None,
         nodes=len(live),
         nodes_lost=sum(member.outcome == "lost" for member in members),
         waiting_for=coordinator.waiting_for(),
+        items_saved=coordinator.items_saved or 0,
     )
 
 
@@ -74,6 +78,7 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
     partials = Counter(makers.get(span, holder) for span, holder in plan.holders.items())
     if pieces <= 1:
         reason = "one node held the whole result" if pieces else "the job ended before the map did"
+        reason = "the job needed no node" if coordinator.goals.are_met and not pieces else reason
     else:
         reason = plan.why_whole or "op is elementwise and the partials are arrays of one shape and type"
     return Report(
@@ -97,7 +102,7 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         if plan.why_whole
         else "striped",
         reduction_reason=reason,
-        rounds=coordinator.reduction.rounds,
+        rounds=coordinator.reduction.rounds - max(coordinator.sections_delivered - (not plan.goal), 0),
         nodes=tuple(
             _node_report(coordinator, member, tally, processors[member.id], map_phase, partials[member.id])
             for member in members
@@ -105,6 +110,9 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         error=tally.error,
         bad_items=tally.bad_items,
         item_costs=() if tally.error else tuple(tally.item_times.filled().round(9).tolist()),
+        items_resumed=tally.items_resumed,
+        items_saved=coordinator.items_saved or 0,
+        checkpoint_notes=tuple(tally.checkpoint_notes),
     )
 
 

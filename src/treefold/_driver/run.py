@@ -7,20 +7,22 @@ import functools
 import queue
 import time
 from collections.abc import Callable
-from concurrent.futures import Executor, InvalidStateError
+from concurrent.futures import CancelledError, Executor, InvalidStateError
 from typing import Any
 
 from .._call.packed_job import PackedJob
+from .._call.parts import Held, Parts
+from .._core import ranges
 from .._core.blocks import digest
-from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send
+from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send, StartAgain
 from .._core.job.kinds import Kind
 from .._core.job.likely_peers import DialAhead
 from .._core.job.reduction import CollectRoot
+from .._core.job.remote_merge import CollectMerge
 from .._core.job.standing import Cause
 from .._core.messages import DRIVER, End, Names, NodeId, Status
-from .._core.stand_ins import Makers, in_a_row
+from .._core.stand_ins import Makers
 from .._core.timings import ANSWER_S, DIAL_S, PATIENCE_S
-from .._core.tree import Span, shifted
 from .._errors import JobTimeout
 from .._pack.buffers import Buffer
 from .._pack.packages import OTHER_SOFTWARE
@@ -29,24 +31,26 @@ from .._report.model import Progress
 from .._wire.channel import Channel
 from .._wire.codec import Encoder
 from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background, in_background_for
-from .._wire.protocol import AskStamp, Elsewhere, PullAnswer, PullChunks, PullPage
+from .._wire.protocol import AskStamp, Elsewhere, PullAnswer, PullChunks, PullPage, PullPiece
 from .._wire.streams import saying_later, send_value
 from . import reporting
 from .answer_relays import AnswerRelays
 from .builds import ask_for_builds, is_undecided, mismatches
 from .chunking import serve_chunks
 from .collector import Collector
-from .job import Job, describe_error, fail, outcome_of
+from .job import Job, as_job_error, describe_error, fail, outcome_of
 from .links import Link, Links
+from .merger import Merger
 from .news import NodeNews
 from .printing import Printing
+from .receiver import Receiver
+from .saver import Saver
 
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
 PROGRESS_S, PROGRESS_S_PER_NODE = 0.1, 1e-3
 GLANCE_S = 0.5  # how old the progress that a job shows of itself may be
 
-Result = memoryview | dict[Span, memoryview]
-"""The root, or sections that tile the items."""
+DriversRequest = PullChunks | PullPage | PullAnswer | PullPiece
 
 
 class Run:
@@ -67,21 +71,21 @@ class Run:
         printing: Printing,
         on_closed: Callable[["Run"], None],
         news: NodeNews,
+        saver: Saver | None = None,
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
         self._readers, self._deadline = packed.readers, packed.deadline
         self._blocks, self._requirements = blocks, packed.requirements
-        packed.answers.items.verdicts.maps.append(coordinator.attempts.verdicts)
+        packed.answers.items.verdicts = coordinator.attempts.verdicts
         self._folder, self._processor, self._kinds_warning = packed.folder, packed.processor, ""
         self._updates, self._links, self._pool, self._printing = updates, links, pool, printing
         self._flush_output, self._on_closed, self._news = flush_output, on_closed, news
         self._loop = asyncio.get_running_loop()
         self._scope, self._encoder = Scope(), Encoder()
         self._collector = Collector(self.id, pool, self._collected, self._collection_broke, self.fail)
-        self.sections: dict[Span, memoryview] = {}
-        """The values that have been delivered to the caller, who merges them at the end."""
-        self._makers: list[Makers] = []
+        self._receiver: Receiver | None = None
+        """Once the job has sections."""
         self._relays = AnswerRelays(coordinator.members)
         self._libraries = packed.libraries
         self._processors: dict[NodeId, str] = {}
@@ -91,17 +95,33 @@ class Run:
         self._last_update, self._glance_at = ("", 0.0), time.monotonic() + GLANCE_S
         self._yet_to_end: set[NodeId] | None = None
         tally.admitted_at = time.monotonic()
-        for link in links.by_node.values():
-            self.connected(link)
+        self._needs_nodes = False
+        self._connect_if_needed()
+        if saver:
+            self._receive_with(saver, packed)
 
     @property
     def ended(self) -> bool:
         return self._yet_to_end is not None
 
+    @property
+    def has_a_checkpoint(self) -> bool:
+        return self._receiver is not None and isinstance(self._receiver.merger, Saver)
+
+    async def save_now(self) -> bool:
+        return self._receiver is None or await self._receiver.save_now()
+
+    def _connect_if_needed(self) -> None:
+        """A job that has resumed all its items sends no node its inputs, unless a worker has to merge."""
+        if not (self._needs_nodes or self.coordinator.needs_no_node):
+            self._needs_nodes = True
+            for link in self._links.by_node.values():
+                self.connected(link)
+
     def connected(self, link: Link) -> None:
         if is_undecided(link.facts):  # its answer brings it here again
             ask_for_builds(link, self._links.folders)
-        elif not self.ended:
+        elif self._needs_nodes and not self.ended:
             facts = link.facts
             self._processors[facts.node], self._known_links[facts.node] = link.processor_for(self._libraries), link
             self.coordinator.node_connected(
@@ -157,6 +177,7 @@ class Run:
     def end(self) -> None:
         """Once the future is done: free the cluster, then wait a moment for the nodes' last counts."""
         self._free_the_nodes()
+        self._end_receiving()
         updates, self._updates = self._updates, None
         if updates:
             if self.job.done() and not self.job.cancelled() and self.job.exception() is None:
@@ -172,7 +193,7 @@ class Run:
         self.coordinator.end(self.tally.ended_at)
         self._scope.cancel()
         self._collector.close()
-        self._packed, self._blocks, self.sections = None, [], {}
+        self._packed, self._blocks = None, []
         members = self.coordinator.members.values()
         self._yet_to_end = {member.id for member in members if member.live}
         for member in members:
@@ -189,15 +210,18 @@ class Run:
         self.job._reporter.set_result(functools.cache(reporter))
         del self.job  # which holds the result
 
-    def serve(self, channel: Channel, request: PullChunks | PullPage | PullAnswer, encoders: Executor) -> None:
+    def serve(self, channel: Channel, request: DriversRequest, encoders: Executor) -> None:
         with self._readers.reading():
             self._serve(channel, request, encoders)
 
-    def _serve(self, channel: Channel, request: PullChunks | PullPage | PullAnswer, encoders: Executor) -> None:
+    def _serve(self, channel: Channel, request: DriversRequest, encoders: Executor) -> None:
         packed, blocks = self._packed, self._blocks
         with self._scope.using(channel):
             if isinstance(request, PullChunks):
                 serve_chunks(channel, request, blocks, self._encoder, self._count_model, encoders)
+            elif isinstance(request, PullPiece):
+                if receiver := self._receiver:
+                    receiver.serve(channel, request, self._count_items)
             elif packed:
                 try:
                     with saying_later(channel):
@@ -230,12 +254,18 @@ class Run:
                     self.tally.ended_at = time.monotonic()
                     self._flush_output()
             except BaseException as error:
+                if receiver := self._receiver:
+                    receiver.stop(error, waits=True)
                 job.set_exception(without_our_frames(error))
             else:
                 job.set_result(result)
 
     def fail(self, error: BaseException) -> None:
         """From any thread."""
+        if self._receiver:
+            with contextlib.suppress(RuntimeError):  # no thread can start
+                in_background(self.settle, functools.partial(_raise, as_job_error(error)))
+                return
         if job := getattr(self, "job", None):
             fail(job, error)
 
@@ -245,32 +275,77 @@ class Run:
     def _count_items(self, nbytes: int) -> None:
         self.tally.items_sent += nbytes
 
+    def _post(self, action: Callable[[], None]) -> None:
+        """From any thread."""
+
+        def act() -> None:
+            try:
+                action()
+                self._decide_soon()
+            except Exception as error:  # left to the loop's handler, it would end the other jobs too
+                self.fail(error)
+
+        with contextlib.suppress(RuntimeError):  # the cluster has been closed
+            self._loop.call_soon_threadsafe(act)
+
     def _collected(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
-        if plan.goal.span == self.coordinator.goals.whole:
-            self._finish(value, makers)
-        else:
-            with contextlib.suppress(RuntimeError):  # the cluster has been closed
-                self._loop.call_soon_threadsafe(self._take_section, plan, value, makers)
+        if plan.goal.span == self.coordinator.goals.whole and not self._receiver:
+            self._take_root(value, makers)
+        elif packed := self._packed:
+            self._check_kinds(packed)
+            self._post(functools.partial(self._take_section, plan, value, makers))
+
+    def _take_root(self, root: memoryview, makers: Makers) -> None:
+        def deliver(packed: PackedJob) -> Any:
+            errors = self.coordinator.attempts.stand_ins.errors_in(makers)
+            packed.delivery.note_bad_items(self.coordinator.goals.whole, errors)
+            self.tally.result_bytes, self.tally.bad_items = len(root), packed.bad_items()
+            return packed.deliver(root)
+
+        self._finish(deliver)
 
     def _take_section(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
-        try:
-            if self.coordinator.accepts(plan, time.monotonic()):
-                self.sections[plan.goal.span] = value
-                self._makers.append(makers)
-                if self.coordinator.goals.are_met:
-                    in_background_for(self.fail, self._finish, self.sections, in_a_row(self._makers))
-            self._decide_soon()
-        except Exception as error:  # left to the loop's handler, it would end the other jobs too
-            self.fail(error)
+        if (packed := self._packed) and self.coordinator.accepts(plan, time.monotonic()):
+            self.tally.result_bytes = max(self.tally.result_bytes, len(value))
+            self._receiver_for(packed).take(plan.goal.span, value, makers)
 
-    def _finish(self, root: Result, makers: Makers) -> None:
+    def _receiver_for(self, packed: PackedJob) -> Receiver:
+        return self._receiver or self._receive_with(Merger(packed, Parts(packed.count, Held)), packed)
+
+    def _receive_with(self, merger: Merger, packed: PackedJob) -> Receiver:
+        job, is_submitted = self.job, packed.is_submitted
+
+        def last_step(value: Any) -> Any:
+            result = packed.finish(lambda op: value)
+            merger.note_delivery(not (is_submitted and job.done()))
+            return result
+
+        def settle(root: Callable[[], Any]) -> None:
+            try:
+                step = functools.partial(last_step, root())
+                self.tally.bad_items = packed.bad_items()
+                self._finish(lambda _: step() if is_submitted else step)  # a caller that waits takes it itself
+            except BaseException as error:
+                self.settle(functools.partial(_raise, error))
+            if job.cancelled():
+                merger.note_delivery(False)
+
+        self._receiver = Receiver(merger, packed, self.coordinator, self._post, job.done)
+        self._receiver.start(settle)
+        return self._receiver
+
+    def _end_receiving(self) -> None:
+        receiver, self._receiver = self._receiver, None
+        if receiver:
+            receiver.stop(CancelledError(), waits=False)
+            receiver.tell_the_waiting(is_final=True)
+        if receiver and isinstance(saver := receiver.merger, Saver):
+            self.coordinator.items_saved = ranges.size(saver.work.saved)
+            self.tally.items_resumed, self.tally.checkpoint_notes = saver.items_resumed, saver.notes
+
+    def _finish(self, deliver: Callable[[PackedJob], Any]) -> None:
         packed, self._packed = self._packed, None  # so that a round that was planned meanwhile finishes nothing
         if packed:
-            admit, errors = self.coordinator.admit, self.coordinator.attempts.stand_ins.errors_in(makers)
-            if not (admit.stage and admit.stage.operands):
-                packed.delivery.note_bad_items(shifted((0, admit.count), admit.first), errors)
-            self.tally.result_bytes = max(map(len, root.values())) if isinstance(root, dict) else len(root)
-            self.tally.bad_items = packed.bad_items()
             packed.delivery.add_warning(self._kinds_warning)
             for member in list(self.coordinator.members.values()):
                 if (reason := member.causes.get(Cause.FAILED, "")).startswith(OTHER_SOFTWARE):
@@ -278,22 +353,22 @@ class Run:
             if packed.is_submitted:  # its last step may take long, and the round would seem to stand still
                 with contextlib.suppress(RuntimeError):  # the cluster has been closed
                     self._loop.call_soon_threadsafe(self._free_the_nodes, "succeeded")
-            self.settle(functools.partial(self._deliver, packed, root))
+            self.settle(functools.partial(self._deliver, packed, deliver))
 
     def _finish_at_once(self, root: bytes, makers: Makers) -> None:
         """A caller that waits runs the user's code itself. Once it is awake, the loop waits long for the GIL."""
         self._collector.received_bytes += len(root)
-        self._finish(memoryview(root), makers)
+        self._take_root(memoryview(root), makers)
         if self.job.done():
             self._free_the_nodes()
 
-    def _deliver(self, packed: PackedJob, root: Result) -> Any:
+    def _deliver(self, packed: PackedJob, deliver: Callable[[PackedJob], Any]) -> Any:
         self._check_kinds(packed)
-        if packed.is_submitted and not self.coordinator.admit.stage:  # a caller that waits does it
+        if packed.is_submitted:  # a caller that waits does it
             self._links.wait_for_open_files(self.id, self._deadline)
             self._links.check_output(self.id, has_ended=True)
             self._printing.wait_for_handlers(self.id, self._deadline)
-        return packed.deliver_sections(root) if isinstance(root, dict) else packed.deliver(root)
+        return deliver(packed)
 
     def _check_kinds(self, packed: PackedJob) -> None:
         """A late page or global, or a worker's import, may have added to the libraries that the job began with."""
@@ -302,6 +377,10 @@ class Run:
                 self._known_links[each.id] for each in list(self.coordinator.members.values()) if each.heard.work.items
             ]
             packed.instructions.check([(it.processor_for(self._libraries), it.facts.dispatch) for it in links], used)
+
+    def _collect_merge(self, receiver: Receiver, merge: CollectMerge) -> None:
+        nbytes = receiver.collect(merge, self._pool, self._scope)
+        self._collector.received_bytes += nbytes
 
     def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
@@ -340,9 +419,9 @@ class Run:
         return max(PROGRESS_S, PROGRESS_S_PER_NODE * len(self.coordinator.members))
 
     def _command(self, now: float) -> None:
-        stage = self.coordinator.admit.stage
-        self._links.check_output(stage.call if stage else self.id, has_ended=False)
-        self._printing.check_handlers(stage.call if stage else self.id)
+        self._connect_if_needed()
+        self._links.check_output(self.id, has_ended=False)
+        self._printing.check_handlers(self.id)
         self.coordinator.reduction.collected(*self._collector.progress(), now)
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
         self.coordinator.expects_nodes = self._links.has_head()
@@ -354,14 +433,18 @@ class Run:
                 case CollectRoot(_, part):
                     self._kinds_warning = self.coordinator.kinds.warning()
                     holder = self.coordinator.members[part.inbound[0].peer.id].heard.status
-                    root = holder.root if holder and not part.chunk_bytes else b""
+                    root = holder.root if holder and not (part.chunk_bytes or part.goal) else b""
                     if holder and root:
                         makers = dict(holder.pieces)[0, self.coordinator.admit.count].makers
                         command = dataclasses.replace(command, makers=makers)
-                    if root and self._packed and not self._packed.is_submitted:
+                    if root and self._packed and not (self._packed.is_submitted or self._receiver):
                         self._finish_at_once(root, command.makers)
                         return
                     self._collector.collect(command, root)
+                case CollectMerge() if self._receiver:
+                    in_background_for(self.fail, self._collect_merge, self._receiver, command)
+                case StartAgain(processor) if self._packed:
+                    self._receiver_for(self._packed).start_again(processor)
                 case DialAhead(peers):
                     dial_ahead(self._pool, peers, self._scope)
                 case Fail(error):

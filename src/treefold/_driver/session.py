@@ -5,7 +5,7 @@ import contextlib
 import functools
 import queue
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
@@ -29,9 +29,6 @@ from .._wire.protocol import (
     NodeSays,
     Output,
     Overview,
-    PullAnswer,
-    PullChunks,
-    PullPage,
     Received,
     Relay,
     Request,
@@ -54,7 +51,7 @@ from .links import SILENCE, Link, Links
 from .news import NodeNews
 from .node_states import NodeStates
 from .printing import Printing
-from .run import Run
+from .run import DriversRequest, Run
 from .witnesses import Witnesses
 
 MOST_ENCODERS = 64
@@ -67,10 +64,6 @@ class Session:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(self._fail_on_bug)
         self.runs: dict[JobId, Run] = {}
-        self.savers: set[Callable[[], Awaitable[bool]]] = set()
-        """One for each running call that has a checkpoint. See `save_now`."""
-        self.staged_calls: set[str] = set()
-        """Nodes hold their inputs from one stage to the next, and workers keep them loaded."""
         self._submitted, self._awaited = JobQueue(), JobQueue()
         self._welcome_jobs = 0
         self._early_names: dict[JobId, list[Names]] = {}
@@ -160,10 +153,6 @@ class Session:
                     job_queue.fail_waiting(lambda: NoNodesLeft(*error.args))
         self._advance()
 
-    def end_staged_call(self, call: str) -> None:
-        self.staged_calls.discard(call)
-        self._say_alive(self.links.connected())
-
     def _advance(self) -> None:
         for job_queue in (self._awaited, self._submitted):
             if job_queue.waiting:
@@ -176,11 +165,15 @@ class Session:
         self._busy_at = self._loop.time()
         self.link_rate = run.coordinator.link_rate
 
+    def saving_runs(self) -> list[Run]:
+        """From any thread."""
+        return [run for run in list(self.runs.values()) if run.has_a_checkpoint]
+
     def save_now(self) -> Future[bool]:
         """From any thread. It gives whether each call with a checkpoint has saved all that it has begun."""
 
         async def save() -> bool:
-            return all(await asyncio.gather(*(saver() for saver in self.savers)))
+            return all(await asyncio.gather(*(run.save_now() for run in self.saving_runs())))
 
         return asyncio.run_coroutine_threadsafe(save(), self._loop)
 
@@ -230,11 +223,11 @@ class Session:
                 run.disconnected(link, gone=gone)
 
     def began_to_leave(self) -> None:
-        if self.staged_calls and len(self._staying()) < 2:  # Nodes that are drained together must not all go.
+        if self.runs and len(self._staying()) < 2:  # Nodes that are drained together must not all go.
             self._say_alive(self.links.connected())
 
     def awaits(self, node: NodeId) -> bool:
-        return bool(self.staged_calls) or any(node in run.coordinator.members for run in self.runs.values())
+        return any(node in run.coordinator.members for run in self.runs.values())
 
     def heard(self, link: Link, message: NodeSays) -> None:
         node, address = link.facts.node, link.facts.address
@@ -302,7 +295,7 @@ class Session:
         return [link for link in self.links.connected() if not (link.silent or link.is_leaving)]
 
     def _say_alive(self, links: list[Link]) -> None:
-        jobs = [*(job for job, run in self.runs.items() if not run.ended), *self.staged_calls]
+        jobs = [job for job, run in self.runs.items() if not run.ended]
         staying = [*self._staying(), *self.links.heads.values()]
         for link in links:
             link.send(Ping(jobs, has_other_nodes=any(other is not link for other in staying)))
@@ -367,7 +360,7 @@ class Session:
                 requests = in_background_for(self._fail_all, self._pass_on, channel, source, jobs)
                 self._pass_on(source, channel, jobs)
                 requests.join()
-        elif isinstance(request, PullChunks | PullPage | PullAnswer) and (run := self.runs.get(request.job)):
+        elif isinstance(request, DriversRequest) and (run := self.runs.get(request.job)):
             try:
                 run.serve(channel, request, self._encoders)
             except OSError:

@@ -101,7 +101,7 @@ class JobTransfers:
         segments = [block.segment for block in self.broadcast.blocks]
         extents = (segment.extent for segment in segments if segment.extent)
         inputs = [list(itertools.islice(extents, count)) for count in self._block_counts]
-        return LoadJob(self._job, inputs, self.admit.log_levels, self.admit.variables, self.admit.stage), segments
+        return LoadJob(self._job, inputs, self.admit.log_levels, self.admit.variables, self.admit.evidence), segments
 
     def publish(self, span: Span, value: ValueId, makers: Makers) -> None:
         with self._changed:
@@ -151,7 +151,8 @@ class JobTransfers:
         self._start(self._fetch_page, command, self._values.get(command.value))
 
     def fetch_piece(self, command: FetchPiece) -> None:
-        self._start(self._fetch_piece, command, self._round_scope if command.round else self._copy_scope)
+        outside_rounds = self._scope if command.source.id == DRIVER else self._copy_scope
+        self._start(self._fetch_piece, command, self._round_scope if command.round else outside_rounds)
 
     def stop_copy(self) -> None:
         self._copy_scope.cancel()

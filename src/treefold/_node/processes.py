@@ -88,16 +88,12 @@ class WorkerProcess:
         self.loaded: dict[JobId, list[Segment]] = {}
         """Holding these keeps their memory valid for as long as the worker may read it."""
         self.unloading: set[JobId] = set()
-        self.calls: dict[JobId, str] = {}
-        """That of each loaded job."""
         self.open_files: set[str] = set()
         """The calls that have any."""
         self.unfinished = ""
         """Output of theirs that would be lost with this worker."""
         self.is_ending = False
         """It is killed once it has closed those."""
-        self.last_stages: dict[str, JobId] = {}
-        """By call. Each stays loaded after its end, so that the next finds what `fn` has built."""
         self._needs: Task | None = None
         self._offence = ""
         self._stopped_at = math.inf
@@ -119,11 +115,9 @@ class WorkerProcess:
             undo.pop_all()
         self.its_fds = [its_socket.detach(), its_out, its_error, its_logs.detach(), its_position]
         self.last_item: int | None = None
+        """The item that it was on when it exited."""
         self.last_uses: list[Use] = []
         """What it had used and not told of when it exited, if it was watched."""
-        self.first_item = 0
-        """What the worker calls item 0 of its task's job."""
-        """The item that it was on when it exited."""
         self._pipes = {1: out, 2: error}
         self._unfinished_lines = {1: b"", 2: b""}
         self._received, self._unsent, self._tail = bytearray(), bytearray(), b""
@@ -171,8 +165,7 @@ class WorkerProcess:
         return self._private_bytes > 2 * WORKER_BYTES
 
     def item(self) -> int | None:
-        item = item_at(os.pread(self._position, POSITION_BYTES, 0))
-        return None if item is None else item - self.first_item
+        return item_at(os.pread(self._position, POSITION_BYTES, 0))
 
     def set_stop(self, is_to_stop: bool) -> None:
         """Not a message, since it is to be seen between any two items at almost no cost."""

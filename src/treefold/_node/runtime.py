@@ -80,8 +80,6 @@ class Runtime:
             self.scheduler.heard(driver, message, time.monotonic())
         if isinstance(message, Orders) and (job := self._jobs.get(message.job)):
             job.expect(message.likely_peers)
-        elif isinstance(message, Ping) and (client := self.clients.get(driver)):
-            self._tasks.calls_go_on(client, message.jobs)
         self._owners.decide_soon()
 
     def leave(self, *, is_terminated: bool) -> None:
@@ -92,7 +90,7 @@ class Runtime:
 
     def cancel(self, call: JobId, by: str) -> None:
         for job in self.scheduler.jobs.values():
-            if job.call == call:
+            if job.id == call:
                 self.scheduler.job_failed(job.id, Failure("cancelled", f"it was cancelled by {by}"))
         self._owners.decide_soon()
 
@@ -103,19 +101,19 @@ class Runtime:
         scheduler = self.scheduler
         jobs = [
             {
-                "id": job.call,
+                "id": job.id,
                 "name": job.admit.name,
                 "priority": job.admit.priority,
                 "owner": self.clients[job.driver].owner,
                 "caller_silent": self.clients[job.driver].is_silent(),
-                "items": job.admit.stage.count if job.admit.stage else job.admit.count,
-                "items_before": job.admit.stage.items_before if job.admit.stage else 0,
+                "items": job.admit.count,
+                "items_before": job.admit.items_resumed,
                 "items_done": job.folding.work.items,
                 "items_waiting": ranges.size(job.folding.backlog.unstarted) if job.may_map else 0,
                 "running": len(scheduler.workers.working_for(job)),
                 "state": "ready" if job.may_map else "fetching" if job.admitted else job.state,
             }
-            | (inspect(job, scheduler.workers, time.monotonic()) if inspected in (job.call, job.admit.name) else {})
+            | (inspect(job, scheduler.workers, time.monotonic()) if inspected in (job.id, job.admit.name) else {})
             for job in scheduler.jobs.values()
         ]
         memory = {"memory_used_bytes": scheduler.budget.used_bytes(), "cache_bytes": scheduler.ledger.cached_bytes}

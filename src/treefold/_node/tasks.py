@@ -6,7 +6,7 @@ import errno
 import itertools
 import signal
 import time
-from collections.abc import Container, Iterable, Set
+from collections.abc import Iterable, Set
 
 from .._core.messages import Failure, JobId, Message
 from .._core.node.commands import Task, WorkerId
@@ -34,7 +34,6 @@ from .._supervision.protocol import (
 )
 from .._system.threads import Threads
 from .arena import Segment, check_on_disk, parts_of
-from .client import Client
 from .disk import NoRoom
 from .footprint import activity
 from .job_transfers import JobTransfers
@@ -75,7 +74,7 @@ class Tasks:
             self._scheduler.retire(worker)
         else:
             self._processes[worker].preparing = job
-            self._processes[worker].send(ImportEarly(job, self._jobs[job].admit.stage))
+            self._processes[worker].send(ImportEarly(job, self._jobs[job].admit.evidence))
 
     def run(self, task: Task, worker: WorkerId) -> None:
         job = self._jobs[task.job]
@@ -87,17 +86,11 @@ class Tasks:
                 return
         process = self._processes[worker]
         inputs: list[Segment] = []
-        if process.last_stages:  # A call between stages makes room for another. It has no open files here.
-            self._keep_stages(process, {each.admit.stage.call for each in self._jobs.values() if each.admit.stage})
         if task.job not in process.loaded:
-            if job.admit.stage:
-                process.last_stages[job.admit.stage.call] = task.job
             load, inputs = job.load()
             process.loaded[task.job] = inputs
-            process.calls[task.job] = job.admit.stage.call if job.admit.stage else task.job
             process.send(load)
         process.task, process.began_at = task, time.monotonic()
-        process.first_item = job.admit.stage.offset(task.span) if job.admit.stage else 0
         process.set_stop(False)
         operands = [parts_of(operand, self._values.segments) for operand in task.operands]
         places = [[part.extent or bytearray(part.view) for part in parts] for parts in operands]
@@ -191,12 +184,6 @@ class Tasks:
         for process in self._processes.values():
             self._unload_ended_jobs(process)
 
-    def calls_go_on(self, client: Client, calls: Container[str]) -> None:
-        """Its others are over. Only a driver can tell, since any time may pass between two stages."""
-        for process in self._processes.values():
-            if process.last_stages and process.client is client:
-                self._keep_stages(process, calls)
-
     def _send_once_checked(
         self, process: WorkerProcess, job: JobId, message: Message, segments: Iterable[Segment]
     ) -> None:
@@ -224,7 +211,7 @@ class Tasks:
             self._send_later(process, task.job, _store_in(result))
 
     def _refuse_result(self, process: WorkerProcess, task: Task, error: NoRoom) -> None:
-        failure = Failure("memory", f"there is no room for the value of {task.describe(process.first_item)}: {error}")
+        failure = Failure("memory", f"there is no room for the value of {task.describe()}: {error}")
         self._owners.post(task.job, lambda: self._owners.refused(task.job, failure, process.id))
 
     def _start_worker(self, job: JobId, worker: WorkerId) -> None:
@@ -251,8 +238,8 @@ class Tasks:
         elif isinstance(message, Unloaded):
             process.unloading.remove(message.job)
             if message.released:
-                del process.loaded[message.job], process.calls[message.job]
-                self._note_open_files(process, process.open_files & {*process.calls.values()})
+                del process.loaded[message.job]
+                self._note_open_files(process, process.open_files & process.loaded.keys())
             else:
                 self._scheduler.retire(process.id)
             if not message.released or (process.is_ending and not process.open_files):
@@ -288,7 +275,7 @@ class Tasks:
         process.flush_output()
         process.forget_output()
         if message.has_open_files or process.open_files:
-            self._note_open_files(process, process.open_files | {process.calls[task.job]})
+            self._note_open_files(process, process.open_files | {task.job})
         result, process.result, process.task = process.result, None, None
         has_failed, departure = isinstance(message, Raised) or message.stand_ins, self._scheduler.departure
         if has_failed and task.kind == "map" and departure and departure.explains_a_crash(task, time.monotonic()):
@@ -321,15 +308,11 @@ class Tasks:
     def _has_loaded(self, worker: WorkerId, job: JobId) -> bool:
         return worker in self._processes and job in self._processes[worker].loaded
 
-    def _keep_stages(self, process: WorkerProcess, calls: Container[str]) -> None:
-        process.last_stages = {call: job for call, job in process.last_stages.items() if call in calls}
-        self._unload_ended_jobs(process)
-
     def _unload_ended_jobs(self, process: WorkerProcess) -> None:
         if process.preparing and process.preparing not in self._jobs:  # Its questions would get no answer.
             self._scheduler.retire(process.id)
         elif not process.task:
-            self._unload(process, process.loaded.keys() - self._jobs.keys() - {*process.last_stages.values()})
+            self._unload(process, process.loaded.keys() - self._jobs.keys())
 
     def _unload(self, process: WorkerProcess, jobs: Set[JobId]) -> None:
         if process.unfinished and (new := jobs - process.unloading) and jobs >= process.loaded.keys():

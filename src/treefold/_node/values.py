@@ -178,7 +178,5 @@ class Values:
         """What is not on disk by now stays in memory."""
         if not spill.is_settled:
             self._scheduler.ledger.unspill(spill.values, [block.key for block in spill.blocks])
-            self._scheduler.spilled(
-                is_refused=bool(spill.values or spill.blocks), is_optional=spill.command.is_optional
-            )
+            self._scheduler.spilled(is_refused=bool(spill.values or spill.blocks))
             spill.is_settled, spill.values, spill.blocks = True, {}, []

@@ -116,8 +116,7 @@ def ended_table(jobs: Sequence[Mapping[str, Any]]) -> str:
 
 
 def _where(shares: list[dict[str, Any]]) -> str:
-    by_node = {share["address"]: share for share in sorted(shares, key=lambda share: share["running"])}
-    states = Counter(_state(share) for share in by_node.values())
+    states = Counter(_state(share) for share in shares)
     return ", ".join(f"{state} on {count(number, 'node')}" for state, number in states.most_common())
 
 

@@ -5,7 +5,7 @@ import struct
 import msgspec
 
 from .._core.form import NOT_CHECKED, Checking, Form
-from .._core.messages import JobId, Message, Stage
+from .._core.messages import Evidence, JobId, Message
 from .._core.stand_ins import StandIns
 from .._core.tree import Span
 
@@ -34,7 +34,7 @@ class ImportEarly(Message):
     """Import the job's libraries. Only a new worker is told to."""
 
     job: JobId
-    stage: Stage | None = None
+    evidence: Evidence = "none"
 
 
 class LoadJob(Message):
@@ -42,7 +42,7 @@ class LoadJob(Message):
     inputs: list[list[Extent]]
     log_levels: dict[str, int]
     variables: bytes = b""
-    stage: Stage | None = None
+    evidence: Evidence = "none"
 
 
 class Store(Message):

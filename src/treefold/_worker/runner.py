@@ -12,9 +12,8 @@ from msgspec.structs import replace
 
 from treefold._core import ranges
 from treefold._core.form import Form
-from treefold._core.messages import Stage
 from treefold._core.position import new_position
-from treefold._core.tree import Span, shifted
+from treefold._core.tree import Span
 from treefold._errors import EnvironmentMismatch, WorkerCrashed
 from treefold._ops import joins
 from treefold._ops.bad_items import is_retried
@@ -23,7 +22,6 @@ from treefold._ops.trial import WithTrials
 from treefold._pack.exceptions import capture, rebuild
 from treefold._pack.identity import Originals
 from treefold._pack.manifest import Manifest
-from treefold._pack.packet import copy_memory
 from treefold._partials.encoding import Encoded, encode
 from treefold._python.contexts import around_users_code
 from treefold._supervision.protocol import Compute
@@ -124,36 +122,18 @@ class Runner:
             self._checked = None
         return self.load()
 
-    def compute(
-        self, task: Compute, operands: Sequence[Callable[[], list[memoryview]]], stage: Stage | None
-    ) -> dict[Span, Encoded]:
-        """The spans of the task and of its results count from the stage's first item. All others are the call's."""
-        first = stage.offset(task.span) if stage else 0
-        self._replaced, self.bad_items = [shifted(each, first) for each in task.replaced], {}
-        if stage and stage.operands:
-            return {task.span: self._merge_for_the_driver(stage)}
-        span, spans = shifted(task.span, first), [shifted(each, first) for each in task.spans]
-        if spans:
-            return {task.span: self.merge(dict(zip(spans, operands, strict=True)), span)}
+    def compute(self, task: Compute, operands: Sequence[Callable[[], list[memoryview]]]) -> dict[Span, Encoded]:
+        span, self._replaced, self.bad_items = task.span, list(task.replaced), {}
+        if task.spans:
+            return {span: self.merge(dict(zip(task.spans, operands, strict=True)), span)}
         page = operands[0]()[0] if operands else None
         if task.doubted:
-            (checked := self._copy_for(span)).try_again(span, page, [first + item for item in task.doubted.items()])
+            (checked := self._copy_for(span)).try_again(span, page, [*task.doubted.items()])
             results = _ending_task({span: encode(None, None, checked.job)}, checked.job)
         else:
             results = self.fold(span, page, task.most_held_bytes)
-        self._note_bad_items(self.load().job, first)
-        return {shifted(each, -first): results.pop(each) for each in list(results)} if first else results
-
-    def _merge_for_the_driver(self, stage: Stage) -> Encoded:
-        def fetch(span: Span) -> list[memoryview]:
-            payload, beside = self._ask("operand", span)
-            return [beside[payload] if isinstance(payload, int) else copy_memory(payload)]
-
-        operands: Operands = {each: functools.partial(fetch, each) for each in stage.operands}
-        checked = self._copy_for()
-        value = checked.merge(stage.span, functools.partial(_merge, operands))
-        self._try_a_last_run(stage.span, checked.job)
-        return _ending_task({stage.span: encode(value, None, checked.job)}, checked.job)[stage.span]
+        self._note_bad_items(self.load().job)
+        return results
 
     def fold(self, span: Span, page: memoryview | None, most_held_bytes: int = 0) -> dict[Span, Encoded]:
         """See `Folder.fold_until_stopped`. `page` holds its items, unless the job has no pages."""
@@ -225,11 +205,11 @@ class Runner:
         vars(error)["item_index"] = index
         return error
 
-    def _note_bad_items(self, job: LoadedJob, first: int) -> None:
+    def _note_bad_items(self, job: LoadedJob) -> None:
         found = job.bad_items.found if job.bad_items else {}
         for index, summary in found.items():
             self._messages.update([summary] * (len(self._messages) < _MOST_MESSAGES))
-            self.bad_items[index - first] = summary if summary in self._messages else summary.partition(":")[0]
+            self.bad_items[index] = summary if summary in self._messages else summary.partition(":")[0]
         found.clear()
 
     def _verify(self, index: int, value: Any) -> None:

@@ -16,6 +16,7 @@ from importlib import metadata
 from typing import Any
 
 from treefold._core.position import POSITION_BYTES, item_at
+from treefold._core.tree import Span
 from treefold._evidence.recorder import (
     ATTRIBUTES_OF,
     GROUP,
@@ -99,10 +100,10 @@ class Uses:
                 setattr(os.stat_result, name, _telling_of_folders(getattr(os.stat_result, name)))
 
     @around_users_code
-    def during_a_task(self, ask: Ask, position: memoryview) -> Iterator[None]:
+    def during_a_task(self, ask: Ask, span: Span, position: memoryview) -> Iterator[None]:
         """What a failed one has used counts only if `on_error` replaces its item."""
         if self._refusal:  # The user is warned now, and not when the first item has ended.
-            ask("used", [Use("unwatched", self._refusal, SPECIAL)], [], None)
+            ask("used", span, [Use("unwatched", self._refusal, SPECIAL)], [], None)
             self._refusal = ""
         try:
             yield
@@ -112,18 +113,18 @@ class Uses:
                 found = [use.state for use in uses if use.how not in (*OUTPUTS, OUTPUTS_LINK, REWRITTEN)]
                 self.has_untold = found not in ([], [MISSING])
                 if uses and item is not None:
-                    ask("used", uses, [], item)
+                    ask("used", span, uses, [], item)
             raise
         if os.getpid() == self._pid:
-            self._tell(ask)
+            self._tell(ask, span)
 
-    def _tell(self, ask: Ask) -> None:
+    def _tell(self, ask: Ask, span: Span) -> None:
         uses, modules = self._new_uses(), self._new_modules()
         if uses or modules:
-            only_here = ask("used", uses, modules, None)[0]
+            only_here = ask("used", span, uses, modules, None)[0]
             self._told.update(uses, modules)
             if libraries := [use for top in only_here for use in self._uses_of_library(top)]:
-                ask("used", libraries, [], None)
+                ask("used", span, libraries, [], None)
 
     def _new_uses(self) -> list[Use]:
         if not self._is_watched:

@@ -24,6 +24,7 @@ from .member import Member
 from .outlook import PIECE_S, Outlook, piece_s
 from .policy import Policy
 from .roster import Roster
+from .sections import Sections
 from .stealing import Move, steal
 
 OVERDUE_TIMES = 4  # the longest task that has finished
@@ -46,6 +47,7 @@ class _Offer(NamedTuple):
     items: Ranges
     holder: Member
     taker: Member
+    """If that is the holder itself, the items go back to the dealer."""
     serial: int
     """That of the holder's last orders before it."""
     is_return: bool
@@ -55,13 +57,15 @@ class _Offer(NamedTuple):
 
 
 class Assignment:
-    def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, policy: Policy, link_rate: float) -> None:
+    def __init__(
+        self, admit: Admit, roster: Roster, attempts: Attempts, sections: Sections, policy: Policy, link_rate: float
+    ) -> None:
         self._count = admit.count
         self._has_small_model = sum(admit.buffer_sizes) < SMALL_MODEL_BYTES
         self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
         self._roster, self._attempts, self._rebalance = roster, attempts, policy.rebalance
-        self._costs = Costs(admit.count, policy.costs)
-        self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, admit.beat_s)
+        self._sections, self._costs = sections, sections.costs
+        self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, sections, admit.beat_s)
         self._forecast = Forecast(self._costs)
         self._long: Ranges = []
         """Items that go before all others, wherever they are."""
@@ -86,22 +90,26 @@ class Assignment:
             self._forecast.times.add(member.heard.timings)
 
     def plan(self, live: list[Member], now: float) -> None:
+        self._sections.link_rate = self.link_rate
         self._settle_offers()
         if has_changed := self._roster.changed or self._roster.has_loose_items:
             self.cover_orphans(live, now)
-        if self._laid_out and (self._goals.undealt or not self._goals.is_plain):
-            self._deal(live, now, looks_at_all=has_changed or self._had_dealt_all)
-            self._had_dealt_all = not self._goals.undealt
-        self._order()
-
-    def _deal(self, live: list[Member], now: float, *, looks_at_all: bool) -> None:
-        for span, taker, holder in self._dealer.deals(live, now, looks_at_all=looks_at_all):
-            if not holder:
+        if self._laid_out:
+            for taker, span in self._dealer.deals(live, now, looks_at_all=has_changed or self._had_dealt_all):
                 self._first_spans.setdefault(taker, span)
                 self._give(taker, span)
-            elif self._may_move(span, holder, taker) and not any(offer.is_return for offer in self._offers):
-                self._relieve(holder, now, is_blocked=holder.heard.may_map and holder.is_blocked(0.0))
-                self._offer([span], holder, taker)
+            self._had_dealt_all = not self._goals.undealt
+            self._ask_for_the_overdue(now)
+        self._order()
+
+    def _ask_for_the_overdue(self, now: float) -> None:
+        if (overdue := [*self._sections.overdue(now)]) and not any(offer.is_return for offer in self._offers):
+            answering = (member for member in self._roster.members.values() if member.answers)
+            shared = ranges.overlaps(ranges.union(m.may_be_mapping, m.heard.done if m.holds else ()) for m in answering)
+            staying = ranges.union(shared, self._attempts.items)
+            for holder, items in overdue:
+                if items := ranges.subtract(items, staying):
+                    self._offer(items, holder, holder)
 
     def _order(self) -> None:
         while self._unordered:
@@ -125,7 +133,7 @@ class Assignment:
             return
         if not self._laid_out:
             self._laid_out = True
-            if self._goals.is_plain:
+            if self._sections.has_next() and self._goals.is_plain:
                 self._lay_out(live)
             return
         holding = self._roster.holding
@@ -388,6 +396,9 @@ class Assignment:
             roster.take(taker, ranges.intersect(begun, taker.outstanding))
             its_own = ranges.union(taker.ordered.wanted, taker.heard.pieces)
             roster.take(holder, ranges.intersect(ranges.subtract(items, begun), its_own))
+        elif taker is holder:
+            roster.take(holder, items := ranges.subtract(items, ranges.union(begun, self._attempts.items)))
+            self._sections.take_back(items)
         elif items == offer.items and not begun:
             roster.take(holder, items, has_other_holder=True)
             for span in items:
@@ -429,7 +440,6 @@ class Assignment:
 
     def _give(self, member: Member, span: Span) -> None:
         self._roster.give(member, span)
-        self._dealer.note_given(member, span)
         self._unordered.add(member)
 
     def _give_spares(self, items: Ranges, takers: list[Member], now: float) -> None:

@@ -12,13 +12,12 @@ from itertools import islice
 from math import inf
 
 from .. import ranges
-from ..messages import FailedAttempt, Probe, RetryPlan, Running, Stage, Status, WorkKind
+from ..messages import FailedAttempt, Probe, RetryPlan, Running, Status, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandInTable
 from ..timings import BLOCKED_S, OUTAGE_S, RETRY_S
 from ..tree import Span
 from .census import Census
-from .history import History
 from .member import Member
 from .records import Attempt, NodeRecord, WorkRecord
 from .roster import Roster
@@ -34,19 +33,8 @@ MOST_REPEATED = 32  # maps with stand-ins that a node repeats in its status, bef
 
 
 class Attempts:
-    def __init__(
-        self,
-        retries: int,
-        roster: Roster,
-        stage: Stage | None = None,
-        *,
-        replaces: bool = False,
-        history: History | None = None,
-    ) -> None:
-        self._first, self._replaces = stage.span[0] if stage else 0, replaces
-        self._sound_elsewhere = [(-1, 0)] if stage and stage.sound_item is not None else roster.goals.sound
-        self._history = history or History()
-        self._retries, self._roster, self._stalls = retries, roster, Stalls(roster, self._history)
+    def __init__(self, retries: int, roster: Roster, *, replaces: bool = False) -> None:
+        self._retries, self._replaces, self._roster, self._stalls = retries, replaces, roster, Stalls(roster)
         self._items: dict[Span, WorkRecord] = {}
         """Until they succeed."""
         self._search = Search(roster)
@@ -60,8 +48,8 @@ class Attempts:
         self._last_chances: Counter[tuple[Member, int]] = Counter()
         """By the doubted node, and by how many items were done then."""
         self.fatal: Attempt | None = None
-        self._census = Census(roster, self._records, self._history, retries, is_a_stage=stage is not None)
-        self._suspects = Suspects(self._first, self._census, self._items)
+        self._census = Census(roster, self._records, retries)
+        self._suspects = Suspects(self._census, self._items)
         self._second_opinions = SecondOpinions(self._census, self._blame_node)
         self.verdicts = self._suspects.verdicts
         self.stand_ins = StandInTable()
@@ -105,13 +93,9 @@ class Attempts:
             members = [member for member in members if member.heard.work.returned] or members
         return members
 
-    def own_failure(self, member: Member) -> str:
-        """How an item failed there that succeeded elsewhere, if one did."""
-        against = self._records[member].against if member in self._records else []
-        return against[0].summary if against else ""
-
     def note(self, member: Member) -> str:
-        return (failure := self.own_failure(member)) and f"items that failed there succeeded elsewhere: {failure}"
+        against = self._records[member].against if member in self._records else []
+        return f"items that failed there succeeded elsewhere: {against[0].summary}" if against else ""
 
     # Events
 
@@ -128,12 +112,10 @@ class Attempts:
 
     def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> Attempt:
         self._is_due, record, span = True, self._records[member], failure.span
-        self._history.have_failed.add(member.id)
         record.review(member)
         if record.trial_item == span:  # An earlier item's failure does not end a trial, which would then never count.
             record.failed_trials, record.trial_item = record.failed_trials + 1, None
         attempt = Attempt(member, failure, now, span not in self._items, failure.work == "probe", stalled_s)
-        attempt.first = self._first
         attempt.spell = record.recent[0].spell if record.recent else failure.serial
         record.failures, record.last_serial = record.failures + 1, max(record.last_serial, failure.serial)
         if self._keeps_ranges and record.is_held and failure.work == "item" and attempt.is_first and not stalled_s:
@@ -162,9 +144,9 @@ class Attempts:
         """`fn` has raised there for an item for which it has returned on `winner`."""
         attempt = self._enter(member, failure, now)
         self._records[member].against.append(attempt)
+        self._records[member].faults += 1
         self._records[member].review(member)
         self._records[winner].has_stood_in = True
-        self._history.faults[member.id] += 1
 
     def _stays(self, attempt: Attempt) -> bool:
         """An item that leaves splits its node's piece in a dozen, so where those are large it is tried there first."""
@@ -193,7 +175,7 @@ class Attempts:
         members = self._roster.members.values()
         self._done = self._roster.done()
         sound = ranges.intersect(ranges.union(*(member.heard.work.sound for member in members)), self._done)
-        self._sound = ranges.subtract(sound, self._suspects.replaced) or self._sound_elsewhere
+        self._sound = ranges.subtract(sound, self._suspects.replaced) or self._roster.goals.sound
         self._close_sound_items(now)
         self._search.give_back(is_over=not self._keeps_ranges)
         self._judge_nodes(now)
@@ -241,7 +223,7 @@ class Attempts:
                 if attempt.member is not winner and not 0 < attempt.stalled_s < now - attempt.at:
                     attempt.is_sound = self._records[winner].has_stood_in = True
                     self._records[attempt.member].against.append(attempt)
-                    self._history.faults[attempt.member.id] += len(work.attempts)
+                    self._records[attempt.member].faults += len(work.attempts)
 
     def _judge_nodes(self, now: float) -> None:
         """Nothing is gained by giving up on a node, and on its pieces, until another has run out of work."""
@@ -290,7 +272,7 @@ class Attempts:
         credible = [attempt for attempt in failures if self._is_credible(attempt, has_rival=has_rival)]
         if len(credible) <= self._retries or (self._retries and has_rival and len(failed_on) == 1):
             return True
-        if self._census.recall_the_unasked(now) or self._census.awaits_another_node(work):
+        if self._census.recall_the_unasked(work, now) or self._census.awaits_another_node(work):
             return False
         if not may_replace and self._census.awaits_a_restart(
             work, work.attempts[-1].at, now
@@ -298,8 +280,8 @@ class Attempts:
             return False
         has_failed_everywhere = failed_on >= {*self._census.present, *self._roster.set_aside()}
         confirmed = [attempt for attempt in credible if attempt.is_confirmed]
-        # A stage does not see the failures of the call's other stages.
-        may_have_company = any(a.has_company for a in confirmed) or (may_replace and self._census.is_a_stage)
+        # The items of later sections, which an outage would strike too, may not have been dealt.
+        may_have_company = any(a.has_company for a in confirmed) or (may_replace and self._roster.goals.has_sections)
         may_be_an_outage = may_have_company and not any(a.follows_success for a in confirmed)
         if len(confirmed) > self._retries > 0 and may_be_an_outage:
             self._to_probe.update(attempt.member for attempt in credible if attempt.follows_success)
@@ -407,8 +389,8 @@ class Attempts:
     def _settles_merge(self, work: WorkRecord, now: float) -> bool:
         """Its operands are where it failed, so it is tried there twice before that node's items go to others."""
         last, failures = work.attempts[-1], work.failures
-        member = last.member
-        if not member.live or ranges.contains(self._roster.goals.delivered, work.span):
+        member, goals = last.member, self._roster.goals
+        if not member.live or (work.span != goals.merging and ranges.contains(goals.delivered, work.span)):
             return True
         if any(task.task == last.failure.task for task in member.heard.running):
             return False

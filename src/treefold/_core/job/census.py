@@ -1,7 +1,7 @@
 """Which nodes could try work that has failed, and which of them a verdict waits for."""
 
-from ..timings import ABSENCE_S, NO_NODES_S
-from .history import History
+from .. import ranges
+from ..timings import ABSENCE_S, BLIND_OVERDUE_S, NO_NODES_S
 from .member import Member
 from .records import DOUBTFUL_SHARE, NodeRecord, WorkRecord
 from .roster import Roster
@@ -9,11 +9,8 @@ from .standing import Cause
 
 
 class Census:
-    def __init__(
-        self, roster: Roster, records: dict[Member, NodeRecord], history: History, retries: int, *, is_a_stage: bool
-    ) -> None:
-        self.roster, self.records, self.history = roster, records, history
-        self.retries, self.is_a_stage = retries, is_a_stage
+    def __init__(self, roster: Roster, records: dict[Member, NodeRecord], retries: int) -> None:
+        self.roster, self.records, self.retries = roster, records, retries
 
         # These hold for one decision.
         self.present: list[Member] = []
@@ -24,6 +21,8 @@ class Census:
         """The silent nodes that a verdict waits for."""
         self._restarting: set[str] = set()
         """The addresses of nodes that have lately gone, where none is present yet."""
+        self.spare_patience_s = BLIND_OVERDUE_S
+        """How long a try that an item is not owed waits for a core."""
 
     def take(self, now: float) -> None:
         self.present = [member for member in self.roster.members.values() if _is_present(member, now)]
@@ -31,17 +30,19 @@ class Census:
         # A node that has succeeded where others failed is waited for, however long it is silent.
         hoped_for = {*self.available, *(member for member, record in self.records.items() if record.has_stood_in)}
         self.missed = [member for member in hoped_for if member.cause is Cause.SILENT and not member.is_failing]
-        self._restarting = self.history.lately_away(now) - {member.address for member in self.present}
+        self._restarting = self.roster.lately_away(now) - {member.address for member in self.present}
+        self.spare_patience_s = max([BLIND_OVERDUE_S, *(2 * member.heard.longest_task_s for member in self.present)])
 
     def recall(self, members: list[Member], now: float) -> None:
         self.roster.recall(members, now)
         self.present += members
         self.available += members
 
-    def recall_the_unasked(self, now: float) -> bool:
-        """A node that an earlier stage found sick may have recovered, and be the only one that can map an item."""
-        sick = (member for member in self.roster.set_aside() if member.cause is Cause.SICK)
-        if unasked := [member for member in sick if not (member.recalls or self.records[member].failures)]:
+    def recall_the_unasked(self, work: WorkRecord, now: float) -> bool:
+        """A node that failed in an earlier section may have recovered, and be the only one that can map an item."""
+        failing = (m for m in self.roster.members.values() if m.cause is Cause.SICK or (m.live and m.is_failing))
+        unasked = [m for m in failing if self.roster.goals.has_sections and m.is_idle and not m.recalls]
+        if unasked := [member for member in unasked if not work.tries_on(member)]:
             self.roster.recall(unasked, now)
         return bool(unasked)
 
@@ -51,9 +52,13 @@ class Census:
         return bool(restarted)
 
     def has_a_past(self, member: Member) -> bool:
-        """Whether something has failed there that succeeded elsewhere."""
-        in_the_call = self.is_a_stage and not member.recalls and self.history.was_at_fault(member.id)
-        return in_the_call or (member in self.records and bool(self.records[member].against))
+        """Whether something has failed there that succeeded elsewhere.
+
+        One passing error says nothing of later sections. A fault that is repeated or shared does.
+        """
+        if not ((record := self.records.get(member)) and record.against):
+            return False
+        return record.faults > 1 or not ranges.contains(self.roster.goals.delivered, record.against[0].failure.span)
 
     def awaits_another_node(self, work: WorkRecord) -> bool:
         """One that has not tried it, and has only just gone silent or has stood in for nodes that keep failing.

@@ -10,10 +10,10 @@ from ..node.gpus import slots_of
 from ..timings import NO_NODES_S, PATIENCE_S, UNREACHED_S
 from .assignment import Assignment
 from .attempts import Attempts
-from .goals import Goals
+from .costs import Costs
+from .goals import Agenda, Goals
 from .handover import Handover
 from .health import Health
-from .history import History
 from .kinds import Kind, Kinds
 from .likely_peers import DialAhead, LikelyPeers
 from .losses import Losses
@@ -25,12 +25,15 @@ from .records import Attempt
 from .reduction import CollectRoot, Reduction
 from .refusals import refusal
 from .relays import Relays
+from .remote_merge import CollectMerge, RemoteMerge
 from .roster import Roster
+from .sections import Sections
 from .sending_ahead import SendingAhead
 from .slow_links import SlowLinks
 from .spares import Spares
 from .speculation import SpeculativeAssignment
 from .standing import Cause
+from .unattended import Unattended
 
 TICK_S = 0.05
 """`decide` is due at least this often."""
@@ -57,7 +60,14 @@ class Reraise:
     address: str
 
 
-Command = Send | CollectRoot | DialAhead | Fail | Reraise
+@dataclass(frozen=True)
+class StartAgain:
+    """Nodes of another kind have taken over, so what was delivered does not count. The job waits for a new agenda."""
+
+    processor: str
+
+
+Command = Send | CollectRoot | CollectMerge | DialAhead | Fail | Reraise | StartAgain
 
 
 class Coordinator:
@@ -84,14 +94,18 @@ class Coordinator:
         """Add to them at any time."""
         self._roster = roster = Roster(self.goals)
         self.members, self.reassessed = roster.members, roster.reassessed
-        self._history = policy.history or History()
-        self._fit_earlier = {*self._history.fit_addresses}
-        self.kinds = Kinds(roster, now, self._history.kind, self._history.lost_kind)
+        roster.away_since |= policy.away_since
+        self.kinds = Kinds(roster, now)
         self._health = Health(roster, admit.beat_s, now)
-        self.attempts = Attempts(policy.retries, roster, admit.stage, replaces=policy.replaces, history=self._history)
-        assignment_type = SpeculativeAssignment if policy.speculate else Assignment
-        self._assignment = assignment_type(admit, roster, self.attempts, policy, link_rate or ASSUMED_LINK_RATE)
+        self.attempts = Attempts(policy.retries, roster, replaces=policy.replaces)
         self.pieces = pieces = Pieces(roster)
+        self.sections = sections = Sections(admit, roster, pieces, Costs(admit.count, policy.costs), policy.cadence)
+        self.remote_merge = RemoteMerge(roster)
+        self._unattended = Unattended(roster, sections)
+        assignment_type = SpeculativeAssignment if policy.speculate else Assignment
+        self._assignment = assignment_type(
+            admit, roster, self.attempts, sections, policy, link_rate or ASSUMED_LINK_RATE
+        )
         self._handover = Handover(admit.count, roster, pieces, now)
         self._sending_ahead = SendingAhead(admit.count, roster, pieces)
         self._relays = Relays(admit, roster)
@@ -102,8 +116,14 @@ class Coordinator:
         self._losses, self._spares = Losses(roster, now), Spares(roster, pieces)
         self._likely_peers = LikelyPeers(admit.count, roster)
         self._started = self._over = self._pieces_changed = False
-        self._rounds_kind: tuple[Kind | None, int] = (None, 0)
-        """That of the last round's nodes, and the first round since they have been of it."""
+        self._kind: Kind | None = None
+        self._first_processor = policy.agenda.processor if policy.agenda else ""
+        self._first_round = 0
+        """Since the job last started again."""
+        self._round_began_at = now
+        self.sections_delivered = 0
+        self.items_saved: int | None = None
+        """The driver keeps it up to date, if the job has a checkpoint."""
 
     # Events
 
@@ -129,17 +149,12 @@ class Coordinator:
             patience_s = max(PATIENCE_S, 5 * self.admit.beat_s)
             member = Member(node, address, slots, now, patience_s, rack=rack, is_newcomer=self._started)
             self._roster.add(member)
-            member.role = "late" if self._started or self._history.is_behind(node) else "relay"
+            member.role = "late" if self._started else "relay"
             member.was_missing = silent
             member.memory = memory
             if error := errors.EnvironmentMismatch(unfit) if unfit else refusal(self.admit, [(memory, gpus)]):
                 self._refusals[node] = type(error)
                 self._roster.mark(member, Cause.UNFIT, now, str(error))
-            else:
-                self._history.fit_addresses.add(address)
-                why = self._history.why_set_aside(node, now)
-                if why and not self.admit.has_on_error:  # it may be the only node with an item's data
-                    self._roster.mark(member, Cause.SICK, now, why)
             self._health.joined(member, now)
             self.lags(node, lag_s)
         self.kinds.note(node, kind)
@@ -183,6 +198,9 @@ class Coordinator:
             self._node_failed(member, status.failure, now)
         self._roster.mark_while(member, Cause.WAITING, status.state == "waiting" and not status.is_leaving, now)
         self._health.heard(member, status, now)
+        self._unattended.heard(member, status)
+        if (was_silent or status.unattended) and self.goals.undealt:  # its items may have been taken back from others
+            self._adopt_items_of(member)
         self.attempts.heard(member, status, now)
         was_staying = _DEPARTURES.isdisjoint(member.causes)
         self._handover.heard(member, status, was_silent, now)
@@ -197,6 +215,8 @@ class Coordinator:
                     self.reduction.collection_broke(broken.round, now)
                 else:
                     self.pieces.broke(member, broken, now)
+                    if broken.peer == DRIVER:
+                        self.remote_merge.broke(member.ordered.merge)
                 if not was_silent:
                     self._transfer_broke(member, broken, now)
         member.note_activity(now)
@@ -211,16 +231,37 @@ class Coordinator:
 
     def accepts(self, collect: CollectRoot, now: float) -> bool:
         """A section's value has reached the driver. True if it is the one that counts, which releases its pieces."""
-        goal, (kind, first_round) = collect.goal.span, self._rounds_kind
-        if self._over or goal not in self.goals.open:
+        goal = collect.goal.span
+        if self._over or goal not in self.goals.open or collect.part.id < self._first_round:
             return False
+        if collect.part.id == self.reduction.rounds and not collect.part.kept:
+            self.sections.note_round(now - self._round_began_at)
+        self.sections_delivered += 1
         self.reduction.close(goal)
-        if kind != self.kinds.chosen or collect.part.id < first_round:  # the job has started again meanwhile
-            return False
         self.pieces.release(goal, now)
         self._roster.release(goal)
         self.reduction.advanced(now)
         return True
+
+    def start_again(self, agenda: Agenda, now: float) -> None:
+        """What it does not call done is mapped, even if it has been delivered. Nodes keep what they have of that."""
+        for goal in self.goals.open:
+            self.reduction.close(goal)
+            self.pieces.release(goal, now)  # the next statuses tell of them again
+        self.remote_merge.request([])
+        self.goals.start(agenda)
+        self.sections.take_back([])
+        self._first_round, self._roster.changed = self.reduction.rounds + 1, True
+        for member in self.members.values():
+            member.take(self.goals.delivered)
+            self._roster.touched.add(member.id)
+            if member.holds:
+                self._adopt_items_of(member)
+
+    def _adopt_items_of(self, member: Member) -> None:
+        self._roster.has_loose_items |= self.goals.count_as_dealt(
+            ranges.union(member.may_be_mapping, member.heard.done)
+        )
 
     def end(self, now: float) -> None:
         """The job is over, however that came about."""
@@ -246,10 +287,13 @@ class Coordinator:
                 self._fail(Fail(error))
             elif self.kinds.decide(now) and roster.live:
                 self._started = True
+                self._keep_to_one_kind(now)
                 self._plan(roster.live, now)
             elif roster.holding and not roster.live:  # leaving nodes may have all that is needed
                 self._reduce(now)
             self._handover.plan(now, is_reducing=self.reduction.is_tiled)
+            if not self._over and (merge := self.remote_merge.plan(now)):
+                self._commands.append(merge)
         for node in sorted(roster.touched):
             member = self.members[node]
             if not self._over and _is_addressed(member):
@@ -260,23 +304,38 @@ class Coordinator:
         # The collector's threads would hold up the orders, and it has nothing to collect until those have arrived.
         return sorted(commands, key=lambda command: isinstance(command, CollectRoot))
 
+    def _keep_to_one_kind(self, now: float) -> None:
+        earlier, self._kind = self._kind, self.kinds.chosen
+        is_another = self._kind != earlier if earlier else self._first_processor not in ("", self.processor)
+        if is_another and self.goals.has_sections:
+            self.start_again(Agenda(), now)
+            self._commands.append(StartAgain(self.processor))
+
+    @property
+    def processor(self) -> str:
+        """That of the nodes whose sections it accepts."""
+        return self._kind.processor if self._kind else ""
+
     def _may_suit_other_nodes(self, fatal: Attempt, now: float) -> bool:
         """If `fn` has returned on no node of this kind, the job starts again on another, once for each."""
         kinds, members = self.kinds, self.members.values()
         has_returned = any(member.heard.work.returned for member in members if Cause.UNLIKE not in member.causes)
-        is_continued = self.admit.stage and self.admit.stage.items_before  # another kind would void the saved work
-        if has_returned or self.goals.delivered or not self._retries or fatal.failure.work != "item":
+        if has_returned or not self._retries or fatal.failure.work != "item":
             return False
-        if is_continued and not kinds.may_return(now):
+        if self.goals.delivered and not kinds.may_return(now):  # another kind would void the saved work
             return False
         if kinds.try_another(now):
             self.attempts.fatal = None
             return True
         return kinds.may_return(now)
 
+    @property
+    def needs_no_node(self) -> bool:
+        return self.goals.are_met and not self.goals.merging
+
     def waiting_for(self) -> str:
         """Why nothing is happening, or "" if something is."""
-        if any(not member.is_failing for member in self._roster.live):
+        if any(not member.is_failing for member in self._roster.live) or self.needs_no_node:
             return ""
         if self._roster.holding and not self._roster.live:
             return "" if self.reduction.is_tiled else "a node to take over from those that are leaving"
@@ -298,7 +357,10 @@ class Coordinator:
         self._relays.plan(live, changed=roster.changed)
         self.link_rate = self._relays.link_rate or self.link_rate
         self._assignment.link_rate = self.link_rate or self.reduction.root_rate or ASSUMED_LINK_RATE
+        self._unattended.plan(now)
         self._assignment.plan(live, now)
+        if (goal := self.reduction.goal) and goal not in self.goals.open:  # it has been cut
+            self.reduction.close(goal)
         changed = roster.changed or self._pieces_changed
         if not self._reduce(now):
             return
@@ -335,8 +397,7 @@ class Coordinator:
         if collect := self.reduction.plan(self._roster.holding, now, changed=changed):
             self._commands.append(collect)
             self._sending_ahead.stop(now)
-            if self.kinds.chosen != self._rounds_kind[0]:
-                self._rounds_kind = self.kinds.chosen, collect.part.id
+            self._round_began_at = now
         return True
 
     def _hopeless(self, now: float) -> errors.JobError | None:
@@ -346,10 +407,11 @@ class Coordinator:
             in_tasks = ((task.span[0], task.item) for task in tasks if task.item and task.item < task.span[1])
             done = ranges.union(self._roster.done(), (span for span in in_tasks if span[0] < span[1]))
             mapped = f"{ranges.size(done)} of {self.admit.count} items mapped"
+            mapped += "" if self.items_saved is None else f" and {self.items_saved} saved"
             return errors.JobTimeout(f"the job timed out with {mapped}{waiting}")
-        if self.kinds.is_stranded and not self.expects_nodes:
-            gone = f"the job has lost all its nodes ({self.kinds.chosen})"
-            return errors.NoNodesLeft(f"{gone}, and others cannot go on from the part that those have delivered")
+        if self.needs_no_node:
+            self._somebody_at = now - self._health.paused_s
+            return None
         awake_now = now - self._health.paused_s
         answering = (member for member in self.members.values() if member.answers and member.outcome != "sat out")
         if self._roster.live or self.expects_nodes or any(answering):
@@ -364,7 +426,7 @@ class Coordinator:
         if left or self.expects_nodes:
             self._somebody_at = awake_now
         elif awake_now - self._somebody_at >= NO_NODES_S:
-            lost = {member.address for member in self._fit()} | self._fit_earlier
+            lost = {member.address for member in self._fit()}
             newest = {member.address: member for member in self.members.values() if member.address in lost}
             # Those that were started again, and cannot run the job any more.
             if not (left := [each for each in newest.values() if each.causes.keys() == {Cause.UNFIT}]):
@@ -385,19 +447,19 @@ class Coordinator:
     def _may_restart(self, now: float) -> bool:
         """Whether a node that could run the job has gone within the last minute, with none yet in its place."""
         newest = {member.address: member for member in self.members.values()}
-        away = self._history.lately_away(now)
+        away = self._roster.lately_away(now)
         return any(address not in newest or Cause.GONE in newest[address].causes for address in away)
 
     def _note_absence(self, member: Member, now: float) -> None:
         if member.causes.keys() & {Cause.UNFIT, Cause.FAILED}:
-            self._history.away_since.pop(member.address, None)
+            self._roster.away_since.pop(member.address, None)
         else:
-            self._history.away_since[member.address] = now
+            self._roster.away_since[member.address] = now
 
     def _fit(self) -> list[Member]:
         """Or all, if none is. One that restarts is waited for, although nodes that sit the job out are up."""
         fit = [member for node, member in self.members.items() if node not in self._refusals]
-        return fit if fit or self._fit_earlier else [*self.members.values()]
+        return fit or [*self.members.values()]
 
     def _fail(self, command: Fail | Reraise) -> None:
         self._over = True
@@ -420,7 +482,7 @@ class Coordinator:
             self._fail(Reraise(attempt.failure.exception, attempt.member.address + others))
         else:
             error = errors.WorkerCrashed(attempt.verdict.text + others)
-            error.item_index = attempt.first + attempt.failure.span[0] if attempt.failure.work == "item" else None
+            error.item_index = attempt.failure.span[0] if attempt.failure.work == "item" else None
             self._fail(Fail(error))
 
     def _node_failed(self, member: Member, failure: Failure, now: float) -> None:
@@ -437,10 +499,14 @@ class Coordinator:
         pieces, plan, reduction = dict(status.pieces), member.ordered.round, self.reduction
         for span in member.ordered.surplus:
             pieces.pop(span, None)
-        if delivered := self.goals.delivered:
-            pieces = {span: form for span, form in pieces.items() if not ranges.contains(delivered, span)}
-            if status.done != member.heard.done and member.ordered.delivered is not delivered:
-                self._roster.touched.add(member.id)
+        if self.goals.has_sections:
+            pieces = {span: form for span, form in pieces.items() if self.goals.includes(span)}
+            is_untold = status.done != member.heard.done and member.ordered.delivered is not self.goals.delivered
+            is_cut = any(
+                span not in pieces and ranges.touching(member.ordered.wanted, span) for span, _ in status.pieces
+            )
+            if is_untold or (is_cut and self.goals.open and self._roster.is_up_to_date(member)):
+                self._roster.touched.add(member.id)  # it drops such pieces when it next gets orders
         is_afresh = earlier and earlier.since != status.since and member.heard.pieces
         if is_afresh or pieces.keys() != member.heard.pieces.keys():
             if is_afresh or member.heard.pieces.keys() - pieces.keys():  # it has forgotten its part in the round too

@@ -1,7 +1,6 @@
 """A job runs on nodes of one kind, so that an item's value does not depend on which node mapped it."""
 
 from collections import Counter
-from math import inf
 from typing import NamedTuple
 
 from ..messages import NodeId
@@ -25,19 +24,15 @@ class Kind(NamedTuple):
 class Kinds:
     """Only live nodes' pieces count, so nothing of one kind reaches the result once another has taken over."""
 
-    def __init__(self, roster: Roster, now: float, chosen: Kind | None, lost: tuple[Kind, float] | None) -> None:
-        """`chosen` and `lost` are those of the call's earlier stages."""
-        self._roster, self._answered_at = roster, now
+    def __init__(self, roster: Roster, now: float) -> None:
+        self._roster, self._began_at, self._answered_at = roster, now, now
         self._of: dict[NodeId, Kind | None] = {}
-        self._chosen = chosen
+        self._chosen: Kind | None = None
         self._is_mixed = False
         self._replaced: Kind | None = None
-        self._lost = lost
+        self._lost: tuple[Kind, float] | None = None
         self._failed: set[Kind | None] = set()
         """The kinds on which `fn` returned for no item."""
-        self._missed_since = inf
-        self.is_stranded = False
-        """Part of the result has been delivered, so the job cannot start again, and only other kinds are left."""
 
     def note(self, node: NodeId, kind: Kind | None) -> None:
         """None means that the node has been asked, and has not said yet."""
@@ -55,11 +50,9 @@ class Kinds:
                 return False
             self._choose(answering, now)
         elif any(self._of[member.id] == self._chosen for member in answering):
-            self._answered_at, self._missed_since = now, inf
-        elif self._roster.goals.delivered:
-            is_missed = answering and all(self._of[member.id] != self._chosen for member in members)
-            self._missed_since = min(self._missed_since, now) if is_missed else inf
-            self.is_stranded = now >= self._missed_since + NO_NODES_S
+            self._answered_at = now
+        elif self._roster.goals.delivered and now - self._answered_at < self._patience_s:
+            pass
         elif now >= self._answered_at + ABSENCE_S or all(self._of[m.id] != self._chosen for m in members):
             self._choose(answering, now)
         if self._chosen is None:
@@ -77,6 +70,11 @@ class Kinds:
         self._is_mixed = any(kind != self._chosen for kind in self._of.values())
         return True
 
+    @property
+    def _patience_s(self) -> float:
+        """To start again voids what has been delivered, so nodes that may be restarting get as long as that took."""
+        return min(self._answered_at - self._began_at, NO_NODES_S)
+
     def try_another(self, now: float) -> bool:
         """For when `fn` has returned on no node of the chosen kind. False if that is to end the job."""
         chosen, members = self._chosen, self._roster.members.values()
@@ -93,12 +91,7 @@ class Kinds:
 
     def may_return(self, now: float) -> bool:
         """Whether the job has just lost the nodes of an earlier kind, on which it has not failed."""
-        return self.lost is not None and now < self.lost[1] + NO_NODES_S
-
-    @property
-    def lost(self) -> tuple[Kind, float] | None:
-        """That kind, and when."""
-        return self._lost if self._lost and self._lost[0] not in self._failed else None
+        return self._lost is not None and self._lost[0] not in self._failed and now < self._lost[1] + NO_NODES_S
 
     @property
     def chosen(self) -> Kind | None:

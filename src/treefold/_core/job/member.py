@@ -177,11 +177,16 @@ class Member:
             piece_items=ordered.piece_items,
             surplus=ordered.surplus,
             heirs=(Peer(self.id, self.address), ordered.heirs) if ordered.heirs and self.holds else None,
+            merge=ordered.merge,
+            unattended=ordered.unattended,
+            heard_clock=status.clock if status else 0.0,
             may_leave=Cause.LEFT in self.causes,
             stand_ins_heard=(status.maker, status.work.maps_with_stand_ins) if status else ("", 0),
         )
         if not goals.is_plain:
-            own = ranges.union(ordered.wanted, self.heard.done, (copy.span for copy in ordered.copies))
+            own = ranges.union(
+                ordered.wanted, self.heard.done, ordered.unattended, (copy.span for copy in ordered.copies)
+            )
             orders.goals = goals.touching(own)
             orders.delivered = ordered.delivered = goals.delivered
         ordered.in_force.append((orders, now))

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from ..messages import Copy, Orders, Peer, RetryPlan, Round, Sources
+from ..messages import Copy, MergeOrder, Orders, Peer, RetryPlan, Round, Sources
 from ..ranges import Ranges
 from ..tree import Span
 
@@ -27,6 +27,8 @@ class Ordered:
     heirs: list[Peer] = field(default_factory=list)
     piece_items: int = 0
     surplus: list[Span] = field(default_factory=list)
+    merge: MergeOrder | None = None
+    unattended: Ranges = field(default_factory=list)
     owes_echo: bool = False
     in_force: list[tuple[Orders, float]] = field(default_factory=list)
     """The last orders that it has acknowledged and all since, each with when it was sent."""

@@ -82,6 +82,19 @@ class Pieces:
         self._tilings.pop(goal, None)
         self._changed.discard(goal)
 
+    def regroup(self, goal: Span) -> None:
+        """It has been cut."""
+        self._tilings.pop(goal, None)
+        self._changed.discard(goal)
+        for span, members in self._of.pop(goal, _OfGoal()).holders.items():
+            if span == goal:  # only a node that does not count can have it
+                for member in members:
+                    del member.heard.pieces[span]
+            else:
+                self._changed.add(half := self._goals.around(span))
+                self._of[half].holders[span] = members
+                self._of[half].items += length(span)
+
     def holders(self, span: Span) -> list[Member]:
         """Those whose copies count."""
         return [member for member in self._of[self._goals.around(span)].holders.get(span, ()) if member.holds]
@@ -103,7 +116,7 @@ class Pieces:
         return self._tilings.get(goal, [])
 
     def oldest_tiled(self) -> Span | None:
-        return min(self._tilings, key=self._goals.ages.__getitem__, default=None)
+        return min(self._tilings if self._goals.may_deliver else (), key=self._goals.ages.__getitem__, default=None)
 
     def best_holders(self, spans: list[Span]) -> dict[Span, Member]:
         """A node that is slow or leaving is the last resort."""

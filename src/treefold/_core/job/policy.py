@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .goals import Agenda
-from .history import History
+from .sections import Cadence
 
 
 @dataclass(frozen=True)
@@ -18,10 +18,12 @@ class Policy:
     """What each item is expected to cost, in any unit. It is only a hint."""
     replaces: bool = False
     """Whether the call has an `on_error`."""
-    history: History | None = field(default=None, compare=False)
-    """Only for a call in stages."""
+    away_since: dict[str, float] = field(default_factory=dict, compare=False)
+    """When the nodes that have lately gone did so, by their addresses. They may be restarting."""
     agenda: Agenda | None = None
     """None for a plain job."""
+    cadence: Cadence | None = None
+    """With one, its goals are cut into sections."""
 
     def __post_init__(self) -> None:
         if type(self.retries) is not int or self.retries < 0:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from .. import ranges
 from ..messages import FailedAttempt
 from ..timings import FIRST_TRIAL_S, MOST_TRIAL_S, STALL_TRIAL_S
-from ..tree import Span, shifted
+from ..tree import Span
 from .member import Member
 
 WAVES = 3
@@ -41,8 +41,6 @@ class Attempt:
     stalled_s: float = 0.0
     spell: int = 0
     """Failures with no success between them share this number."""
-    first: int = 0
-    """The call's index of the job's item 0."""
     has_company: bool = False
     """Other items failed in its spell."""
     follows_success: bool = False
@@ -64,7 +62,7 @@ class Attempt:
         return Verdict(self.failure.exception, self.member.address, f"on node {self.member.address}, {self}")
 
     def __str__(self) -> str:
-        (start, stop), work = shifted(self.failure.span, self.first), self.failure.work
+        (start, stop), work = self.failure.span, self.failure.work
         what = f"item {start}" if stop - start == 1 else f"the {work} of items {start} to {stop - 1}"
         return f"{what} {self.failure.text}"
 
@@ -110,6 +108,8 @@ class NodeRecord:
     """How many waves of those count against it."""
     against: list[Attempt] = field(default_factory=list)
     """Its failures at work that proved sound."""
+    faults: int = 0
+    """How often that work failed, here or anywhere."""
     void_spells: set[int] = field(default_factory=set)
     """In each of these an item failed that has since succeeded here."""
     has_stood_in: bool = False

@@ -3,7 +3,7 @@
 from .. import ranges
 from ..messages import NodeId
 from ..ranges import Ranges
-from ..timings import BLOCKED_S, RECALL_S
+from ..timings import BLOCKED_S, NO_NODES_S, RECALL_S
 from ..tree import Span
 from .goals import Goals
 from .member import Member
@@ -33,6 +33,8 @@ class Roster:
         self._working_at = 0.0
         self.all_silent_at = float("-inf")
         """When it last had no live node, and several that might come back."""
+        self.away_since: dict[str, float] = {}
+        """When the node at an address last went, or began to leave. That may have been before the job."""
 
     @property
     def live(self) -> list[Member]:
@@ -48,6 +50,10 @@ class Roster:
     def done(self) -> Ranges:
         """The items that are mapped, and count."""
         return ranges.union(self.goals.delivered, *(member.heard.done for member in self.holding))
+
+    def lately_away(self, now: float) -> set[str]:
+        """The addresses whose nodes may be restarting, unless they are back."""
+        return {address for address, at in self.away_since.items() if now < at + NO_NODES_S}
 
     def add(self, member: Member) -> None:
         self.members[member.id] = member
@@ -136,6 +142,8 @@ class Roster:
     def give(self, member: Member, span: Span) -> None:
         for items in ranges.subtract([span], self.goals.delivered):
             member.give(items)
+        if self.goals.undealt:
+            self.goals.count_as_dealt([span])
         self.touched.add(member.id)
 
     def take(self, member: Member, items: Ranges, *, has_other_holder: bool = False) -> None:

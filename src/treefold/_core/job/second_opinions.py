@@ -14,7 +14,7 @@ from .. import ranges
 from ..messages import Doubt, FailedAttempt, Opinion, RetryPlan, Running, Status
 from ..ranges import Ranges
 from ..stand_ins import StandIns
-from ..timings import BLOCKED_S
+from ..timings import BLIND_OVERDUE_S, BLOCKED_S
 from ..tree import Span
 from .census import Census
 from .member import Member
@@ -168,11 +168,11 @@ class SecondOpinions:
     def _is_untested(self, member: Member) -> bool:
         """Its first items have yet to end."""
         has_a_record = member.heard.work.returned or member in self._last_doubted or member.is_failing
-        return not (has_a_record or member.is_idle or member.is_blocked(self._census.history.spare_patience_s))
+        return not (has_a_record or member.is_idle or member.is_blocked(BLIND_OVERDUE_S))
 
     def _is_too_busy(self, case: _Case, witness: Member, now: float) -> bool:
         """Whether another that is as good should be asked in its place."""
-        patience_s = max(self._census.history.spare_patience_s, 2 * witness.heard.longest_task_s)
+        patience_s = max(BLIND_OVERDUE_S, 2 * witness.heard.longest_task_s)
         if now < case.asked_at + patience_s or any(task.span == case.work.span for task in witness.heard.running):
             return False
         case.asked_at, case.too_busy = now, {witness} if witness in case.too_busy else case.too_busy | {witness}

@@ -12,11 +12,14 @@ from .attempts import Attempts
 from .member import Member
 from .policy import Policy
 from .roster import Roster
+from .sections import Sections
 
 
 class SpeculativeAssignment(Assignment):
-    def __init__(self, admit: Admit, roster: Roster, attempts: Attempts, policy: Policy, link_rate: float) -> None:
-        super().__init__(admit, roster, attempts, policy, link_rate)
+    def __init__(
+        self, admit: Admit, roster: Roster, attempts: Attempts, sections: Sections, policy: Policy, link_rate: float
+    ) -> None:
+        super().__init__(admit, roster, attempts, sections, policy, link_rate)
         self._copies: Counter[tuple[Member, Span]] = Counter()
 
     def _help(self, member: Member, idle: list[Member], overdue_s: float, now: float) -> None:

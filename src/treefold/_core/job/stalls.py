@@ -4,10 +4,9 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from .. import ranges
-from ..messages import Running, Work
+from ..messages import Running
 from ..timings import BUSY_STALL_S, IDLE_STALL_S
 from ..tree import Span, length
-from .history import History
 from .member import Member
 from .roster import Roster
 from .standing import Cause
@@ -29,8 +28,8 @@ class _PastStop(NamedTuple):
 
 
 class Stalls:
-    def __init__(self, roster: Roster, history: History) -> None:
-        self._roster, self._history = roster, history
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
         self._stops: dict[Span | int, list[_PastStop]] = defaultdict(list)
         self._stopped: set[tuple[Member, int]] = set()
         self._look_at = 0.0
@@ -46,12 +45,12 @@ class Stalls:
         slow_nodes = [member for member in roster.live if _own_work_s(member) >= IDLE_STALL_S]
         if not (long or slow_nodes):
             return []
-        works: list[History | Work] = [self._history, *(member.heard.work for member in roster.members.values())]
+        works = [member.heard.work for member in roster.members.values()]
         longest_item_s = max(work.longest_item_s for work in works)
         longest_task_s = max(work.longest_task_s for work in works)
         for member in slow_nodes:
             self._judge_own_work(member, max(TIMES_LONGEST * longest_task_s, IDLE_STALL_S), now)
-        done = ranges.size(roster.done())
+        done = roster.done()
         stalled = []
         for member, task in long:
             stops = self._stops[task.span if task.item is None else task.item]
@@ -59,20 +58,21 @@ class Stalls:
             usual_s = TIMES_LONGEST * (longest_item_s if task.is_map else longest_task_s)
             idle_s = max(usual_s, IDLE_STALL_S if longest_item_s else BUSY_STALL_S) * times
             busy_s = max(usual_s, BUSY_STALL_S) * times
-            held_up = length(task.span) - 1 if task.is_map else 0  # the rest of its task cannot be done before it
-            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and self._is_nearly_done(done, held_up))
+            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and self._is_nearly_done(done, task))
             if is_over and not task.stopping_s and (member, task.task) not in self._stopped:
                 self._stopped.add((member, task.task))
                 stops.append(_PastStop(now, member, 2 * times))
                 stalled.append((member, task))
         return stalled
 
-    def _is_nearly_done(self, done: int, held_up: int) -> bool:
-        """A stage is also judged by its whole call."""
-        call, most_done = self._history, max(done, self._history.mapped) + held_up
-        is_call_near = call.count > 0 and call.count - call.left + held_up >= int(NEARLY_DONE * call.count)
-        return most_done >= FEWEST_DONE and (
-            is_call_near or done + held_up >= int(NEARLY_DONE * self._roster.goals.size)
+    def _is_nearly_done(self, done: ranges.Ranges, task: Running) -> bool:
+        """Whether the job is, or the section that the task holds up."""
+        goals = self._roster.goals
+        held_up = length(task.span) - 1 if task.is_map else 0  # the rest of its task cannot be done before it
+        wholes = goals.scope, goals.touching([task.span])
+        return ranges.size(done) + held_up >= FEWEST_DONE and any(
+            ranges.size(ranges.intersect(items, done)) + held_up >= int(NEARLY_DONE * ranges.size(items))
+            for items in wholes
         )
 
     def _judge_own_work(self, member: Member, allowance_s: float, now: float) -> None:

@@ -1,10 +1,10 @@
 """Under `on_error`, the items that the table of attempts has found at fault, until each is replaced.
 
-While some node has not tried one, its stand-in waits until all else is mapped: the nodes on which it failed may yet
-prove to be at fault.
+While some node has not tried one, its stand-in waits until the rest of its goal is mapped: the nodes on which it
+failed may yet prove to be at fault.
 """
 
-from math import inf
+from collections.abc import Iterable
 
 from .. import ranges
 from ..ranges import Ranges
@@ -14,21 +14,24 @@ from .member import Member
 from .records import Attempt, Verdict, WorkRecord
 from .standing import Cause
 
+MOST_SPARE_TRIES = 8
+"""A section ends too soon for other items to show that the nodes on which one has failed share a fault."""
 _NEVER_TRIES = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEFT}
 
 
 class Suspects:
-    def __init__(self, first: int, census: Census, items: dict[Span, WorkRecord]) -> None:
+    def __init__(self, census: Census, items: dict[Span, WorkRecord]) -> None:
         """`items` are the table's. A suspect leaves them, and goes back if it is tried again."""
-        self._first, self._items = first, items
+        self._items = items
         self._census, self._roster = census, census.roster
         self.waiting: dict[Span, tuple[WorkRecord, Attempt]] = {}
         """Each with its typical failure."""
         self.verdicts: dict[int, Verdict] = {}
-        """Of the items that are replaced, by their indexes in the call. They are final."""
+        """Of the items that are replaced, by their indexes. They are final."""
         self.replaced: Ranges = []
-        self._settling_since = inf
-        """When only suspects were left."""
+        self._settling_since: dict[Span, float] = {}
+        """When only suspects were left of each goal."""
+        self._spare_tries_left = MOST_SPARE_TRIES
         self._spare_tries: dict[Span, Attempt] = {}
         """The suspects that are out on one."""
         self._too_busy: set[Member] = set()
@@ -49,21 +52,26 @@ class Suspects:
 
     def decide(self, done: Ranges, now: float) -> None:
         self._take_back_spare_tries()
-        count = self._roster.goals.size
-        may_be_all = self.waiting and not self._items and ranges.size(done) + len(self.waiting) >= count
-        if may_be_all and ranges.size(ranges.union(done, self.waiting)) == count:
-            self._settle(done, now)
+        goals = self._roster.goals
+        for span in [span for span in self.waiting if goals.delivered and ranges.contains(goals.delivered, span)]:
+            del self.waiting[span]  # a spare copy has succeeded
+        for goal in goals.open if self.waiting else ():
+            left = ranges.subtract([goal], done)
+            if ranges.size(left) <= len(self.waiting) and not _within(goal, self._items):
+                suspects = _within(goal, self.waiting)
+                if suspects and not ranges.subtract(left, ranges.union(suspects)):
+                    self._settle(goal, done, now)
 
-    def _settle(self, done: Ranges, now: float) -> None:
+    def _settle(self, goal: Span, done: Ranges, now: float) -> None:
         """One that has failed on a node that has since proved at fault is first tried elsewhere.
 
         So is any, if a node has been away and so has had no chance to show such a fault.
         """
-        census, works = self._census, [work for work, _ in self.waiting.values()]
-        since = self._settling_since = min(self._settling_since, now)
+        census, works = self._census, [self.waiting[span][0] for span in _within(goal, self.waiting)]
+        since = self._settling_since.setdefault(goal, now)
         if any(census.awaits_another_node(work) or census.awaits_a_restart(work, since, now) for work in works):
             return
-        self._settling_since = inf
+        del self._settling_since[goal]
         if any(work.may_reopen and census.lacks_agreement(work) for work in works):
             census.recall_the_restarted(now)
         healers = sorted((m for m in self._roster.live if not m.is_failing), key=census.has_a_past)
@@ -80,10 +88,10 @@ class Suspects:
                     attempt.is_void = True
                 work.reopened_for.append(healer)
                 self._reopen(work.span, healer)
-        if census.is_a_stage and not self._items:
-            self._spend_a_spare_try(healers)
-        if not self._items:
-            self._replace(list(self.waiting))
+        if self._roster.goals.has_sections and not _within(goal, self._items):
+            self._spend_a_spare_try(_within(goal, self.waiting), healers)
+        if not _within(goal, self._items):
+            self._replace(_within(goal, self.waiting))
 
     def _reopen(self, span: Span, healer: Member) -> Attempt:
         work, typical = self.waiting.pop(span)
@@ -91,27 +99,31 @@ class Suspects:
         self._roster.give(healer, span)
         return typical
 
-    def _spend_a_spare_try(self, healers: list[Member]) -> None:
-        """On a node where nothing has failed. A success there shows the others' fault to the whole call."""
-        history = self._census.history
-        healer = next((m for m in healers if m.id not in history.have_failed and m not in self._too_busy), None)
-        if healer and history.spare_tries and self.waiting:
-            span = min(self.waiting)
-            self._spare_tries[span] = self._reopen(span, healer)
-            history.spare_tries -= 1
+    def _spend_a_spare_try(self, suspects: list[Span], healers: list[Member]) -> None:
+        """On a node where nothing has failed. A success there shows the others' fault for later sections too."""
+        records = self._census.records
+        clean = (member for member in healers if not (member in records and records[member].failures))
+        healer = next((member for member in clean if member not in self._too_busy), None)
+        if healer and self._spare_tries_left and suspects:
+            self._spare_tries[min(suspects)] = self._reopen(min(suspects), healer)
+            self._spare_tries_left -= 1
 
     def _take_back_spare_tries(self) -> None:
         """The item has had all the tries that it is owed, so it does not wait for other jobs to end."""
         for span in list(self._spare_tries):
             if span not in self._items:  # it has succeeded
                 del self._spare_tries[span]
-            elif (runner := self._items[span].runner) and runner.is_blocked(self._census.history.spare_patience_s):
+            elif (runner := self._items[span].runner) and runner.is_blocked(self._census.spare_patience_s):
                 self._too_busy.add(runner)
                 self._roster.take(runner, [span])
                 self.waiting[span] = self._items.pop(span), self._spare_tries.pop(span)
 
     def _replace(self, suspects: list[Span]) -> None:
         """They are handed out as any other items are."""
-        self.verdicts |= {self._first + span[0]: self.waiting.pop(span)[1].verdict for span in suspects}
+        self.verdicts |= {span[0]: self.waiting.pop(span)[1].verdict for span in suspects}
         self.replaced = ranges.union(self.replaced, suspects)
         self._roster.has_loose_items = True
+
+
+def _within(goal: Span, items: Iterable[Span]) -> list[Span]:
+    return [span for span in items if goal[0] <= span[0] < goal[1]]

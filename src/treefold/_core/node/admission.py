@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable
 
 from .budget import MemoryBudget
-from .holds import Holds
 from .job import NodeJob
 from .ledger import Ledger, buffer_bytes
 from .shares import CALLERS_A_NODE, in_share
@@ -15,9 +14,8 @@ MOST_TASKS_SHARE = 0.5  # beyond this, a job with large tasks runs fewer of them
 
 
 class Admission:
-    def __init__(self, cores: int, usable: int, ledger: Ledger, budget: MemoryBudget, holds: Holds) -> None:
+    def __init__(self, cores: int, usable: int, ledger: Ledger, budget: MemoryBudget) -> None:
         self._cores, self._usable, self._ledger, self._budget = cores, usable, ledger, budget
-        self._holds = holds
         self._look_at, self._job_count = 0.0, 0
 
     def admit_in_turn(
@@ -38,8 +36,7 @@ class Admission:
         # A job may pass one that waits only if that one could run beside all that have passed it.
         for_passers = math.inf
         for position, job in enumerate(present):
-            is_continued = job.is_queued and job.call in self._holds.by_call  # a call takes its turn once
-            if job not in chosen and not (is_continued or job.is_held_back):
+            if job not in chosen and not job.is_held_back:
                 if job.is_queued and job.orders:
                     job.state = "waiting"
                 continue
@@ -48,7 +45,7 @@ class Admission:
             new += buffer_bytes(job.admit) if new else 0
             if job.unnamed_bytes and new + job.working_bytes > self._budget.free_bytes():
                 pass  # its names may show that the blocks are here already
-            elif not is_continued and (job.needed_bytes > for_passers or not self._fits(job, active, silent)):
+            elif job.needed_bytes > for_passers or not self._fits(job, active, silent):
                 job.state = job.state if job.admitted else "waiting"
             elif self._budget.make(new, job, silent):
                 admit(job)
@@ -63,11 +60,10 @@ class Admission:
         return None
 
     def _fits(self, job: NodeJob, active: list[NodeJob], silent: list[NodeJob]) -> bool:
-        """A job that is alone may always try. What a silent driver's job or a resting call holds can go to disk."""
+        """A job that is alone may always try. What a silent driver's job holds can go to disk."""
         own = self._ledger.unpinned_bytes(job.keys) + job.unnamed_bytes
         own += buffer_bytes(job.admit) if self._ledger.new_bytes(job.keys) or job.unnamed_bytes else 0
         idle = sum(sum(other.admit.buffer_sizes) for other in silent if other.admitted)
-        idle += self._ledger.pinned_only_by(self._holds.resting) if self._holds.resting else 0
         inputs = self._ledger.pinned_bytes - idle + own + sum(other.unnamed_bytes for other in active)
         inputs += self._budget.lingering_bytes(job)
         promised = inputs + sum(each.working_bytes + each.buffer_bytes for each in (job, *active))
@@ -79,8 +75,7 @@ class Admission:
         if earlier >= CALLERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
             tasks = min(max(other.all_tasks_bytes for other in active), MOST_TASKS_SHARE * self._usable)
             promised += int(tasks) + sum(each.waiting_bytes for each in (job, *active))
-        is_alone = not (active or self._holds.between_stages(silent) - self._holds.resting)
-        if is_alone or promised <= self._usable:
+        if not active or promised <= self._usable:
             return True
         nbytes = own + job.working_bytes + job.waiting_bytes
         if nbytes + sum(other.overdrawn_bytes for other in active) > SMALL_JOBS_SHARE * self._usable:

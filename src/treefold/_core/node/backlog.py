@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
+from math import inf
 from operator import itemgetter
 
 from .. import ranges
@@ -29,17 +30,46 @@ class Backlog:
         """How often something has happened that the driver may be waiting to hear."""
         self.is_closed = False
         """The node is leaving, so nothing more starts."""
+        self.unattended: Ranges = []
+        """The wanted items that no orders have asked for."""
+        self._attended_at = -inf
+        """When the driver came back, or inf while it is away."""
+        self._ordered: Ranges = []
+        self._share: Ranges = []
         self._offered: Ranges = []
         self._order: list[Span] = []
         self._interrupted: set[Span] = set()
 
     def obey(self, orders: Orders) -> None:
         self.changes += bool(ranges.subtract(self.wanted, orders.wanted) or orders.offered or orders.retry_plan.held)
-        self.wanted, self._offered, self.retry_plan = orders.wanted, orders.offered, orders.retry_plan
+        self.changes += bool(self._share and not orders.unattended)
+        self._ordered, self._offered, self.retry_plan = orders.wanted, orders.offered, orders.retry_plan
+        self._share = orders.unattended
+        self._also_want(
+            ranges.subtract(self.unattended, orders.delivered) if orders.heard_clock < self._attended_at else []
+        )
         self._order, self.delivered = orders.order, orders.delivered
         self.piece_items = orders.piece_items
         self.goals = [(0, self._count)] if orders.goals is None else orders.goals
         self.failed = [attempt for attempt in self.failed if attempt.serial > self.retry_plan.acknowledged]
+
+    def note_absence(self) -> bool:
+        """The driver is silent. True if that changes what is wanted."""
+        if is_news := bool(self._share) and self._attended_at < inf:
+            self._attended_at, self._order = inf, [*self._order, *self._ordered]
+            self._also_want(ranges.union(self.unattended, self._share))
+        return is_news
+
+    @property
+    def is_unattended(self) -> bool:
+        return self._attended_at == inf
+
+    def note_return(self, begun: Ranges, now: float) -> None:
+        self._attended_at, self.changes = now, self.changes + 1
+        self._also_want(ranges.intersect(self.unattended, begun))
+
+    def _also_want(self, items: Ranges) -> None:
+        self.unattended, self.wanted = items, ranges.union(self._ordered, items) if items else self._ordered
 
     def interrupted(self, span: Span | None, failure: FailedAttempt | None) -> None:
         """A map of `span` is never done in one go again, which narrows the cause to one item or one merge."""
@@ -82,7 +112,12 @@ class Backlog:
 
     def parent(self, span: Span) -> Span | None:
         """Nothing is merged above a goal."""
-        return None if span in ranges.touching(self.goals, span) else parent(span, self._count)
+        above = parent(span, self._count)
+        return None if above is None or self.is_cut(above) else above
+
+    def is_cut(self, span: Span) -> bool:
+        """Whether it reaches across the edge of a goal."""
+        return any(span[0] < start or stop < span[1] for start, stop in ranges.touching(self.goals, span))
 
     def holds_back(self, merge: Span) -> bool:
         return merge in self.retry_plan.held or any(attempt.span == merge for attempt in self.failed)

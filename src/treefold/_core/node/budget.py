@@ -10,7 +10,6 @@ from math import inf
 from ..._sizes import format_size
 from ..messages import JobId
 from .commands import Spill, Task, ValueId
-from .holds import Holds
 from .job import NodeJob
 from .ledger import HEADROOM, Ledger, least_bytes
 from .workers import WorkerState, WorkerTable
@@ -29,11 +28,9 @@ def _growth(worker: WorkerState) -> int:
 
 
 class MemoryBudget:
-    def __init__(
-        self, usable: int, ledger: Ledger, workers: WorkerTable, jobs: dict[JobId, NodeJob], holds: Holds
-    ) -> None:
+    def __init__(self, usable: int, ledger: Ledger, workers: WorkerTable, jobs: dict[JobId, NodeJob]) -> None:
         self._usable, self._ledger, self._workers, self._jobs = usable, ledger, workers, jobs
-        self._holds, self._interpreters = holds, workers.interpreters
+        self._interpreters = workers.interpreters
         self.spill: Spill | None = None
         """The one that is under way."""
         self._spilling_bytes = 0
@@ -264,7 +261,7 @@ class MemoryBudget:
 
     def explain(self, job: NodeJob, task: Task, nbytes: int) -> str:
         return (
-            f"{task.describe(job.admit.first)} needs {format_size(nbytes)} or more beside"
+            f"{task.describe()} needs {format_size(nbytes)} or more beside"
             f" {format_size(sum(job.admit.buffer_sizes))} of inputs,"
             f" and the node has {format_size(self._usable)} for jobs"
         )
@@ -300,17 +297,11 @@ class MemoryBudget:
         return sum(ahead) - min(ahead, default=0)
 
     def _spill(self, nbytes: int, resting: list[NodeJob], needy: NodeJob, is_last_resort: bool) -> bool:
-        if calls := self._holds.resting - {needy.call}:  # never as the last resort, since they can be fetched again
-            self._begin_spill(nbytes, [], calls, needy, is_last_resort=False)
-            if self.spill:
-                self._is_spilling_inputs = True
-                return True
         for job in resting:
             if job.folding.shelf.is_in_striped_round:  # Its driver is silent.
                 job.folding.shelf.set_round(None)
         values = [value for job in resting for value in job.folding.peak.resting_values()]
-        calls = {job.call for job in resting}.union(self._holds.by_call if is_last_resort else ())
-        blocks_of = calls.union(job.id for job in resting) - {needy.id, needy.call}
+        blocks_of = {job.id for job in resting} - {needy.id}
         self._begin_spill(nbytes, values, blocks_of, needy, is_last_resort)
         self._is_spilling_inputs = self.spill is not None
         return self.spill is not None

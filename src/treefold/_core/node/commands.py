@@ -7,7 +7,7 @@ from typing import Literal
 from ..blocks import BlockKey
 from ..messages import Admit, Bequest, DriverId, JobId, Peer, Round, Sources, Status, Traffic
 from ..stand_ins import Makers, StandIns
-from ..tree import Span, shifted
+from ..tree import Span
 
 ValueId = int
 WorkerId = int
@@ -44,9 +44,8 @@ class Task:
     def is_divisible(self) -> bool:
         return self.kind == "map" and self.span[1] - self.span[0] > 1 and not self.doubted
 
-    def describe(self, first: int) -> str:
-        """`first` is the call's index of the job's item 0."""
-        start, stop = shifted(self.span, first)
+    def describe(self) -> str:
+        start, stop = self.span
         if self.kind != "map":
             return f"the merge of items {start} to {stop - 1}"
         return f"item {start}" if stop - start == 1 else f"the span of items {start} to {stop - 1}"

@@ -7,7 +7,6 @@ from ..messages import JobId
 from ..timings import LAST_ITEMS_S, LAST_RESULTS_S, LINGER_S
 from .bequests import Bequeathing
 from .commands import OfferPieces, Task
-from .holds import Hold
 from .job import NodeJob
 from .workers import WorkerTable
 
@@ -43,9 +42,12 @@ class Departure:
             if worker.task and worker.task.kind == "map" and now >= self._items_until:
                 self._workers.end(worker)
 
-    def awaits_heir(self, call: Hold, driver_heard_at: float, now: float) -> bool:
-        """A call that runs as stages may have no work here, but its driver finds a new node only through an old one."""
-        return not call.has_other_nodes and self._items_until == inf and now < driver_heard_at + LINGER_S
+    def awaits_heir(self, job: NodeJob, driver_heard_at: float, now: float) -> bool:
+        """A job in sections may have no work here, but its driver finds a new node only through an old one."""
+        is_the_last = (
+            job.admitted and job.orders is not None and job.orders.goals is not None and not job.has_other_nodes
+        )
+        return is_the_last and self._items_until == inf and now < driver_heard_at + LINGER_S
 
     def offers(self, unaided: Iterable[NodeJob], now: float) -> list[OfferPieces]:
         """`unaided` are the jobs whose drivers are silent."""

@@ -50,7 +50,7 @@ class Dispatch:
         is_idle = not waiting and self._free_cores() > 0
         for worker in self._workers.busy.values():
             if worker.task and worker.stop_at < inf and now >= worker.since + TURN_S:
-                is_in_the_way = is_idle or any(not (job is worker.job or job.follows(worker.job)) for job in waiting)
+                is_in_the_way = is_idle or any(job is not worker.job for job in waiting)
                 if is_in_the_way or now >= worker.stop_at:
                     worker.stop_at, worker.is_to_stop = inf, True
                     self._commands.append(Stop(worker.task, worker.id))
@@ -96,8 +96,7 @@ class Dispatch:
         # A head start is a share of the cores. Where memory allows fewer tasks than that, it would be all of them.
         lacks_memory = any(job.waiting_slots[0] for job in candidates)
         head_start = None if lacks_memory else self.recent.head_start(candidates)
-        calls = {job.call for job in candidates}
-        task_s, is_first, kept_for = TASK_S if len(calls) == 1 else TURN_S, True, None
+        task_s, is_first, kept_for = TASK_S if len(candidates) == 1 else TURN_S, True, None
         while candidates and (free := self._cores - held.total()) > 0:
             job = self._next_in_line(candidates, shares, held, head_start) if candidates[1:] else candidates[0]
             if job.admit.priority < self._awaited_by:
@@ -131,7 +130,7 @@ class Dispatch:
         caller_served_at = {job.driver: job.served_at for job in by_service}
         ranks = self._turns.ranks(jobs, held)
         first = min(
-            jobs := [job for job in jobs if not (job.admit.stage and any(map(job.follows, jobs)))],
+            jobs,
             key=lambda job: (
                 -job.admit.priority,
                 ranks.get(job),

@@ -12,6 +12,7 @@ from ..joining import join_siblings
 from ..messages import Admit, Copy, Doubt, FailedAttempt, NodeId, Opinion, Orders, Work, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandIns
+from ..timings import UNATTENDED_S
 from ..tree import Span, children, first_span, length
 from .backlog import Backlog
 from .commands import Command, Task, ValueId
@@ -66,11 +67,22 @@ class Folding:
             self.shelf.set_round(orders.round)
         self.shelf.sum_wanted = orders.add
         self.shelf.release(orders.surplus)
+        self.shelf.drivers_merge.obey(orders.merge)
         for _, partial, stand_ins, mapped in self.doubts.obey(orders.retry_plan):
             self.evidence.count(stand_ins, mapped)
             self._unpaired[partial.span] = (partial,)
             self.backlog.changes += 1
         self._rethink()
+
+    def attend(self, driver_heard_at: float, now: float) -> None:
+        """It maps its share of later sections for as long as its driver is silent."""
+        if now - driver_heard_at > UNATTENDED_S:
+            if self.backlog.note_absence():
+                self._rethink()
+        elif self.backlog.is_unattended:
+            running = (step.span for step in self.running.values())
+            self.backlog.note_return(ranges.union(self.done(), self.doubts.held, running), now)
+            self._rethink()
 
     def leave(self, *, awaits_maps: bool) -> None:
         """What is finished becomes pieces. With `awaits_maps`, it first waits to be merged with what is running."""
@@ -93,7 +105,7 @@ class Folding:
 
     def expects(self, value: ValueId) -> bool:
         is_fetching = value in self.shelf.fetching or value in self.pages.fetching or value == self._copies.value
-        return is_fetching or value in self.running
+        return is_fetching or value == self.shelf.drivers_merge.fetching or value in self.running
 
     def fetched(self, value: ValueId, form: Form) -> bool:
         """A page or another node's piece has come. False if it is no longer expected."""
@@ -105,6 +117,8 @@ class Folding:
                 return False
             copy = self._copies.arrived()
             self._take_in(Partial(copy.span, value, msgspec.structs.replace(copy.form, makers=form.makers)))
+        elif value == self.shelf.drivers_merge.fetching:
+            self.shelf.drivers_merge.fetched(form)
         else:
             self.shelf.fetched(value, form)
         return is_expected
@@ -154,6 +168,11 @@ class Folding:
                     FailedAttempt(self._ledger.new_id(), task.id, step.span, "probe", "raised", text)
                 )
             self._drop_value_of(task)
+            return None
+        if self.shelf.drivers_merge.owns(step):
+            self.shelf.drivers_merge.finish(Partial(step.span, task.id, form))
+            self.backlog.changes += 1
+            self._rethink()
             return None
         if step.for_round:
             self.shelf.merged(step.span)
@@ -294,7 +313,7 @@ class Folding:
             return not backlog.retry_plan.probe or backlog.retry_plan.probe.item != step.span
         if step.kind == "map":
             return not ranges.contains(backlog.wanted, step.span)
-        if ranges.contains(backlog.delivered, step.span):
+        if ranges.contains(backlog.delivered, step.span) and not self.shelf.drivers_merge.owns(step):
             return True
         return step.span in backlog.retry_plan.held or not (
             step.for_round or ranges.intersect([step.span], backlog.wanted)

@@ -36,8 +36,8 @@ class Gpus:
     def note_jobs(self, jobs: Iterable[NodeJob], ready: list[NodeJob], silent: list[NodeJob]) -> None:
         if self._count:
             self._wanting = [job for job in ready if job.admit.gpus and job not in silent]
-            self._calls_with_items = {job.call: job.admit.priority for job in ready if job.folding.backlog.queue}
-            calls = {job.call for job in jobs if job.admitted}
+            self._calls_with_items = {job.id: job.admit.priority for job in ready if job.folding.backlog.queue}
+            calls = {job.id for job in jobs if job.admitted}
             for worker in self._holders():
                 if worker.gpu_call not in calls:
                     worker.gpu_call = ""
@@ -49,12 +49,12 @@ class Gpus:
         """The devices that one would get, or None if it must wait. Free ones go first to the job that has fewest."""
         if not job.admit.gpus:
             return ()
-        if (first := self._neediest()) and first.call != job.call:
+        if (first := self._neediest()) and first.id != job.id:
             return None
         return self._free(job.admit.gpus, self._holders())
 
     def is_shared_by(self, job: NodeJob) -> bool:
-        return bool(job.admit.gpus) and any(worker.gpu_call != job.call for worker in self._holders())
+        return bool(job.admit.gpus) and any(worker.gpu_call != job.id for worker in self._holders())
 
     def take_back(self, now: float) -> None:
         """Call it while workers are between tasks. It ends those that have no job, or are in the way of one."""
@@ -86,18 +86,18 @@ class Gpus:
         return min(needy, key=self._place_in_line, default=None)
 
     def _place_in_line(self, job: NodeJob) -> tuple[int, float, bool, float]:
-        return -job.admit.priority, self._held(job.call), not _only_merges(job), job.served_at
+        return -job.admit.priority, self._held(job.id), not _only_merges(job), job.served_at
 
     def _needs_a_worker(self, job: NodeJob) -> bool:
         if self._workers.idle_for(job):
             return False
-        busy = sum(worker.gpu_call == job.call for worker in self._workers.busy.values())
+        busy = sum(worker.gpu_call == job.id for worker in self._workers.busy.values())
         most = min(job.folding.slots, job.most_workers or inf, max(self._usable // job.task_bytes, 1))
         return bool(busy < most and job.folding.next_map(inf)) or (not busy and _has_a_merge(job))
 
     def _gives_way(self, worker: WorkerState, needy: NodeJob, now: float) -> bool:
-        call, held = worker.gpu_call, self._held(needy.call)
-        if call == needy.call:
+        call, held = worker.gpu_call, self._held(needy.id)
+        if call == needy.id:
             return False
         if not call or (not (worker.task or call in self._calls_with_items) and now - worker.since >= NO_WORK_S):
             return True

@@ -12,7 +12,7 @@ MOST_TASKS = 10
 
 
 def inspect(job: NodeJob, workers: WorkerTable, now: float) -> dict[str, Any]:
-    tasks = (_describe(job, worker, worker.task, now) for worker in workers.working_for(job) if worker.task)
+    tasks = (_describe(worker, worker.task, now) for worker in workers.working_for(job) if worker.task)
     work = job.folding.work
     return {
         "longest": heapq.nlargest(MOST_TASKS, tasks, key=lambda task: task["seconds"]),
@@ -22,10 +22,9 @@ def inspect(job: NodeJob, workers: WorkerTable, now: float) -> dict[str, Any]:
     }
 
 
-def _describe(job: NodeJob, worker: WorkerState, task: Task, now: float) -> dict[str, Any]:
+def _describe(worker: WorkerState, task: Task, now: float) -> dict[str, Any]:
     """A task of several items shows the one that it is on, once a sample has seen that."""
     (start, stop), seconds = task.span, now - worker.since
     if task.kind == "map" and length(task.span) > 1 and worker.item is not None:
         start, stop, seconds = worker.item, worker.item + 1, worker.item_s
-    first = job.admit.first
-    return {"kind": task.kind, "items": [first + start, first + stop], "seconds": seconds, "idle_s": worker.idle_s}
+    return {"kind": task.kind, "items": [start, stop], "seconds": seconds, "idle_s": worker.idle_s}

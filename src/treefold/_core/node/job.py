@@ -72,24 +72,16 @@ class NodeJob:
     """The most that a worker has grown in a merge. Promised to slow items too, it could leave no room for others."""
     has_met_a_full_disk: bool = False
     """From then on it waits for running tasks, and spills only if there are none."""
+    has_other_nodes: bool = True
+    """As its driver has last said."""
     failed_at: float = 0.0
     served_at: float = float("-inf")
     reported_at: float = float("-inf")
     reported: object = None
 
-    def follows(self, other: "NodeJob | None") -> bool:
-        """Whether it is a later stage of the same call. The earlier goes first, so that it is saved sooner."""
-        mine, theirs = self.admit.stage, other and other.admit.stage
-        return bool(mine and theirs and mine.call == theirs.call and mine.span > theirs.span)
-
     @property
     def id(self) -> JobId:
         return self.admit.job
-
-    @property
-    def call(self) -> str:
-        """The stages of a call have the same."""
-        return self.admit.stage.call if self.admit.stage else self.id
 
     @property
     def admitted(self) -> bool:
@@ -159,7 +151,7 @@ class NodeJob:
     def is_of_use_here(self) -> bool:
         """Not if it has nothing to run, nor while it keeps failing and only tries again now and then."""
         folding, plan = self.folding, self.folding.backlog.retry_plan
-        if not self.may_map or folding.shelf.round or folding.is_copying():
+        if not self.may_map or folding.shelf.round or folding.shelf.drivers_merge.order or folding.is_copying():
             return True
         is_failing = plan.only_retried or (plan.acknowledged and not folding.work.returned)
         spans = (*(step.span for step in folding.running.values()), *folding.backlog.queue)
@@ -287,4 +279,6 @@ class NodeJob:
             stand_ins=list(folding.evidence.unheard),
             doubts=[each.doubt for each in folding.doubts.held.values()],
             opinions=dict(folding.doubts.opinions),
+            merged=folding.shelf.drivers_merge.merged,
+            unattended=backlog.unattended,
         )

@@ -87,10 +87,6 @@ class Ledger:
     def unpinned_bytes(self, keys: Iterable[BlockKey]) -> int:
         return sum(key[1] for key in set(keys) if key not in self._blocks or key in self._cached)
 
-    def pinned_only_by(self, jobs: set[JobId]) -> int:
-        """The bytes in memory."""
-        return sum(key[1] for key, each in self._blocks.items() if each.pins and each.pins <= jobs and not each.on_disk)
-
     def pin(self, job: JobId, keys: Iterable[BlockKey]) -> None:
         for key in keys:
             block = self._blocks.setdefault(key, _BlockEntry())

@@ -73,6 +73,7 @@ class Peak:
     def resting_values(self) -> list[ValueId]:
         """The partials and pages that no task or round is using."""
         waiting = [operand for step in self._unfinished.merges for operand in step.operands] + self._doubts.partials
+        waiting += self._shelf.drivers_merge.operands
         in_use = {operand for step in self._unfinished.running.values() for operand in step.operands}
         # A striped round keeps its pieces in memory, even if they are copied to disk.
         pieces = self._outside_the_round() if self._shelf.is_in_striped_round else self._shelf.pieces.values()

@@ -44,7 +44,6 @@ from .departure import Departure
 from .dispatch import Dispatch
 from .folding import Folding
 from .gpus import Gpus, slots_of
-from .holds import Holds
 from .job import NodeJob
 from .ledger import Ledger, usable_bytes
 from .needs import KnownNeeds
@@ -66,9 +65,8 @@ class Scheduler:
         self._commands: list[Command] = []
         self.workers = WorkerTable(max(64, 8 * workers), self._commands)
         self.ledger = Ledger(self.usable, self._commands, self.workers.mapped_blocks)
-        self._holds = Holds(self.ledger)
-        self.budget = MemoryBudget(self.usable, self.ledger, self.workers, self.jobs, self._holds)
-        self._admission = Admission(workers, self.usable, self.ledger, self.budget, self._holds)
+        self.budget = MemoryBudget(self.usable, self.ledger, self.workers, self.jobs)
+        self._admission = Admission(workers, self.usable, self.ledger, self.budget)
         self._gpus = Gpus(gpus, self.usable, self.workers)
         self._dispatch = Dispatch(workers, self._gpus, self.workers, self.budget, self._commands)
         self._needs = KnownNeeds()
@@ -111,9 +109,8 @@ class Scheduler:
             for job in list(self.jobs.values()):
                 if job.driver == driver and job.id not in message.jobs:
                     self._end(job, "ended", now)
-            alive = message.jobs
-            self._holds.release(lambda call, hold: hold.driver == driver and call not in alive)
-            self._holds.note_other_nodes(driver, has_some=message.has_other_nodes)
+                elif job.driver == driver:
+                    job.has_other_nodes = message.has_other_nodes
         elif message.job in self.jobs:
             self._update(self.jobs[message.job], message, now)
         elif isinstance(message, Admit):
@@ -186,11 +183,9 @@ class Scheduler:
         if self.departure and (bequest := self.departure.bequests.get(job_id)):
             bequest.answered(held, now)
 
-    def spilled(self, *, is_refused: bool = False, is_optional: bool = False) -> None:
+    def spilled(self, *, is_refused: bool = False) -> None:
         if self.budget.spill and (job := self.jobs.get(self.budget.spill.job)):
             job.has_met_a_full_disk = is_refused
-        if is_refused and not is_optional:  # to fetch them again is better than to fail another job
-            self._holds.release(lambda call, _: call in self._holds.resting)
         self.budget.spilled()
 
     def job_failed(self, job_id: JobId, failure: Failure) -> None:
@@ -338,7 +333,6 @@ class Scheduler:
         for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
             self._forget(driver, now)
         self.ledger.stop_awaiting(now)
-        self._holds.note_resting(self.jobs.values(), now)
         if hopeless := self.budget.stop_overflow(now):
             self.job_failed(hopeless[0].id, Failure("memory", hopeless[1]))
         self._dispatch.place_results(now)
@@ -359,6 +353,8 @@ class Scheduler:
         stopping = {w.task.job for w in self.workers.busy.values() if w.task and w.job and not w.job.admitted}
         ready = [j for j in self.jobs.values() if j.may_map and j.id not in stopping and j.driver not in lost]
         ready = [job for job in ready if not (job.awaits_driver and job in silent)]
+        for job in ready:
+            job.folding.attend(self._heard_at[job.driver], now)
         self._gpus.note_jobs(self.jobs.values(), ready, silent)
         may_map = self._dispatch.start_merges(ready, silent, now)
         self._gpus.take_back(now)
@@ -376,10 +372,9 @@ class Scheduler:
         self._reports.send_due(now)
         if departure := self.departure:  # every job is asked, since its wait begins when it first is
             self._commands += departure.offers(self._unaided.values(), now)
-            jobs = (job for job in self.jobs.values() if job.driver not in lost)
+            jobs = [job for job in self.jobs.values() if job.driver not in lost]
             is_needed = sum(departure.is_needed_by(job, self._heard_at[job.driver], now) for job in jobs)
-            holds = (hold for hold in self._holds.by_call.values() if hold.driver not in lost)
-            if not (is_needed or any(departure.awaits_heir(hold, self._heard_at[hold.driver], now) for hold in holds)):
+            if not (is_needed or any(departure.awaits_heir(job, self._heard_at[job.driver], now) for job in jobs)):
                 self._commands.append(Exit())
         commands = self._commands[:]
         self._commands.clear()
@@ -420,15 +415,11 @@ class Scheduler:
         cores, slots = min(admit.threads, self.cores), slots_of(self.cores, self._gpu_count, admit.threads, admit.gpus)
         folding = Folding(admit, max(slots, 1), self.usable, self.ledger, self._commands, next(self._makers))
         if admit.page_items:  # only a repeated call's pages are cached, since each then takes new memory
-            series, streamed = (
-                f"{driver} {admit.first} {admit.count} {admit.page_items}",
-                self._streamed.get(driver, []),
-            )
+            series, streamed = f"{driver} {admit.count} {admit.page_items}", self._streamed.get(driver, [])
             folding.pages.series = series * (series in streamed)
             self._streamed[driver] = [*streamed[-_RECENT_JOBS:], series]
         job = NodeJob(driver, admit, all_block_sizes(admit.buffer_sizes), cores, folding, 0, now, now)
-        stages = (other.need for other in self.jobs.values() if other.call == job.call)
-        job.need = next(stages, None) or self._needs.recall(driver, admit)
+        job.need = self._needs.recall(driver, admit)
         job.worker_bytes = job.need.expected_bytes(admit)
         self.jobs[admit.job] = job
         if why := self.budget.lacks_room_for_python(job):
@@ -461,7 +452,6 @@ class Scheduler:
         if keys := job.keys[job.pinned :]:
             job.pinned = len(job.keys)
             self.ledger.pin(job.id, keys)
-            self._holds.pin(job, keys)
             self._commands.append(AddBlocks(job.id, keys))
 
     def _obey(self, job: NodeJob) -> None:
@@ -488,7 +478,6 @@ class Scheduler:
     def _end(self, job: NodeJob, outcome: str, now: float, *, reports: bool = True) -> None:
         if job.admitted and job.folding.work.items:
             self._needs.remember(job.driver, job.admit, job.need)
-        self._holds.stage_ended(job, now)
         self._vacate(job, inf if outcome in ("succeeded", "ended") else CLOSING_S)
         work, here = (
             job.folding.work,
@@ -507,7 +496,6 @@ class Scheduler:
         for job in jobs:
             self._end(job, LOST_ITS_CALLER, now, reports=False)
         self.workers.end_all(lambda worker: worker.driver == driver)
-        self._holds.release(lambda _, hold: hold.driver == driver)
         self._heard_at.pop(driver, None)
         self._lost_at.pop(driver, None)
         del self._forget_at[driver]

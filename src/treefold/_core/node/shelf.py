@@ -8,6 +8,7 @@ from ..messages import Flow, JobId, Round
 from ..tree import Span, children, length, tile
 from .backlog import Backlog
 from .commands import Command, FetchPiece, Publish, SetRound, ValueId, Withdraw
+from .drivers_merge import DriversMerge
 from .ledger import Ledger
 from .steps import Partial, Step, merges_of_pieces
 
@@ -26,6 +27,7 @@ class Shelf:
         self._unfetched: list[Flow] = []
         self._buffers: list[ValueId] = []
         self._released: list[ValueId] = []
+        self.drivers_merge = DriversMerge(job, ledger, commands, self._released.append)
 
     @property
     def is_in_striped_round(self) -> bool:
@@ -39,8 +41,10 @@ class Shelf:
             self._commands.append(Publish(self._job, partial.span, partial.value, partial.form.makers))
 
     def release(self, surplus: list[Span]) -> None:
-        """Lets go of the pieces of delivered goals."""
-        if spans := [span for span in self.pieces if span in surplus or self._is_delivered(span)]:
+        """Lets go of the pieces of delivered goals, and of any that was made before its goal was cut."""
+        if spans := [
+            span for span in self.pieces if span in surplus or self._is_delivered(span) or self._backlog.is_cut(span)
+        ]:
             self._released += [self.pieces.pop(span).value for span in spans]
             self._commands.append(Withdraw(self._job, spans))
             self._backlog.changes += 1
@@ -51,7 +55,7 @@ class Shelf:
         if self._released:
             in_use = {operand.value for step in running for operand in step.operands}
             self._ledger.discard(*(value for value in self._released if value not in in_use))
-            self._released = [value for value in self._released if value in in_use]
+            self._released[:] = [value for value in self._released if value in in_use]
 
     def set_round(self, plan: Round | None) -> None:
         self.round = plan
@@ -73,7 +77,11 @@ class Shelf:
 
     def next_merge(self) -> Step | None:
         """Only one may run at a time, because finishing one drops its borrowed operands."""
-        return self._round_merge() or self._wanted_sum() or self._last_merge()
+        return self._round_merge() or self._wanted_sum() or self._last_merge() or self._merge_for_the_driver()
+
+    def _merge_for_the_driver(self) -> Step | None:
+        step = self.drivers_merge.step
+        return step if step and not (self._backlog.holds_back(step.span) or self._backlog.is_closed) else None
 
     def _is_delivered(self, span: Span) -> bool:
         return bool(self._backlog.delivered) and ranges.contains(self._backlog.delivered, span)

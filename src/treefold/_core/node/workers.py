@@ -30,7 +30,7 @@ class WorkerState:
     loaded: list[NodeJob] = field(default_factory=list)
     """It has their inputs mapped, and lets go of an ended job's only between tasks."""
     outlived: list[NodeJob] = field(default_factory=list)
-    """Those that had ended when its task began, and that it had yet to let go of. It keeps a stage for the next."""
+    """Those that had ended when its task began, and that it had yet to let go of."""
     open_files: set[str] = field(default_factory=set)
     """The call that has any here. Another's item would keep them open, and a kill for it would lose their data."""
     gpus: tuple[int, ...] = ()
@@ -111,8 +111,7 @@ class WorkerTable:
         return (worker for worker in self.all.values() if not worker.task and not worker.ending)
 
     def mapped_by(self, worker: WorkerState) -> list[NodeJob]:
-        """An idle worker keeps a stage that has ended, for the next."""
-        kept = [job for job in worker.loaded if worker.task or job.admitted or job.admit.stage]
+        kept = [job for job in worker.loaded if worker.task or job.admitted]
         others = (job for job in (*worker.loaded, *worker.outlived) if job not in kept)
         return kept + [job for job in others if self.has_loaded(worker.id, job.id)]
 
@@ -123,7 +122,7 @@ class WorkerTable:
 
     def idle_for(self, job: NodeJob) -> list[WorkerState]:
         own = (w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment)
-        free = (w for w in own if w.gpu_call in ("", job.call) and w.open_files <= {job.call})
+        free = (w for w in own if w.gpu_call in ("", job.id) and w.open_files <= {job.id})
         python = self.interpreters.serving(job.admit.python)
         return [worker for worker in free if worker.gpu_share == job.admit.gpus and worker.python == python]
 
@@ -147,8 +146,8 @@ class WorkerTable:
         return worker
 
     def assign(self, worker: WorkerState, job: NodeJob, task: Task, now: float) -> None:
-        if worker.gpus and worker.gpu_call != job.call:
-            worker.gpu_call, worker.gpu_call_since = job.call, now
+        if worker.gpus and worker.gpu_call != job.id:
+            worker.gpu_call, worker.gpu_call_since = job.id, now
         ended = (other for other in (*worker.loaded, *worker.outlived) if not other.admitted)
         worker.outlived = [other for other in ended if self.has_loaded(worker.id, other.id)]
         worker.loaded = [job, *(other for other in worker.loaded if other.admitted and other is not job)]

@@ -70,7 +70,7 @@ class FillLog:
         """Those of the entries whose values may be arguments in their turn, by the values' ids."""
         self._tokens = lambda obj: of_inputs(obj) or names.get(id(obj)), of_inputs
         self._caches: dict[object, _OfACache] = {}
-        self._lock, self._job = threading.Lock(), ""
+        self._lock = threading.Lock()
 
     def add(self, cache: object, key: Any, value: Any, describe: Callable[[], Cached]) -> bytes:
         """`cache` is its name in all workers. It gives the entry's, or nothing if no other worker can have that."""
@@ -91,11 +91,10 @@ class FillLog:
             log.keys.append(name)
         return name
 
-    def take_news(self, job: str) -> tuple[bytes, ...]:
-        """Each stage of a call is told all, since the last one may have ended before its news reached the driver."""
-        news, from_the_start, self._job = [], job != self._job, job
+    def take_news(self) -> tuple[bytes, ...]:
+        news = []
         for log in list(self._caches.values()):
-            first, log.told = 0 if from_the_start else log.told, len(log.keys)
+            first, log.told = log.told, len(log.keys)
             for start in range(first, log.told, _MOST_IN_A_MESSAGE):
                 some = slice(start, min(start + _MOST_IN_A_MESSAGE, log.told))
                 keys, values = b"".join(log.keys[some]), b"".join(log.values[some])

@@ -44,8 +44,8 @@ class Purity:
         self._watch.before_first_item()
         generators.begin_task(are_distinct=type(task.items) is range)
 
-    def take_fills(self, job: str) -> tuple[bytes, ...]:
-        return self._watch.cached.fills.take_news(job)
+    def take_fills(self) -> tuple[bytes, ...]:
+        return self._watch.cached.fills.take_news()
 
     def take_times(self) -> Checking:
         """Gives the times that have been spent since the last call."""

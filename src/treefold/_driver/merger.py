@@ -1,0 +1,131 @@
+"""The thread that takes a job's delivered sections, and merges their values into the root's."""
+
+import contextlib
+import functools
+import queue
+import time
+from collections.abc import Callable
+from typing import Any, NamedTuple, Protocol
+
+from .._call.packed_job import PackedJob
+from .._call.parts import Held, Merge, Parts
+from .._core.job.goals import Agenda, Destination
+from .._core.ranges import Ranges
+from .._core.tree import Span
+
+
+class Delivered(NamedTuple):
+    span: Span
+    stored: memoryview
+    processor: str
+    bad_items: dict[int, str]
+
+
+class OtherKind(NamedTuple):
+    """The job starts again, on nodes with this processor."""
+
+    processor: str
+
+
+News = Delivered | OtherKind | BaseException
+
+
+class RunningJob(Protocol):
+    """What the thread may ask of it, and tell it."""
+
+    def merge_on_a_worker(self, meanwhile: Callable[[], None], operands: dict[Span, Held], span: Span) -> list[Any]:
+        """A `Merge` that first takes what it is to call, again and again, while it waits."""
+
+    def note_taken(self, sections: int, seconds: float) -> None:
+        """So many have been in all, and the last of them took so long."""
+
+    def note_merged(self, sections: int) -> None: ...
+    def go_on_with(self, agenda: Agenda) -> None: ...
+    def map_again(self, items: Ranges) -> None: ...
+    def is_over(self) -> bool: ...
+
+
+class Merger:
+    destination = Destination.CALLER
+
+    def __init__(self, packed: PackedJob, parts: Parts[Any]) -> None:
+        self._packed, self._parts = packed, parts
+        self.inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
+        """An error ends the thread, once it has dealt with what came before."""
+        self._news: list[News] = []
+        """What has been taken from the inbox, and is yet to be dealt with."""
+        self._added = 0
+
+    def agenda(self) -> Agenda:
+        agenda = Agenda.for_the_rest(self._packed.count, self._parts.done, self.destination)
+        return agenda._replace(processor=self._parts.processor)
+
+    def run(self, job: RunningJob) -> Any:
+        """It gives the root's value."""
+        self._packed.take_callers_settings()
+        try:
+            while not (result := self._take(job)):
+                self._news = self._news or [self.inbox.get()]
+            return result[0]
+        except BaseException as error:
+            self._note_failure(error)
+            raise
+        finally:
+            self._parts.close()
+
+    def note_delivery(self, has_result: bool) -> None:
+        pass
+
+    def _note_failure(self, error: BaseException) -> None:
+        pass
+
+    def _take(self, job: RunningJob) -> list[Any]:
+        """It gives the root's value, if that is complete."""
+
+        def take_meanwhile() -> None:
+            if self._read_inbox() and all(isinstance(each, Delivered) for each in self._news):
+                self._take_news(job, merges=False)
+
+        self._read_inbox()
+        self._take_news(job, merges=True)
+        merged = None
+        while merged != self._added:  # Each merge may have to wait for a core, and sections come meanwhile.
+            merged = self._added
+            self._merge(functools.partial(job.merge_on_a_worker, take_meanwhile))
+        job.note_merged(self._added)
+        return [self._parts.result()] if self._parts.is_complete else []
+
+    def _read_inbox(self) -> bool:
+        with contextlib.suppress(queue.Empty):
+            while True:
+                self._news.append(self.inbox.get_nowait())
+        return bool(self._news)
+
+    def _take_news(self, job: RunningJob, *, merges: bool) -> None:
+        began, error = time.monotonic(), next((each for each in self._news if isinstance(each, BaseException)), None)
+        self._added += self._add_news(job)
+        self._merge(functools.partial(self._packed.sections.merge, self._parts.processor) if merges else None)
+        job.note_taken(self._added, time.monotonic() - began)
+        if error:
+            raise error
+
+    def _add_news(self, job: RunningJob) -> int:
+        """It says how many were sections."""
+        news, self._news = self._news, []
+        for each in news:
+            if isinstance(each, OtherKind):
+                self._start_again(each.processor)
+                job.go_on_with(self.agenda())
+            elif isinstance(each, Delivered):
+                self._packed.delivery.note_bad_items(each.span, each.bad_items)
+                self._parts.add(each.span, self._packed.sections.decode(each.stored, each.span), each.processor)
+        return sum(isinstance(each, Delivered) for each in news)
+
+    def _start_again(self, processor: str) -> None:
+        self._packed.forget_values((0, self._packed.count))
+        self._parts.start_again(processor)
+
+    def _merge(self, merge: Merge | None) -> None:
+        """None while a worker has some of the parts to merge."""
+        if merge and self._parts.merge_siblings(merge) and self._parts.done == [(0, self._packed.count)]:
+            self._parts.add_up(merge)

@@ -1,0 +1,78 @@
+"""Jobs with a checkpoint in the simulator, which fails any in which a kill would lose a minute of work."""
+
+from dataclasses import replace
+from itertools import accumulate
+
+import pytest
+
+from simulator.scale import healthy_job, with_saves
+from simulator.scenario import FIRST_WITH_CHECKPOINTS, MB, Fault
+from simulator.seeds import try_seed
+from simulator.values import Violation
+from simulator.world import World
+from tests.core.test_goals import items_mapped, play
+from treefold._core.job.sections import Sections
+
+
+def with_costs(costs, nodes=2, workers=2, **options):
+    scenario = with_saves(healthy_job(nodes, workers, len(costs), 1.0, "even"), **options)
+    return replace(scenario, jobs=[replace(scenario.jobs[0], elapsed_s=[0, *accumulate(costs)], partial_bytes=MB)])
+
+
+QUICK_THEN_SLOW = [1e-3] * 1100 + [1.0] * 500
+
+
+@pytest.mark.parametrize("first", range(FIRST_WITH_CHECKPOINTS, FIRST_WITH_CHECKPOINTS + 40, 10))
+def test_seeds_with_checkpoints_keep_every_promise(first):
+    assert [failure for seed in range(first, first + 10) if (failure := try_seed(seed))] == []
+
+
+def test_a_section_that_proves_slow_is_cut_and_nothing_is_mapped_twice():
+    run, seconds = play(with_costs(QUICK_THEN_SLOW))
+    assert items_mapped(run) == 1600 and seconds < 1.05 * 125 and run.sections.most_unsaved_s < 30
+
+
+def test_the_check_catches_saves_that_come_too_late(monkeypatch):
+    monkeypatch.setattr(Sections, "_is_late", lambda *_: False)
+    with pytest.raises(Violation, match="saved too late"):
+        play(with_costs(QUICK_THEN_SLOW))
+
+
+def test_quick_items_among_long_ones_do_not_make_the_next_section_long():
+    run, _ = play(with_costs([25.0] * 12 + [2.0] * 4 + [25.0] * 16, nodes=1, workers=4))
+    assert max(stop - start for start, stop in run.sections.delivered_at if start >= 16) == 4
+
+
+def test_other_sections_are_saved_while_one_item_takes_long():
+    run, _ = play(with_costs([0.2] * 40 + [25.0] + [0.2] * 215))
+    (start, stop), *_ = reversed(run.sections.delivered_at)
+    assert start <= 40 < stop and items_mapped(run) == 256
+
+
+def test_a_killed_driver_resumes_from_its_last_save():
+    scenario = with_costs([1.0] * 400, merges_on_workers=True)
+    job = scenario.jobs[0]
+    again = replace(job, driver=1, sections=replace(job.sections, resumes=0))
+    kill = Fault("kill_driver", "map", 60, None, (0,), 0)
+    world = World(replace(scenario, jobs=[job, again], faults=[kill], heal_at=900))
+    world.run_jobs()
+    assert 160 <= items_mapped(world.ended["job1"]) <= 200
+
+
+def test_nodes_go_on_while_their_driver_is_paused():
+    run, seconds = play(with_costs([0.5] * 3200, nodes=4), Fault("pause_driver", "map", 20, 120, (0,), 0))
+    assert items_mapped(run) == 3200 and seconds < 1.05 * 200
+
+
+def test_a_heavy_job_goes_on_saving_while_it_loses_a_node_in_every_three_rounds_time():
+    scenario = replace(with_saves(healthy_job(8, 2, 960, 1.0, "even")), link_rate=125 * MB)
+    losses = [Fault("power_off", "map", 10 * turn, 1, (4 + turn % 4,), 0) for turn in range(1, 30)]
+    _, seconds = play(scenario, *losses)
+    assert seconds < 150
+
+
+@pytest.mark.parametrize(("nodes", "items"), [(8, 960), (8, 1030), (6, 777)])
+def test_saves_hide_behind_the_map(nodes, items):
+    """Each round takes 3.2 s, of a job of about 70."""
+    scenario = replace(healthy_job(nodes, 2, items, 1.0, "even"), link_rate=125 * MB)
+    assert play(with_saves(scenario))[1] < 1.03 * play(scenario)[1]
