@@ -7,6 +7,7 @@ import re
 import shutil
 import socket
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -111,9 +112,20 @@ def replace_the_last(i):
     one_each(i)
 
 
+def move_a_temporary_folder(i):
+    Path(folder := tempfile.mkdtemp(), "image").write_text("shot")
+    shutil.rmtree(f"out/{i}", ignore_errors=True)
+    shutil.move(folder, f"out/{i}")
+
+
+def link(i):
+    shell(f"ln -sf volume out/{i}")
+
+
 START, LONGER = "mkdir -p out; printf %16s >out/volume", "seq 100 200000 >out/rows.log"
 FIRST_BYTE = "printf x | dd of=out/rows.log conv=notrunc status=none"
 HARMLESS = {
+    "a link for each item": (link, "true"),
     "a file for each item": (one_each, "true"),
     "copied": (one_each, "cp -r out copy; rm -r out; mv copy out"),
     "linked, and with other rights": (one_each, "cp -al out backup; chmod +x out/0"),
@@ -125,6 +137,8 @@ HARMLESS = {
     "an empty file that each item touches": (lambda i: open("out/lock", "w").close(), "true"),
 }
 LOSSES = {
+    "a file that came with a temporary folder": (move_a_temporary_folder, "rm -r out/[0-9]*"),
+    "a removed link": (link, "rm out/[0-9]*"),
     "a removed file": (one_each, "rm out/0"),
     "a renamed folder": (one_each, "mv out round0; mkdir out"),
     "other bytes of the same size": (one_each, "printf SHOT >out/0"),

@@ -7,10 +7,12 @@ from typing import NamedTuple
 
 from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among
 from treefold._evidence.states import (
+    A_LINK,
     ADDED,
     APPENDED,
     BYTES,
     LEFT,
+    MADE,
     MISSING,
     OUTPUTS_LINK,
     PARTS,
@@ -86,7 +88,7 @@ class LeftFiles:
     def some_changed(self, uses: Collection[Use]) -> list[str]:
         """Paths. There may be a million, so nodes are asked only of those that this machine does not see unchanged."""
         files = [each for each in left_files(uses) if not self._ignored.matches(each.path)]
-        if links := self._moved_links(uses, files):
+        if links := self._moved_links(uses, files) or self._changed_links(uses):
             return links
         doubted = [each for each in files if times_at(each.path) not in each.states]
         digests = contents_among(uses if doubted else ())
@@ -116,6 +118,17 @@ class LeftFiles:
         contents = self._contents.now([*rewritten, *grown])
         same = {each.name for each, saved in rewritten.items() if _bytes_in(contents.get(each, "")) in saved}
         return sorted({each.name for each in rewritten} - same | {each.name for each in grown if each not in contents})
+
+    def _changed_links(self, uses: Collection[Use]) -> list[str]:
+        """Among the symbolic links that items have made."""
+        left, removed = defaultdict[str, set[str]](set), {use.name for use in uses if use.how == REMOVED}
+        for how, name, state in uses:
+            if how == LEFT and state.startswith(A_LINK) and not self._ignored.matches(name):
+                left[name] |= {state, MISSING} if name in removed else {state}
+        doubted = [(MADE, name) for name, states in left.items() if state_of(MADE, name) not in states]
+        batches = (doubted[at : at + _FILES_AT_ONCE] for at in range(0, len(doubted), _FILES_AT_ONCE))
+        found = (now for batch in batches for now in self._states_on_nodes(batch))
+        return sorted(name for (_, name), now in zip(doubted, found, strict=True) if left[name].isdisjoint(now))
 
     def _moved_links(self, uses: Iterable[Use], files: list[LeftFile]) -> list[str]:
         """One may lead to each node's own disk, or be gone with the work folder that held it."""

@@ -79,13 +79,16 @@ class MadeFiles:
             if not (file := self._files.get(real)):
                 continue
             if not os.path.lexists(real):
-                if is_of_a_file(file.state) or file.is_added_to:  # Another task may have left it.
+                # Another task may have left it.
+                if is_of_a_file(file.state) or file.state == SPECIAL or file.is_added_to:
                     events.append(Event(REMOVED, real, _times_above(real)))
                 continue
             state = look_at(real)[0]
             is_changed = state != file.state or is_emptied
             file.is_streamed = (file.is_streamed or (is_emptied and real in still_open)) and not still_open.get(real)
-            if is_changed and is_of_a_file(state) and not os.path.islink(real):
+            if os.path.islink(real):
+                events.append(Event(LEFT, real, state_of(MADE, real)))
+            elif is_changed and is_of_a_file(state):
                 events += _left(real, file, state)
                 if os.path.normpath(file.path) != real:
                     events.append(_link_to(real, file.path))

@@ -55,7 +55,11 @@ class OwnFiles:
         def renamed(paths: set[str]) -> list[str]:
             return [new + each.removeprefix(old) for each in paths if f"{each}/".startswith(f"{old}/")]
 
-        return {*renamed(self.links)}, renamed(self.of_the_task) if is_a_folder else []
+        files = self.of_the_task
+        if is_a_folder and old.startswith(self._temporary):  # No call is noted there.
+            paths = (f"{folder}/{name}" for folder, _, names in os.walk(old) for name in names)
+            files = {each for each in paths if not os.path.islink(each)}
+        return {*renamed(self.links)}, renamed(files) if is_a_folder else []
 
     def behind_links(self, path: str) -> str:
         """Its own may be gone by the next run, as any in a temporary folder may. The user's stay in the path."""

@@ -34,6 +34,8 @@ LEFT = "left"
 """The real path of an output, with its state as the task ended."""
 UPDATED, APPENDED = "updated", "appended"
 """A further state of one that was open for reading too. Older saves have the second in place of `ADDED`."""
+A_LINK = "a link, "
+"""It begins the state of a symbolic link that is `LEFT` or `MADE`."""
 ADDED = "added"
 """The real path of an output that a task has only made longer. The state is an `Addition`."""
 REMOVED = "removed"
@@ -303,7 +305,7 @@ def _state_as_made(path: str) -> str:
     except (FileNotFoundError, NotADirectoryError):
         return MISSING
     if stat.S_ISLNK(status.st_mode):
-        state = f"a link, {_digest(os.readlink(os.fsencode(path)))}"
+        state = f"{A_LINK}{_digest(os.readlink(os.fsencode(path)))}"
     elif stat.S_ISDIR(status.st_mode):
         state = state_of("listed", path)
     else:  # Each further hard link moves the ctime.
