@@ -36,6 +36,8 @@ class SentRecord(msgspec.Struct):
     """In the worker it propagated no further."""
     handled_by: list[str] = []
     """What the worker's own handlers have written it to."""
+    has_the_jobs_level: bool = False
+    """Whether it has passed a level that the job's own code set in the worker, which overrules the caller's."""
 
     @classmethod
     def of(cls, record: logging.LogRecord) -> "SentRecord":

@@ -1,22 +1,43 @@
-"""loguru's files that only one process can have. A worker sends their lines to the caller, which writes them."""
+"""loguru's sinks that a worker lacks, or that only one process can have. The caller writes to them."""
 
 import contextlib
 import datetime
 import functools
 import logging
+import math
 import sys
-from collections.abc import Callable, Container
+from collections.abc import Callable, Mapping
 from typing import Any
+
+from treefold._report.log_handlers import is_the_console
 
 SINK = "loguru's sink"
 """A line travels as a log record, whose name begins so."""
+RECORD = "loguru's record"
+"""A whole record travels under this name, for the sinks that the worker lacks."""
+_EXTRA = "extra "
+
+
+def _all_handlers() -> list[Any]:
+    try:
+        return [*sys.modules["loguru"].logger._core.handlers.values()]
+    except (AttributeError, KeyError):  # It is not imported, or another release keeps them otherwise.
+        return []
+
+
+def _beside_the_console() -> list[Any]:
+    return [each for each in _all_handlers() if not is_the_console(getattr(each._sink, "_stream", None))]
+
+
+def _name_of(handler: Any) -> str:
+    return str(handler._name).partition(" at 0x")[0]
 
 
 def _handlers() -> dict[str, Any]:
     """Those that keep a position or rename their files, by a name that is the same in every process."""
     found = {}
-    with contextlib.suppress(AttributeError, KeyError):  # It is not imported, or another release keeps them otherwise.
-        for handler in sys.modules["loguru"].logger._core.handlers.values():
+    with contextlib.suppress(AttributeError, KeyError):
+        for handler in _all_handlers():
             sink = handler._sink
             if type(sink).__name__ == "FileSink":
                 is_for_one = "a" not in sink._kwargs["mode"] or sink._rotation_function
@@ -29,10 +50,11 @@ def _handlers() -> dict[str, Any]:
 
 
 def levels() -> dict[str, int]:
-    return {name: handler._levelno for name, handler in _handlers().items()}
+    lowest = {RECORD: min(each._levelno for each in handlers)} if (handlers := _beside_the_console()) else {}
+    return {name: handler._levelno for name, handler in _handlers().items()} | lowest
 
 
-def leave_to_the_caller(callers: Container[str], send: Callable[[logging.LogRecord], None]) -> None:
+def leave_to_the_caller(callers: Mapping[str, int], send: Callable[[logging.LogRecord], None]) -> None:
     """In a worker. `callers` has the names of the running job's. A file of another name is the worker's own."""
 
     def forward(name: str, sink: Any, line: Any) -> None:
@@ -43,6 +65,40 @@ def leave_to_the_caller(callers: Container[str], send: Callable[[logging.LogReco
 
     for name, handler in _handlers().items():
         handler._sink.write = functools.partial(forward, name, handler._sink)
+    if RECORD in callers and "loguru" in sys.modules and RECORD not in map(_name_of, _all_handlers()):
+        sys.modules["loguru"].logger.add(
+            _Forwarder(send),
+            level=0,
+            format="",
+            filter=lambda record: record["level"].no >= callers.get(RECORD, math.inf),
+            backtrace=False,
+            diagnose=False,
+        )
+
+
+class _Forwarder:
+    name = RECORD
+
+    def __init__(self, send: Callable[[logging.LogRecord], None]) -> None:
+        self._send = send
+
+    def write(self, line: Any) -> None:
+        """Each extra travels by itself, since one may have no pickle."""
+        fields = dict(line.record)
+        held = {f"{_EXTRA}{name}": each for name, each in fields.pop("extra").items()}
+        held |= {"name": RECORD, "msg": fields.pop("message"), "exc_info": fields.pop("exception")}
+        self._send(logging.makeLogRecord(held | {"fields": fields, "done": [*map(_name_of, _all_handlers())]}))
+
+
+def emit(sent: logging.LogRecord) -> None:
+    """In the caller."""
+    held = vars(sent)
+    extra = {name.removeprefix(_EXTRA): each for name, each in held.items() if name.startswith(_EXTRA)}
+    exception = sent.exc_info and sys.modules["loguru._recattrs"].RecordException(*sent.exc_info)
+    record = held["fields"] | {"message": sent.msg, "extra": extra, "exception": exception}
+    for handler in _beside_the_console():
+        if _name_of(handler) not in held["done"]:
+            handler.emit(record, record["level"].name, from_decorator=False, is_raw=False, colored_message=None)
 
 
 def write(name: str, text: str) -> None:

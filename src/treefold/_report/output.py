@@ -7,6 +7,7 @@ import logging
 import sys
 import threading
 import time
+import warnings
 from collections.abc import Callable, Hashable
 from contextvars import Context, copy_context
 from dataclasses import dataclass, field
@@ -21,6 +22,8 @@ _FOLD_WINDOW_S = 10.0
 _MAX_REMEMBERED_LINES = 1000
 DISABLED_UP_TO = "logging.disable()"  # carried among the loggers' levels, under a name that no logger has
 DISABLED = "disabled logger "  # carried in the same way, before a logger's name
+HANDLED = "logger with a handler "  # likewise
+CAPTURES_WARNINGS = "logging.captureWarnings()"
 _NO_EXTRAS = {*vars(logging.LogRecord("", 0, "", 0, "", None, None)), "message", "asctime"}
 
 _Emit = Callable[[str, str], None]
@@ -62,6 +65,8 @@ class OutputPrinter:
         try:
             if sent.fields["name"].startswith(loguru_files.SINK):
                 loguru_files.write(sent.fields["name"], sent.fields["msg"])
+            elif sent.fields["name"] == loguru_files.RECORD:
+                loguru_files.emit(sent.load())
             else:
                 log_contexts.made_of(sent.context).run(self._handle, node, sent)
         except BaseException as error:
@@ -73,7 +78,8 @@ class OutputPrinter:
         record, done = sent.load(), [*sent.handled_by]
         vars(record).setdefault("node", node)
         logger = logging.getLogger(record.name)
-        if not (logger.isEnabledFor(record.levelno) and (passed := logger.filter(record))):
+        is_enabled = sent.has_the_jobs_level or logger.isEnabledFor(record.levelno)
+        if not (is_enabled and (passed := logger.filter(record))):
             return
         record = passed if isinstance(passed, logging.LogRecord) else record
         found = [(each, handler) for each in loggers_from(logger, sent.last_logger) for handler in each.handlers]
@@ -173,4 +179,10 @@ def logging_levels() -> dict[str, int]:
             levels[name] = logger.level
         if isinstance(logger, logging.Logger) and logger.disabled:
             levels[DISABLED + name] = logging.NOTSET
+        if isinstance(logger, logging.Logger) and logger.handlers:
+            levels[HANDLED + name] = logging.NOTSET
+    if logging.root.handlers:
+        levels[HANDLED + logging.root.name] = logging.NOTSET
+    if getattr(warnings.showwarning, "__module__", "") == "logging":
+        levels[CAPTURES_WARNINGS] = logging.NOTSET
     return levels

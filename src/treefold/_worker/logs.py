@@ -1,22 +1,33 @@
-"""A worker sends its log records to the caller, whose levels it has."""
+"""A worker sends its log records to the caller, whose levels it has.
+
+Its loggers look as the caller's do, so code that sets up a log only where there is none acts as in a loop.
+"""
 
 import contextlib
 import logging
 import threading
 from collections.abc import Callable, Iterator
 
+from treefold._pack.packages import is_library_module, top_of
+from treefold._python.frames import callers
 from treefold._report import log_contexts, loguru_files
 from treefold._report.log_handlers import is_the_console, loggers_from, target_of
 from treefold._report.log_records import SentRecord
-from treefold._report.output import DISABLED, DISABLED_UP_TO
+from treefold._report.output import CAPTURES_WARNINGS, DISABLED, DISABLED_UP_TO, HANDLED
 
-_ROOTS = logging.NullHandler()
-"""With a handler on the root, `logging.warning` sets up no console."""
-_callers: dict[tuple[logging.Logger, int], logging.Handler] = {(logging.root, id(_ROOTS)): _ROOTS}
+_STAND_IN = logging.NullHandler()
+"""It is on each logger that has a handler in the caller."""
+_SHORTCUTS = {("logging", name) for name in ("debug", "info", "warning", "error", "critical", "log")}
+"""These give a bare root a console. The caller shows such records instead."""
+_callers: dict[tuple[logging.Logger, int], logging.Handler] = {}
 """These handlers get no records here. They stay in place, since code that finds none may start the log anew."""
+_add_handler, _set_level = logging.Logger.addHandler, logging.Logger.setLevel
 _importing: set[int] = set()
 """The threads that repeat an import of the caller's."""
 _applied_levels: dict[str, int] = {}
+_jobs_handlers: list[tuple[logging.Logger, logging.Handler]] = []
+_levels_before_the_job: dict[logging.Logger, int] = {}
+"""Of the loggers to which the job's own code has given another."""
 _send: Callable[[SentRecord], None]
 
 
@@ -30,36 +41,85 @@ def forward_logging(send: Callable[[SentRecord], None]) -> None:
         if threading.get_ident() in _importing:
             return
         loggers = [*loggers_from(logger)]
-        own = [(each, handler) for each in loggers for handler in each.handlers if (each, id(handler)) not in _callers]
+        found = [(each, handler) for each in loggers for handler in each.handlers if handler is not _STAND_IN]
         handled_by = []
-        for each, handler in own:
-            if record.levelno >= handler.level:
+        for each, handler in found:
+            if record.levelno >= handler.level and (each, id(handler)) not in _callers:
                 handler.handle(record)
                 handled_by.append(target_of(each, handler))
         try:
             sent = SentRecord.of(record)
             sent.context, sent.last_logger, sent.handled_by = log_contexts.capture(), loggers[-1].name, handled_by
+            sent.has_the_jobs_level = (
+                next((each for each in _lineage(logger) if each.level), None) in _levels_before_the_job
+            )
             send(sent)
         except Exception:
-            _ROOTS.handleError(record)
+            _STAND_IN.handleError(record)
 
     def get_with_the_callers_level(name: str) -> logging.Logger:
         is_new = not isinstance(manager.loggerDict.get(name), logging.Logger)
         logger = get_logger(name)
         if is_new and name in _applied_levels:
-            logger.setLevel(_applied_levels[name])
+            _set_level(logger, _applied_levels[name])
+        if is_new and HANDLED + name in _applied_levels and _is_the_jobs_call():
+            logger.handlers.append(_STAND_IN)
         if is_new:
             _make_parents_with_levels()
         return logger
 
-    logging.root.addHandler(_ROOTS)
+    logging.Logger.addHandler = _add_and_note_a_handler  # type: ignore[method-assign]
+    logging.Logger.setLevel = _set_and_note_a_level  # type: ignore[method-assign]
     logging.Logger.callHandlers = call_the_callers_too  # type: ignore[method-assign,assignment]
     manager.getLogger = get_with_the_callers_level  # type: ignore[method-assign]
+
+
+def _add_and_note_a_handler(self: logging.Logger, hdlr: logging.Handler) -> None:
+    if self is logging.root and not _SHORTCUTS.isdisjoint(callers()):
+        hdlr = _STAND_IN
+    elif _is_the_jobs_call():
+        _jobs_handlers.append((self, hdlr))
+    _add_handler(self, hdlr)
+
+
+def _set_and_note_a_level(self: logging.Logger, level: int | str) -> None:
+    before = self.level
+    _set_level(self, level)
+    if self.level != before and _is_the_jobs_call() and _levels_before_the_job.setdefault(self, before) == self.level:
+        del _levels_before_the_job[self]
+
+
+def _is_the_jobs_call() -> bool:
+    """Not a library's, nor that of an import which the caller has made too."""
+    module = next((name for name, _ in callers() if name != __name__ and top_of(name) != "logging"), "logging")
+    return threading.get_ident() not in _importing and not is_library_module(module)
+
+
+def _lineage(logger: logging.Logger | None) -> Iterator[logging.Logger]:
+    while logger:
+        yield logger
+        logger = logger.parent
+
+
+def is_set_up_by_the_job() -> bool:
+    """Whether its code has left a handler or a level, which would take or double the records of another job."""
+    _jobs_handlers[:] = [(logger, each) for logger, each in _jobs_handlers if each in logger.handlers]
+    return bool(_jobs_handlers or _levels_before_the_job)
+
+
+def forward_loguru() -> None:
+    loguru_files.leave_to_the_caller(_applied_levels, _send_unless_importing)
+
+
+def _send_unless_importing(record: logging.LogRecord) -> None:
+    if threading.get_ident() not in _importing:
+        _send(SentRecord.of(record))
 
 
 @contextlib.contextmanager
 def leaving_logs_to_the_caller() -> Iterator[None]:
     """For an import that the caller has made too. That has had its records, and has its handlers and filters."""
+    _add_handler(logging.root, _STAND_IN)  # `basicConfig` then does nothing.
     before = {each: (each.handlers[:], each.filters[:], each.propagate) for each in _loggers()}
     thread = {threading.get_ident()} - _importing
     _importing.update(thread)
@@ -72,10 +132,9 @@ def leaving_logs_to_the_caller() -> Iterator[None]:
             _callers.update({(each, id(new)): new for new in each.handlers if new not in handlers})
             for old in handlers:  # `force=True` removes those of `setup` too.
                 if not is_the_console(getattr(old, "stream", None)):
-                    each.addHandler(old)
+                    _add_handler(each, old)
             each.disabled &= DISABLED + each.name in _applied_levels  # `dictConfig` disables those that exist.
         apply_logging_levels(dict(_applied_levels))
-        loguru_files.leave_to_the_caller(_applied_levels, lambda record: _send(SentRecord.of(record)))
 
 
 def _loggers() -> list[logging.Logger]:
@@ -92,13 +151,21 @@ def apply_logging_levels(levels: dict[str, int]) -> None:
         if name == DISABLED_UP_TO:
             if logging.root.manager.disable != level:
                 logging.disable(level)
+        elif name == CAPTURES_WARNINGS:
+            logging.captureWarnings(name in levels)
         else:
             logger = logging.root.manager.loggerDict.get(name) if name else logging.root
-            if isinstance(logger, logging.Logger) and logger.level != level:  # each change clears every logger's cache
-                logger.setLevel(level)
+            if isinstance(logger, logging.Logger) and logger.level != level and logger not in _levels_before_the_job:
+                _set_level(logger, level)  # Each change clears every logger's cache.
+    for each in _loggers():
+        if HANDLED + each.name not in levels:
+            each.handlers[:] = [handler for handler in each.handlers if handler is not _STAND_IN]
+        elif not each.handlers:
+            each.handlers.append(_STAND_IN)
     _applied_levels.clear()
     _applied_levels.update(levels)
     _make_parents_with_levels()
+    forward_loguru()
 
 
 def _make_parents_with_levels() -> None:

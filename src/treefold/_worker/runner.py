@@ -35,6 +35,7 @@ from treefold._worker.checks.rival_writers import RivalWriters
 from treefold._worker.checks.task import Check
 from treefold._worker.copies import JobCopies
 from treefold._worker.leaves import HeldLeaves
+from treefold._worker.loading import leftovers
 from treefold._worker.loading.fetching import Ask
 from treefold._worker.loading.inputs import FileRange, read_extents
 from treefold._worker.loading.loaded import LoadedJob
@@ -99,6 +100,7 @@ class Runner:
             self._rivals.checking(),
             self.open_files.checking(workers_own, has_checkpoint=bool(evidence)),
             evidence or contextlib.nullcontext(),
+            leftovers.noting_logs(),
             self.builds.checking(),
             import_checks.during_a_task(self._ask),
         ):

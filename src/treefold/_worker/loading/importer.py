@@ -24,6 +24,7 @@ from treefold._tracing import tracing
 from treefold._worker.checks import builds, generators, import_checks, import_guard, rival_writers
 from treefold._worker.checks.callers_folders import CallersFolders
 from treefold._worker.loading import leftovers, namespaces
+from treefold._worker.logs import forward_loguru
 from treefold._worker.open_files import files
 
 
@@ -163,6 +164,8 @@ class _Finder(importlib.abc.MetaPathFinder):
             generators.compiled[name] = row.compiled_generators(sys.modules[name])
         if row.on_import:
             row.on_import(sys.modules[name], self._facts())
+        if name == "loguru":
+            forward_loguru()
 
     def _facts(self) -> WorkerFacts:
         writes = rival_writers.before_emptying, rival_writers.before_updating_a_chunk
@@ -174,6 +177,7 @@ class _Finder(importlib.abc.MetaPathFinder):
 
 
 _SET_UP = {
+    "loguru",
     *LIBRARIES,
     *(name for name, row in TABLE.items() if row.on_import),
     *(name for name, row in TABLE.items() if row.global_generator or row.compiled_generators),

@@ -14,7 +14,7 @@ from treefold._python.contexts import around_users_code
 from treefold._system.machine import THREAD_VARIABLES
 from treefold._worker.checks import import_guard
 from treefold._worker.loading.environ import give_to_programs, reads
-from treefold._worker.logs import leaving_logs_to_the_caller
+from treefold._worker.logs import is_set_up_by_the_job, leaving_logs_to_the_caller
 from treefold._worker.open_files.descriptors import Handle, descriptors, new_handles
 
 _TIMERS = {signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF}
@@ -32,6 +32,15 @@ def serve_no_other_job() -> None:
 def outlive_a_job() -> bool:
     has_a_handle = any(each.is_open() for each in _handles)
     return has_changed_settings or has_a_handle or any(each.is_alive() for each in import_guard.started)
+
+
+@around_users_code
+def noting_logs() -> Iterator[None]:
+    try:
+        yield
+    finally:
+        if is_set_up_by_the_job():
+            serve_no_other_job()
 
 
 @contextlib.contextmanager

@@ -30,6 +30,10 @@ class _TrackedOpen:
             if "w" in mode:
                 rival_writers.before_emptying(file)
             opened = _open(file, mode, *arguments, **options)
+        if "a" in mode and type(opened) is io.TextIOWrapper:
+            opened.reconfigure(
+                line_buffering=True
+            )  # A full buffer may end in mid-row, and another worker append there.
         if opened.writable():
             _written.add(opened)
             if type(file) is int and next(callers())[0] == "subprocess":
