@@ -21,5 +21,18 @@ Records are forwarded from `Logger.callHandlers`, since `dictConfig` and `force=
 - To find the modules that hold a context variable, a worker read each module's `__dict__`. That fetched all the script's globals, and the record was lost where that raised. It now reads them without fetching.
 - A print to a user's wrapper of the terminal landed inside the progress bar, since only the console's lines cleared it.
 
+**Logs that the job sets up.** Half an hour of ordinary programs, each compared with its loop, showed that the rule covered only set-up at an import.
+
+| Program | Its log |
+|---|---|
+| `if not logger.handlers` adds a `"w"` file, in the script and in `fn` | 3 lines of 9: workers found no handler, and emptied it |
+| `basicConfig(filename=...)` in `fn`, `setup` or a late import | None: a worker's root always had a handler |
+| A cached function adds a handler, over three calls | 48 lines for 24: the cache ended with the job, and the handler did not |
+| `fn` sets a level | None: the caller applied its own |
+| The script adds a loguru sink, or calls `captureWarnings` | None |
+
+Now a worker's logger has a stand-in where the caller's has a handler, and a worker in which the job's code leaves a handler or a level serves only that job. Undoing those at the job's end would
+spare new workers, but would not keep two running jobs apart (reasoned). loguru's records travel whole, to the sinks that the worker lacks.
+
 **Cost.** A handler that is tied to a thread, or is meant to raise into `fn`, must be installed in `setup=`. A log file no longer has the node's name in each line, unless its format asks for it.
 5,000 records from 3 workers to a file took 420, 417 and 412 ms at f0e4781, and now take 299, 316 and 252. Those are alternating runs, each the median of three calls, on four cores of a machine with a load of about 60 on 32.

@@ -50,9 +50,7 @@ def forward_logging(send: Callable[[SentRecord], None]) -> None:
         try:
             sent = SentRecord.of(record)
             sent.context, sent.last_logger, sent.handled_by = log_contexts.capture(), loggers[-1].name, handled_by
-            sent.has_the_jobs_level = (
-                next((each for each in _lineage(logger) if each.level), None) in _levels_before_the_job
-            )
+            sent.has_the_jobs_level = _source_of_the_level(logger) in _levels_before_the_job
             send(sent)
         except Exception:
             _STAND_IN.handleError(record)
@@ -95,10 +93,10 @@ def _is_the_jobs_call() -> bool:
     return threading.get_ident() not in _importing and not is_library_module(module)
 
 
-def _lineage(logger: logging.Logger | None) -> Iterator[logging.Logger]:
-    while logger:
-        yield logger
+def _source_of_the_level(logger: logging.Logger) -> logging.Logger:
+    while logger.parent and not logger.level:
         logger = logger.parent
+    return logger
 
 
 def is_set_up_by_the_job() -> bool:

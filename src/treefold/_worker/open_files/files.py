@@ -31,9 +31,7 @@ class _TrackedOpen:
                 rival_writers.before_emptying(file)
             opened = _open(file, mode, *arguments, **options)
         if "a" in mode and type(opened) is io.TextIOWrapper:
-            opened.reconfigure(
-                line_buffering=True
-            )  # A full buffer may end in mid-row, and another worker append there.
+            opened.reconfigure(line_buffering=True)  # A full buffer may end in mid-row, where another appends.
         if opened.writable():
             _written.add(opened)
             if type(file) is int and next(callers())[0] == "subprocess":
