@@ -188,14 +188,20 @@ def test_a_file_that_is_put_back_or_a_removed_save_ends_the_refusal(run):
     assert run(one_each) == 0 and os.path.exists("out/0")
 
 
-def test_a_workers_own_file_that_stays_open_may_have_grown(run):
+@pytest.mark.parametrize("mode", "aw")
+def test_a_workers_own_file_that_stays_open_may_have_grown(run, mode):
     shell(START)
-    run(write := functools.partial(append_kept, mode="w"), dies=True)
+    run(write := functools.partial(append_kept, mode=mode), dies=True)
     shell(f"cp out/rows.log whole; echo more >>whole; {FIRST_BYTE}")
     with pytest.raises(treefold.InputChanged):
         run(write)
     shell("cp whole out/rows.log")
-    assert run(write)
+    if mode == "a":
+        assert run(write)
+    else:  # The save is used, but the next item would empty its rows.
+        with pytest.raises(treefold.ImpureFunction, match="earlier call"):
+            run(write)
+    assert Path("out/rows.log").read_text().startswith(Path("whole").read_text())
 
 
 def test_the_patterns_cover_a_volume_that_items_map_but_no_input(run):
