@@ -32,4 +32,4 @@ of writing and computing across tasks, but a kill would then lose output that th
 
 - An in-place `op` does not change the caller's `initial`. The returned value is right, and `submit` needs the copy. The API page now says so.
 - A cached value with no pickle, such as stale SuperLU factors (112 in the loop, 56 in workers), is made again and not compared. Refusing every such entry of the caller's would refuse
-  the manual's own recipe after one serial shot. Open files are now compared by path. The rest is in the README's known issues.
+  the manual's own recipe after one serial shot, and any cached client or connection that the script uses too. That was tried: it is one line in `expect`, and refused none of 17 whole programs with caches. Open files are now compared by path. The rest is in the README's known issues.
