@@ -2,7 +2,9 @@
 
 By default each caller and node has a host on the test bed. A tenth of the users run large jobs and the rest short ones,
 on models of very uneven popularity, and a fifth change their model for every call. The sizes are the main job's at
-1/250 of its bytes and a tenth of its time. With --items every call is the same size.
+1/250 of its bytes and a tenth of its time. With --items every call is the same size. A group's busiest hour is:
+
+    python -m benchmarks.crowd --users 100 --busy-users 4 --environments 2 [--faults kill]
 
 With --cluster the nodes are running already. Each of several machines runs some users, and --merge reads their files:
 
@@ -25,7 +27,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor, wait
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from dataclasses import asdict, dataclass, fields
 from pathlib import Path
 from typing import Any
@@ -36,18 +38,23 @@ import psutil
 import treefold
 from testbed import Testbed
 from testbed.cluster import BedCluster, connection
+from testbed.environments import Environment
 
 MB = 1e6
 SHORT_ITEMS = (16, 16, 64, 64, 256)
 POPULARITY = [rank**-1.5 for rank in range(1, 13)]
 RAMP_S = 5.0  # left out of the share of busy workers
-HANG_S = 120.0
+HANG_S = 300.0
+SCRIPTS = 5  # of a busy user
 Call = dict[str, Any]
 
 
 @dataclass(frozen=True)
 class Load:
     users: int = 40
+    """How many callers there are."""
+    busy_users: int = 0
+    """Each of these people has several of the callers, which never pause."""
     seconds: float = 60.0
     shot_s: float = 0.3
     think_s: float = 2.0
@@ -57,10 +64,18 @@ class Load:
     items: int = 0
     seed: int = 1
 
+    def person(self, user: int) -> str:
+        busy = (self.users - 1 - user) // SCRIPTS
+        return f"busy{busy}" if busy < self.busy_users else f"user{user}"
+
+    def pause_s(self, user: int, rng: random.Random) -> float:
+        return rng.expovariate(1) * self.think_s * self.person(user).startswith("user")
+
     def draw(self, user: int, workers: int, rng: random.Random) -> Call:
         is_large, is_new = not self.items and user < self.users // 10, user % 5 == 0
         return {
             "user": user,
+            "person": self.person(user),
             "items": self.items or (8 * workers if is_large else rng.choice(SHORT_ITEMS)),
             "shot_s": self.shot_s * (3 if is_large else 1),
             "model": rng.getrandbits(48) if is_new else rng.choices(range(len(POPULARITY)), POPULARITY)[0],
@@ -106,7 +121,7 @@ def keep_calling(cluster: treefold.Cluster, load: Load, user: int, workers: int,
     time.sleep(max(start_at - time.time(), 0))
     while time.time() < until:
         calls.append(_timed(cluster, load, load.draw(user, workers, rng), start_at + RAMP_S, until))
-        time.sleep(min(rng.expovariate(1) * load.think_s, max(until - time.time(), 0)))
+        time.sleep(min(load.pause_s(user, rng), max(until - time.time(), 0)))
     return [call | {"workers": workers, "from": start_at + RAMP_S, "until": until} for call in calls]
 
 
@@ -118,21 +133,32 @@ def checked(load: Load, calls: list[Call]) -> list[Call]:
     return [call | {"right": call.get("digest") == digest(call["model"], call["items"])} for call in calls]
 
 
+def equal_shares_s(calls: list[Call]) -> np.ndarray:
+    """The time that each call's shots would take if the people with calls at that time shared the workers equally."""
+    began, ended, person = (np.array([call[key] for call in calls]) for key in ("began", "ended", "person"))
+    edges = np.sort([*began, *ended])
+    is_on = (began[:, None] <= edges[:-1]) & (edges[1:] <= ended[:, None])
+    calls_of = {name: is_on[person == name].sum(axis=0) for name in {*person}}
+    people = sum(count > 0 for count in calls_of.values())
+    shares_s = []
+    for call, during in zip(calls, is_on, strict=True):
+        crowd = np.average(people * calls_of[call["person"]], weights=during * np.diff(edges))
+        shots = max(call["items"] * crowd / call["workers"], 1.5)  # no call beats its longest shot
+        shares_s.append(shots * call["shot_s"])
+    return np.array(shares_s)
+
+
 def summarise(calls: list[Call]) -> bool:
-    """A call's equal share is the time that its shots would take if all the calls at that time shared the workers."""
     workers, since, until = (calls[0][key] for key in ("workers", "from", "until"))
-    began, ended, items, shot_s = (np.array([c[key] for c in calls]) for key in ("began", "ended", "items", "shot_s"))
-    seconds, work_s = ended - began, items * shot_s
-    crowd = np.array(
-        [np.clip(np.minimum(ended, c["ended"]) - np.maximum(began, c["began"]), 0, None).sum() for c in calls]
-    )
-    fair_s = np.maximum(work_s * crowd / seconds / workers, 1.5 * shot_s)  # no call beats its longest shot
+    began, ended, items = (np.array([call[key] for call in calls]) for key in ("began", "ended", "items"))
+    seconds, fair_s = ended - began, equal_shares_s(calls)
+    workers -= calls[0].get("dead_s", 0.0) / (until - since)
     busy_s = sum(call.get("busy_s", 0.0) for call in calls)
     notes = sum((Counter(call["notes"]) for call in calls), Counter())
     wrong = Counter(call.get("error", "wrong bits") for call in calls if not call["right"])
     for title, column in {"seconds": seconds, "times an equal share": seconds / fair_s}.items():
-        print("{}: median {:.1f}, slowest 1% {:.1f}, worst {:.1f}".format(title, *np.percentile(column, [50, 99, 100])))
-    print(f"busy: {busy_s / workers / (until - since):.1%} of {workers} workers")
+        print("{}: median {:.2f}, slowest 1% {:.2f}, worst {:.2f}".format(title, *np.percentile(column, [50, 99, 100])))
+    print(f"busy: {busy_s / workers / (until - since):.1%} of {workers:.0f} live workers")
     print(f"the last call ended {ended.max() - until:.1f} s after the last could begin")
     print(f"shots run twice: {sum(max(call['mapped'] - call['items'], 0) for call in calls)} of {items.sum()}")
     print(f"most rounds of a call: {max(call['rounds'] for call in calls)}; notes on nodes: {dict(notes) or 'none'}")
@@ -141,7 +167,7 @@ def summarise(calls: list[Call]) -> bool:
 
 
 def _call_from_here(address: str, nodes: int, load: Load, start_at: float, user: int) -> list[Call]:
-    os.environ["LOGNAME"] = f"user{user}"
+    os.environ["LOGNAME"] = load.person(user)
     with treefold.Cluster(address, min_nodes=nodes, connect_timeout=60 + nodes) as cluster:
         workers = sum(node.get("workers", 0) for node in cluster.status())
         if (late_s := time.time() - start_at) > 0:
@@ -171,8 +197,16 @@ def on_the_test_bed(options: argparse.Namespace, load: Load) -> list[Call]:
     hosts, workers = range(load.users, load.users + options.nodes), options.nodes * options.workers
     with tempfile.TemporaryDirectory() as logs, Testbed(hosts.stop, options.mbit) as bed:
         nodes = BedCluster(bed, Path(logs), workers=options.workers, memory=options.memory, hosts=hosts)
-        callers = [nodes.driver, *map(nodes.start_driver, range(1, load.users))]
-        start_at = time.time() + 1
+        others = (Environment(Path(logs, f"env{each}"), wavelib=each) for each in range(1, options.environments))
+        pythons = [sys.executable, *(environment.python for environment in others)]
+
+        def start_caller(user: int) -> Any:
+            return nodes.start_driver(user, python=pythons[user % len(pythons)], env={"LOGNAME": load.person(user)})
+
+        nodes.driver.process.kill()
+        with ThreadPoolExecutor(8) as starters:
+            callers = [*starters.map(start_caller, range(load.users))]
+        start_at, dead_s = time.time() + 1, 0.0
         running = [
             caller.submit(lambda *args: keep_calling(connection(), *args), load, user, workers, start_at)
             for user, caller in enumerate(callers)
@@ -181,6 +215,7 @@ def on_the_test_bed(options: argparse.Namespace, load: Load) -> list[Call]:
             timer = threading.Timer(load.seconds * (3 + number) / 9, _strike, (nodes, kind, host))
             timer.daemon = True
             timer.start()
+            dead_s += options.workers * (load.seconds - max(timer.interval, RAMP_S)) * (kind == "kill")
         node, most = psutil.Process(nodes.processes[hosts[-1]].pid), Counter[str]()
         while wait(running, timeout=1).not_done:
             connections = Path(f"/proc/{node.pid}/net/tcp").read_text().count(" 01 ")
@@ -188,7 +223,7 @@ def on_the_test_bed(options: argparse.Namespace, load: Load) -> list[Call]:
         cores = sum(node.cpu_times()[:2]) / (time.time() - start_at)
         print(f"a node's most: {most['threads']} threads, {most['connections']} connections; it took {cores:.2f} cores")
         checks = [each.submit(checked, load, calls.result()) for each, calls in zip(callers, running, strict=True)]
-        return [call for check in checks for call in check.result()]
+        return [call | {"dead_s": dead_s} for check in checks for call in check.result()]
 
 
 def main() -> int:
@@ -197,6 +232,7 @@ def main() -> int:
         parser.add_argument(f"--{field.name.replace('_', '-')}", type=type(field.default), default=field.default)
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--workers", type=int, default=8, help="on each node of the test bed")
+    parser.add_argument("--environments", type=int, default=1, help="that the test bed's callers have among them")
     parser.add_argument("--memory", default="3GB")
     parser.add_argument("--mbit", type=int, default=400)
     parser.add_argument("--faults", nargs="+", default=[], choices=["kill", "pause", "cut", "restart"])

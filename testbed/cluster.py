@@ -22,7 +22,7 @@ from typing import Any
 
 import treefold
 from testbed.bed import Testbed
-from testbed.driver import Driver, kept, start_logged
+from testbed.driver import SERVE, Driver, kept, start_logged
 
 PORT = 7420
 
@@ -79,9 +79,17 @@ class BedCluster:
             argv += ["--join", ",".join(map(self.address, join or [self.seed]))]
         self.processes[host] = start_logged(self.bed, host, argv, self.log(host), self.env)
 
-    def start_driver(self, host: int = 0, *, min_nodes: int | None = None) -> Driver:
+    def start_driver(
+        self,
+        host: int = 0,
+        *,
+        min_nodes: int | None = None,
+        python: str = sys.executable,
+        env: Mapping[str, str] | None = None,
+    ) -> Driver:
         """Start a driver and connect it to `min_nodes` nodes (default: all). In it, `connection()` is the Cluster."""
-        driver = Driver(self.bed, self.logs / f"driver{host}.log", self.env, host)
+        log, variables = self.logs / f"driver{host}.log", {**self.env, **(env or {})}
+        driver = Driver(self.bed, log, variables, host, (python, *SERVE))
         driver.run(_connect, self.address(self.seed), min_nodes or len(self.hosts))
         return driver
 

@@ -21,7 +21,7 @@ import tblib.pickling_support
 
 from testbed.bed import Testbed
 
-_SERVE = (sys.executable, "-u", "-c", "import sys, testbed.driver; testbed.driver.serve(sys.argv[1])")
+SERVE = ("-u", "-c", "import sys, testbed.driver; testbed.driver.serve(sys.argv[1])")
 _kept: dict[Any, Any] = {}
 
 
@@ -49,7 +49,12 @@ class Driver:
     """
 
     def __init__(
-        self, bed: Testbed, log: Path, env: Mapping[str, str], host: int = 0, program: Sequence[Any] = _SERVE
+        self,
+        bed: Testbed,
+        log: Path,
+        env: Mapping[str, str],
+        host: int = 0,
+        program: Sequence[Any] = (sys.executable, *SERVE),
     ) -> None:
         self.log = log
         with tempfile.TemporaryDirectory() as private, socket.socket(socket.AF_UNIX) as listener:

@@ -32,9 +32,20 @@ def test_users_take_equal_turns_at_one_core():
     node, turns = Node(1), Counter()
     submit_for(node, "ana", "a", "b", "c")
     submit_for(node, "ben", "d")
-    for _ in range(12):
+    for _ in range(120):
         turns += node.settle(waves=1, alive="abcd")
-    assert turns == {"a": 2, "b": 2, "c": 2, "d": 6}
+    assert turns == pytest.approx({"a": 20, "b": 20, "c": 20, "d": 60}, abs=2)
+
+
+def test_a_caller_whose_share_is_a_fraction_of_a_core_gets_about_that():
+    node, turns = Node(4), Counter()
+    submit_for(node, "ana", "a")
+    submit_for(node, "ana", *"bcde", place=0.9)  # These run on other nodes.
+    for user in "xyz":
+        submit_for(node, user, user)
+    for _ in range(60):
+        turns += node.settle(waves=1, alive="abcdexyz")
+    assert turns["a"] / 60 == pytest.approx(4 * 0.2 / 3.2, rel=0.5)
 
 
 def test_a_users_callers_divide_that_users_nodes():

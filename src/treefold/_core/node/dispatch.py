@@ -1,6 +1,6 @@
 """Which task starts next on a node's cores."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection
 from math import inf
 
@@ -15,6 +15,7 @@ from .steps import Step
 from .turns import Turns
 from .workers import WorkerState, WorkerTable
 
+LESS_THAN_A_CORE = 0.99
 PAUSE_SHARE = 0.02  # of an item's time, which is the most that a core stays idle for another user's next call
 LONG_BROADCAST_BYTES = 16 << 20  # smaller inputs come as quickly as a worker starts
 IMPORTS_BYTES = 512 << 20  # what a large library takes in each worker
@@ -121,10 +122,14 @@ class Dispatch:
         self, jobs: list[NodeJob], shares: CoreShares, held: Counter[NodeJob], head_start: tuple[NodeJob, int] | None
     ) -> NodeJob:
         """That of the highest priority, and then the user, the caller and the job that have the fewest cores."""
-        of_user, of_caller = Counter[str](), Counter[str]()
-        for job, cores in [*held.items(), *([(head_start[0], -head_start[1])] if head_start else ())]:
-            of_user[job.user] += cores
+        of_user, of_caller = defaultdict[str, float](float), defaultdict[str, float](float)
+        for job, cores in held.items():
             of_caller[job.driver] += cores
+        for driver, user in {job.driver: job.user for job in (*held, *jobs)}.items():
+            # A share may be a fraction of a core. If only the present counted, each caller would get a whole one.
+            of_caller[driver] = of_caller[driver] or min(self.recent.cores_of(driver), LESS_THAN_A_CORE)
+            of_caller[driver] -= head_start[1] if head_start and head_start[0].driver == driver else 0
+            of_user[user] += of_caller[driver]
         by_service = sorted(jobs, key=lambda job: job.served_at)
         user_served_at = {job.user: job.served_at for job in by_service}
         caller_served_at = {job.driver: job.served_at for job in by_service}

@@ -103,12 +103,15 @@ class RecentUse:
         averages = ((each, kept * self._held.get(each, 0) + (1 - kept) * held[each]) for each in {*self._held, *held})
         self._held = {driver: cores for driver, cores in averages if cores > 0.01 or held[driver]}
 
+    def cores_of(self, driver: DriverId) -> float:
+        return self._held.get(driver, 0.0)
+
     def head_start(self, jobs: list[NodeJob]) -> tuple[NodeJob, int] | None:
         """So many cores do not count as this job's caller's, which has lately had less than its share."""
         if len({job.driver for job in jobs}) <= CALLERS_A_NODE:
             return None
         short = (job for job in jobs if _work_s(job) < SHORT_CALL_S * self._cores)
-        behind = [job for job in short if self._held.get(job.driver, 0) * job.nodes < self._equal_share(job)]
+        behind = [job for job in short if self.cores_of(job.driver) * job.nodes < self._equal_share(job)]
         return (min(behind, key=self._late_at), int(HEAD_START_SHARE * self._cores)) if behind else None
 
     def _equal_share(self, job: NodeJob) -> float:
