@@ -9,6 +9,7 @@ import pytest
 from simulator.scenario import JobSpec, NodeSpec, Scenario, item_costs
 from simulator.world import World
 from tests.core.test_sharing_a_node import GB, Node
+from treefold._core.node.gpus import GPU_TURN_S
 
 
 def submit_for(node, user, *callers, **options):
@@ -54,6 +55,18 @@ def test_a_users_callers_divide_that_users_nodes():
     submit_for(node, "ana", "c", "d", place=0.3)
     submit_for(node, "ben", "e", place=0.9)
     assert node.admitted() == {"a", "b", "e"}
+
+
+@pytest.mark.parametrize("gpus", [1, 2, 4])
+def test_users_share_gpus_equally_and_each_of_their_jobs_gets_a_turn(gpus):
+    node, turns = Node(32, gpus=gpus), Counter()
+    submit_for(node, "ana", "a", "b", "c", gpus=1)
+    submit_for(node, "ben", "d", gpus=1)
+    for _ in range(6 * int(GPU_TURN_S)):
+        turns += node.settle(waves=1, alive="abcd")
+    assert turns["d"] / turns.total() == pytest.approx(0.5, abs=0.05)
+    assert min(turns[job] for job in "abc") >= GPU_TURN_S - 1
+    assert turns.total() == 6 * GPU_TURN_S * gpus
 
 
 def job(count, item_s, threads=1, starts_at=0.05):

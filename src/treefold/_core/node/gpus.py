@@ -25,21 +25,23 @@ def slots_of(cores: int, gpus: int, threads: int, gpus_per_worker: float) -> int
 
 
 class Gpus:
-    """Calls of the highest priority share them equally. If there are too few for that, they take turns."""
+    """At the highest priority, users share them equally, and then each one's calls. With too few, they take turns."""
 
     def __init__(self, count: int, usable: int, workers: WorkerTable) -> None:
         self._count, self._usable, self._workers = count, usable, workers
         self._wanting: list[NodeJob] = []
         self._calls_with_items: dict[str, int] = {}
         """With their priorities."""
+        self._users: dict[str, str] = {}
+        """By call."""
 
     def note_jobs(self, jobs: Iterable[NodeJob], ready: list[NodeJob], silent: list[NodeJob]) -> None:
         if self._count:
             self._wanting = [job for job in ready if job.admit.gpus and job not in silent]
             self._calls_with_items = {job.id: job.admit.priority for job in ready if job.folding.backlog.queue}
-            calls = {job.id for job in jobs if job.admitted}
+            self._users = {job.id: job.user for job in jobs if job.admitted}
             for worker in self._holders():
-                if worker.gpu_call not in calls:
+                if worker.gpu_call not in self._users:
                     worker.gpu_call = ""
 
     def has_room(self, job: NodeJob) -> bool:
@@ -49,7 +51,7 @@ class Gpus:
         """The devices that one would get, or None if it must wait. Free ones go first to the job that has fewest."""
         if not job.admit.gpus:
             return ()
-        if (first := self._neediest()) and first.id != job.id:
+        if (line := self._line()) and line[0] is not job:
             return None
         return self._free(job.admit.gpus, self._holders())
 
@@ -64,7 +66,8 @@ class Gpus:
         for worker in idle:
             if not worker.gpu_call and now - worker.since >= GPU_TURN_S:
                 self._workers.end(worker)
-        if idle and (needy := self._neediest()):
+        line = self._line() if idle else []
+        for needy in (job for at, job in enumerate(line) if all(job.user != other.user for other in line[:at])):
             while in_the_way := self._next_to_end(needy, now):
                 self._workers.end(in_the_way)
 
@@ -81,12 +84,17 @@ class Gpus:
         in_the_way = (worker for worker in spare if not worker.task and not set(chosen).isdisjoint(worker.gpus))
         return next(in_the_way, None) if len(chosen) == ceil(share) else None
 
-    def _neediest(self) -> NodeJob | None:
-        needy = (job for job in self._wanting if self._needs_a_worker(job))
-        return min(needy, key=self._place_in_line, default=None)
+    def _line(self) -> list[NodeJob]:
+        """Those of the highest priority that need a worker, the neediest first."""
+        served_at = {job.user: job.served_at for job in sorted(self._wanting, key=lambda job: job.served_at)}
 
-    def _place_in_line(self, job: NodeJob) -> tuple[int, float, bool, float]:
-        return -job.admit.priority, self._held(job.id), not _only_merges(job), job.served_at
+        def place(job: NodeJob) -> tuple[bool, float, float, float, float]:
+            held = self._held(job.id)
+            return held > 0 or not _only_merges(job), self._held_by(job.user), held, served_at[job.user], job.served_at
+
+        needy = [job for job in self._wanting if self._needs_a_worker(job)]
+        top = max((job.admit.priority for job in needy), default=0)
+        return sorted((job for job in needy if job.admit.priority == top), key=place)
 
     def _needs_a_worker(self, job: NodeJob) -> bool:
         if self._workers.idle_for(job):
@@ -103,15 +111,23 @@ class Gpus:
             return True
         if (priority := self._calls_with_items.get(call, needy.admit.priority)) != needy.admit.priority:
             return priority < needy.admit.priority
-        if not held and (now - worker.gpu_call_since >= GPU_TURN_S or _only_merges(needy)):
+        if not held and _only_merges(needy):
             return True
-        return self._held(call) - worker.gpu_share + _ROUNDING >= held + needy.admit.gpus
+        theirs = self._held(call)
+        if (user := self._users[call]) != needy.user:
+            held, theirs = self._held_by(needy.user), self._held_by(user)
+        if not held and now - worker.gpu_call_since >= GPU_TURN_S:
+            return True
+        return theirs - worker.gpu_share + _ROUNDING >= held + needy.admit.gpus
 
     def _holders(self) -> list[WorkerState]:
         return [worker for worker in self._workers.all.values() if worker.gpus]
 
     def _held(self, call: str) -> float:
         return sum(worker.gpu_share for worker in self._holders() if worker.gpu_call == call and not worker.ending)
+
+    def _held_by(self, user: str) -> float:
+        return sum(w.gpu_share for w in self._holders() if self._users.get(w.gpu_call) == user and not w.ending)
 
     def _loads(self, holders: Iterable[WorkerState]) -> list[float]:
         loads = [0.0] * self._count
