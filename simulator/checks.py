@@ -130,6 +130,7 @@ def _has_no_sound_node(world: Cluster, run: Run, mishaps: list[Mishap], *, count
         node.alive
         and node not in struck
         and not (node.machine.sickness or node.scheduler.departure)
+        and not (node.machine.garbles_all and run.spec.on_error is not None)
         and node.spec.memory >= run.spec.enough_memory
         and node.spec.gpus >= run.spec.gpus_per_worker
         and world.contacts.is_awaited(node.id, run.id)
