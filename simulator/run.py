@@ -22,7 +22,7 @@ from .driver_state import DriverState, Link
 from .network import Route
 from .stripes import Batch, pull_stripes
 from .transfers import await_piece
-from .values import op
+from .values import op, tree
 from .workers import MAY_PASS
 
 HASH_RATE = 2e9
@@ -63,6 +63,7 @@ class Run:
         """The value that each range of the result's bytes has."""
         self._progress: tuple[int, list[Span]] = (0, [])
         self._pieces: dict[Span, int] = {}
+        self._delivered: dict[Span, int] = {}
         self._flows_left = 0
         self._makers: Makers = ()
         self.bad_items = {*self.sections.earlier_bad_items} if self.sections else set()
@@ -229,15 +230,21 @@ class Run:
             self._driver.after(0, self._collected, plan, set(self._chunks.values()), self._makers)
 
     def _collected(self, plan: CollectRoot, bits: set[int], makers: Makers) -> None:
-        if self.sections and not self.coordinator.accepts(plan, self._clock.now):
+        goals = self.coordinator.goals
+        if (self.sections or plan.goal.span != goals.whole) and not self.coordinator.accepts(plan, self._clock.now):
             return
         self.bad_items.update(self.coordinator.attempts.stand_ins.errors_in(makers))
-        if not self.sections:
-            self.end(bits)
-            return
         self._world.trace(self.id, "has", plan.goal)
-        self.sections.deliver(plan.goal.span, bits, self.bad_items, self._clock.now)
-        self._end_if_complete()
+        if self.sections:
+            self.sections.deliver(plan.goal.span, bits, self.bad_items, self._clock.now)
+            self._end_if_complete()
+        elif plan.goal.span == goals.whole or len(bits) > 1:
+            self.end(bits)
+        else:  # it has lost nodes, and so has cut its goal
+            self._delivered[plan.goal.span] = bits.pop()
+            if goals.are_met:
+                self.end({tree(self._delivered, goals.whole)})
+            self._decide_soon()
 
     def _collect_merge(self, merge: CollectMerge) -> Steps:
         route = Route([self._driver, self._world.hosts[merge.source.id]], DRIVER_PATIENCE_S)
