@@ -9,11 +9,12 @@ from dataclasses import asdict, dataclass, fields, replace
 import numpy as np
 
 from treefold._core import ranges
+from treefold._core.job.sections import SAVES
 
 from . import node as node_module
 from . import stripes
 from .run import Run
-from .scenario import Churn, JobSpec, NodeSpec, Scenario
+from .scenario import Churn, JobSpec, NodeSpec, Scenario, SectionsSpec
 from .survey import Timed, draw_costs
 from .world import World
 
@@ -30,6 +31,7 @@ class Trial:
     partial_mb: float = 40.0
     gbit: float = 1.0
     kind: str = "striped"
+    checkpoint: int = 0
     life: float = 0.0
     """The mean seconds that a node lasts. With 0, all last."""
     notice: float = 0.0
@@ -71,6 +73,8 @@ def play(trial: Trial) -> dict:
     nbytes, rate = int(trial.partial_mb * 1e6), trial.gbit * 125e6
     job = JobSpec(trial.items, [0.0, *costs.cumsum().tolist()], [int(trial.model_mb * 1e6)], nbytes, trial.kind)
     job = replace(job, scratch_bytes=nbytes, merge_s=nbytes / 20e9)
+    if trial.checkpoint:
+        job = replace(job, sections=SectionsSpec(cadence=SAVES))
     churn = Churn(trial.life, trial.notice, trial.lasting, bool(trial.random)) if trial.life else None
     nodes = [NodeSpec(trial.workers, 1 << 38)] * trial.nodes
     world = _Watched(Scenario(trial.seed, nodes, [job], rate, churn=churn))

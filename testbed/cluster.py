@@ -53,12 +53,16 @@ class BedCluster:
         self.hosts = list(range(1, bed.hosts) if hosts is None else hosts)
         self.env = {"TREEFOLD_KEY": secrets.token_hex(32), **(env or {})}
         self.processes: dict[int, subprocess.Popen[Any]] = {}
-        self.seed = self.hosts[0] if head is None else head
+        self.head = head
         if head is not None:
             self.start_node(head, workers=0)
         for host in self.hosts:
             self.start_node(host)
         self.driver = self.start_driver()
+
+    @property
+    def seed(self) -> int:
+        return self.hosts[0] if self.head is None else self.head
 
     def address(self, host: int) -> str:
         """What the node on `host` is called in reports and errors."""

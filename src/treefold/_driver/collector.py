@@ -30,14 +30,14 @@ from .._wire.stripe_frames import Stream, chunks_in, pull_stripes, read_body, st
 from .pacer import QUEUE_BYTES, Pacer
 
 UNPACED_STREAMS = 8
-_memory_bytes = functools.cache(available_memory)
+memory_bytes = functools.cache(available_memory)
 
 
 def check_room_for(result_bytes: int) -> None:
-    if result_bytes > _memory_bytes():
+    if result_bytes > memory_bytes():
         raise OutOfMemory(
             f"the result takes {format_size(result_bytes)}, and the calling process may use"
-            f" {format_size(_memory_bytes())} of memory. If fn returns a Window, check its shape."
+            f" {format_size(memory_bytes())} of memory. If fn returns a Window, check its shape."
         )
 
 

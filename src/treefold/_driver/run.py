@@ -37,7 +37,7 @@ from . import reporting
 from .answer_relays import AnswerRelays
 from .builds import ask_for_builds, is_undecided, mismatches
 from .chunking import serve_chunks
-from .collector import Collector
+from .collector import Collector, memory_bytes
 from .job import Job, as_job_error, describe_error, fail, outcome_of
 from .links import Link, Links
 from .merger import Merger
@@ -423,6 +423,8 @@ class Run:
         self._links.check_output(self.id, has_ended=False)
         self._printing.check_handlers(self.id)
         self.coordinator.reduction.collected(*self._collector.progress(), now)
+        if self.coordinator.safekeeping.is_on:
+            self.coordinator.safekeeping.drivers_memory = memory_bytes()
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
         self.coordinator.expects_nodes = self._links.has_head()
         for command in self.coordinator.decide(now):

@@ -153,6 +153,8 @@ class Assignment:
         if orphans:
             trusted = [member for member in live if not member.is_doubted] or live
             proven = [member for member in trusted if member.heard.work.items or not member.is_newcomer] or trusted
+            if self._sections.least_items > 1:  # nodes are being replaced, and few spans are long enough to be stolen
+                proven = sorted(trusted, key=attrgetter("joined_at"), reverse=True)
             admitted = [member for member in proven if member.heard.state != "asked"] or proven
             admitted = self._attempts.proven_for(orphans, admitted)
             takers = self._worth_using(admitted, orphans) or admitted
@@ -321,7 +323,7 @@ class Assignment:
         price_s = piece_s(live, self.link_rate)
         doubt_s = min(lead_s, self._admit.beat_s)  # a large cluster's reports are older, and its moves slower
         moves = steal(costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=max(slack_s, doubt_s))
-        self._move(moves, supplied, now)
+        self._move([move for move in moves if length(move.span) >= self._sections.least_items], supplied, now)
 
     def _move(self, moves: list[Move], supplied: dict[NodeId, Member], now: float) -> None:
         for move in moves:
@@ -458,6 +460,8 @@ class Assignment:
             price_s = costs.total(items) * unit_s / sum(load.slots for load in loads) / 2
             for load in loads if all(not taker.heard.may_map for taker in takers) else ():
                 load.free_in_s = 0.0
+        for load in loads:
+            load.least_items = self._sections.least_items
         shares = spread(items, costs, loads, unit_s, price_s, LATER_PLAN_SLACK * self._rebalance)
         is_worth_sharing = ranges.size(items) > 1 and costs.total(items) * unit_s > SHARED_PIECES * price_s
         if len(shares) == 1 < len(loads) and is_worth_sharing and not self._rebalance:

@@ -1,7 +1,6 @@
 """One job as its driver runs it. Tell it what happened, then call `decide` and carry out the commands."""
 
 from dataclasses import dataclass
-from math import inf
 
 from ... import _errors as errors
 from .. import ranges
@@ -27,10 +26,10 @@ from .refusals import refusal
 from .relays import Relays
 from .remote_merge import CollectMerge, RemoteMerge
 from .roster import Roster
+from .safekeeping import Safekeeping
 from .sections import Sections
 from .sending_ahead import SendingAhead
 from .slow_links import SlowLinks
-from .spares import Spares
 from .speculation import SpeculativeAssignment
 from .standing import Cause
 from .unattended import Unattended
@@ -113,7 +112,8 @@ class Coordinator:
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster, pieces)
         self._slow_links = SlowLinks(roster, self.reduction)
-        self._losses, self._spares = Losses(roster, now), Spares(roster, pieces)
+        self._losses = Losses(roster, now)
+        self.safekeeping = Safekeeping(roster, self._losses, pieces, sections, self.reduction)
         self._likely_peers = LikelyPeers(admit.count, roster)
         self._started = self._over = self._pieces_changed = False
         self._kind: Kind | None = None
@@ -368,23 +368,14 @@ class Coordinator:
             self._assignment.drop_finished_elsewhere(live, now)
         if not self.reduction.is_final:
             self._assignment.help_the_late(live, now)
-        if self._losses.life_s < inf:
-            self._keep_work_safe(live, now)
-            return
-        if self.reduction.rounds or not self.goals.is_plain:
+        self.safekeeping.plan(self._assignment.link_rate, now)
+        if self.safekeeping.is_on or self.reduction.rounds or not self.goals.is_plain:
             return
         link_rate = self.link_rate or ASSUMED_LINK_RATE
         if self._may_send_ahead:
             self._sending_ahead.plan(live, link_rate, now)
         if dial := self._likely_peers.plan(live, link_rate, now):
             self._commands.append(dial)
-
-    def _keep_work_safe(self, live: list[Member], now: float) -> None:
-        transfer_s = max(member.heard.work.partial_bytes for member in live) / self._assignment.link_rate
-        period_s, reduction = self._losses.period_s(transfer_s), self.reduction
-        least_s = 0.0 if reduction.rounds > 1 else inf if reduction.is_final else period_s / 3
-        self._sending_ahead.stop(now)
-        self._spares.plan(period_s, least_s, {*reduction.holders}, now)
 
     def _reduce(self, now: float) -> bool:
         """False if the round stands still."""

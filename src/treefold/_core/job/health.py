@@ -77,7 +77,8 @@ class Health:
         if Cause.LEFT in member.causes:  # so its address is not held against the next node there
             self._roster.mark(member, Cause.GONE, now)
         elif Cause.GONE not in member.causes:
-            self._losses[member.address].append(now)
+            if now - member.joined_at < FLAP_S or not member.heard.work.items:  # a longer life leaves work behind
+                self._losses[member.address].append(now)
             self._note_lapse(member)
             self._lose(member, Cause.GONE, now)
 

@@ -54,6 +54,8 @@ class Load:
     reliefs: int = 0
     """How often it has had items and not run them. It may look idle for just that reason."""
     rack: str = ""
+    least_items: int = 1
+    """No span is cut shorter for it."""
 
     def finish_s(self, items: int = 0, work_s: float = 0.0) -> float:
         """When it would be done, with so many more items that take one worker so long."""
@@ -170,7 +172,9 @@ def _deal(
         load = loads[at]
         items, work_s = items + length(span), work_s + costs.of(span) * (load.unit_s if costs.is_known else unit_s)
         finish_s = load.finish_s(items, work_s)
-        is_too_long = finish_s > limit_s and length(span) > max(load.slots_free_in_s.count(0) or load.slots, 1)
+        is_too_long = finish_s > limit_s and length(span) > max(
+            load.slots_free_in_s.count(0) or load.slots, load.least_items
+        )
         if is_too_long and cuts:
             cuts -= 1
             for half in children(span):

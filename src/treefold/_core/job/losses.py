@@ -4,6 +4,7 @@ from math import inf, sqrt
 
 from ..._errors import NoProgress
 from .. import ranges
+from ..ranges import Ranges
 from ..timings import LEAST_AT_RISK_S, MOST_AT_RISK_S, NO_PROGRESS_S
 from .member import Member
 from .roster import Roster
@@ -51,6 +52,16 @@ class Losses:
                 f" went. A node lasts about {self.life_s:.0f} s, in which it has to fetch the inputs, map an item and"
                 " pass its result on. Add a node that lasts, or make the items shorter"
             )
+
+    @property
+    def have_all_had_notice(self) -> bool:
+        return all(Cause.LEAVING in member.causes for member in self._lost_at)
+
+    @property
+    def lost_items(self) -> Ranges:
+        """Those that nodes had when they went without handing over, and that have yet to be delivered."""
+        gone = (member for member in self._lost_at if Cause.LEFT not in member.causes and not member.holds)
+        return ranges.union(*(member.heard.done for member in gone))
 
     def period_s(self, transfer_s: float) -> float:
         """How often work should be made safe. Within limits, that costs about as much as the losses then do."""

@@ -3,7 +3,7 @@
 Policies such as `handover` and `sending_ahead` choose what to copy. This orders the copy, and tells them how it ended.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import count
@@ -29,6 +29,7 @@ class Transfer:
     source: Member
     target: Member
     on_end: Callable[["Transfer", Ending, float], None]
+    began_at: float
 
 
 @dataclass
@@ -49,8 +50,10 @@ class Pieces:
         """Whose copy of a piece a round should use."""
         self.failures: dict[Member, Counter[Member]] = defaultdict(Counter)
         """How often copies have broken, by their source and their target."""
+        self.copies_s = deque[float](maxlen=8)
+        """How long the latest copies have taken."""
         self._inbound: dict[Member, list[Transfer]] = {}
-        self._serials = count(1)
+        self._serials, self._now = count(1), 0.0
 
     # Who has what
 
@@ -147,7 +150,7 @@ class Pieces:
         """The source keeps its piece. `on_end` is called once."""
         peer = Peer(source.id, source.address, via_driver)
         copy = Copy(span, peer, source.heard.pieces[span], next(self._serials), patience_s)
-        transfer = Transfer(copy, source, target, on_end)
+        transfer = Transfer(copy, source, target, on_end, self._now)
         self._order(target, [*self._inbound.get(target, ()), transfer])
         return transfer
 
@@ -163,9 +166,11 @@ class Pieces:
             self.end(transfer, "broke", now)
 
     def review(self, now: float) -> None:
+        self._now = now
         for transfer in self._transfers():
             copy, source, target = transfer.copy, transfer.source, transfer.target
             if target.live and ranges.contains(target.heard.done, copy.span):
+                self.copies_s.append(now - transfer.began_at)
                 self.end(transfer, "arrived", now)
             elif not (source.holds and target.live and source.heard.pieces.get(copy.span) == copy.form):
                 self.end(transfer, "void", now)

@@ -51,6 +51,8 @@ class Reduction:
         self.goal: Span | None = None
         """That of the last round, until it is delivered."""
         self.rounds = 0
+        self.restarts = 0
+        """How often the current goal has had a further round."""
         self.current: int | None = None
         """The last round's number, unless that has been called off."""
         self.reducing_since: float | None = None
@@ -206,6 +208,7 @@ class Reduction:
         return None
 
     def _start_round(self, goal: Span, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:
+        self.restarts = self.restarts + 1 if self.holders else 0
         self.holders, self._round_broken_at, self._moved_at = holders, None, now
         self.reducing_since = now if self.reducing_since is None and self.is_final else self.reducing_since
         pieces = made_of = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}

@@ -54,6 +54,9 @@ class Sections:
         self.shared_out: Ranges = []
         """Items that nodes may begin unattended."""
         self.link_rate = inf
+        self.least_items = 1
+        """No span is cut shorter to even out the nodes."""
+        self._is_dealt = roster.goals.has_sections
         self._rounds_s = deque[float](maxlen=2)
         """One that was long may have met an outage."""
         self._current: tuple[Span, int] | None = None
@@ -112,11 +115,14 @@ class Sections:
     def _cut_the_front(self, cadence: Cadence) -> None:
         cost, least = self._most_cost(cadence), self._least_items(cadence)
         while ranges.size(left := self._left()) > least and self.costs.total(left) > cost:
-            self._goals.cut(goal := self._goals.front)
-            self._pieces.regroup(goal)
-            for member in self._roster.members.values():
-                if ranges.touching(member.ordered.wanted, goal):
-                    self._roster.touched.add(member.id)
+            self.cut(self._goals.front)
+
+    def cut(self, goal: Span) -> None:
+        self._goals.cut(goal)
+        self._pieces.regroup(goal)
+        for member in self._roster.members.values():
+            if ranges.touching(member.ordered.wanted, goal) or ranges.touching(member.heard.done, goal):
+                self._roster.touched.add(member.id)
 
     def _has_a_short_tail(self) -> bool:
         """If that went last, the job would end with two rounds in a row."""
@@ -131,7 +137,7 @@ class Sections:
         waves, unit_s = self._current[1] / self._cores, member.pace.unit_s
         if self._unit_s:
             waves = waves / floor_power_of_two(unit_s / self._unit_s / NOISE) if unit_s else 1
-        return ceil_power_of_two(ceil(self._cores_of(member) * max(waves, 1)))
+        return max(ceil_power_of_two(ceil(self._cores_of(member) * max(waves, 1))), self.least_items)
 
     def _has_too_many(self) -> bool:
         """Under `on_error`, an item for which `fn` returns is looked for in any number of sections."""
@@ -188,7 +194,7 @@ class Sections:
 
     def overdue(self, now: float) -> Iterator[tuple[Member, Ranges]]:
         """Items that their nodes have not begun, and should give back."""
-        if now < self._look_at or not (self.cadence or self._goals.has_sections):
+        if now < self._look_at or not (self.cadence or self._is_dealt):
             return
         self._look_at, earlier, self._waiting_since = now + LOOK_S, self._waiting_since, {}
         self._measure()

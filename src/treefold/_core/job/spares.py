@@ -6,7 +6,6 @@ and drop what lies within a longer piece of their own, so a node has about as ma
 
 from collections import defaultdict, deque
 from itertools import islice
-from math import inf
 
 from .. import ranges
 from ..timings import HEIRS_PATIENCE_S
@@ -15,8 +14,8 @@ from .member import Member
 from .pieces import Ending, Pieces, Transfer
 from .roster import Roster
 
-LEAST_LOOK_S, LOOK_S_PER_NODE = 0.5, 2e-3
 MOST_CANDIDATES = 64
+MOST_UNMERGED = 32  # of a node's own pieces, where only the driver would join them
 
 
 class Spares:
@@ -24,20 +23,18 @@ class Spares:
         self._roster, self._pieces = roster, pieces
         self._transfers: dict[Span, Transfer] = {}
         self._buddies: dict[Member, Member] = {}
-        self._look_at = -inf
 
-    def plan(self, period_s: float, least_s: float, in_round: set[Span], now: float) -> None:
-        """A node may be left with `least_s` of work in pieces that no other has."""
+    def keep_in_pieces(self, period_s: float, in_round: set[Span]) -> None:
+        """Has each node publish its work so often."""
         live = self._roster.live
-        if now < self._look_at or len(live) < 2:
-            return
-        self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(live))
-        works = [member.heard.work for member in self._roster.members.values()]
-        mean_s = sum(work.busy_s for work in works) / max(sum(work.items for work in works), 1)
         in_use = in_round | {copy.span for member in live for copy in member.ordered.copies}
         for member in live:
             self._order(member, period_s, in_use)
-        safe = ranges.union(ranges.overlaps(member.heard.done for member in live), self._transfers)
+
+    def copy(self, most_waves: float, leaving_soon: set[Span]) -> None:
+        """A node may be left with so many items for each of its cores in pieces that no other has."""
+        live = self._roster.live
+        safe = ranges.union(ranges.overlaps(member.heard.done for member in live), self._transfers, leaving_soon)
         able = [m for m in live if m.heard.has_inputs and m.role != "slow" and not m.is_doubted]
         turns = deque(sorted(able, key=lambda member: len(member.heard.pieces) + len(member.ordered.copies)))
         edges: dict[int, list[Member]] = defaultdict(list)
@@ -49,9 +46,8 @@ class Spares:
                     edges[edge].append(member)
         for source in live:
             at_risk = ranges.subtract(ranges.union(source.heard.pieces), safe)
-            item_s = max(mean_s, source.heard.status.item_s if source.heard.status else 0.0)
             for span in sorted(source.heard.pieces, key=length, reverse=True) if at_risk else ():
-                if ranges.size(at_risk) * item_s / source.cores <= least_s:
+                if ranges.size(at_risk) <= most_waves * source.cores:
                     break
                 if ranges.intersect([span], at_risk) and (target := self._target(span, source, edges, turns)):
                     at_risk = ranges.subtract(at_risk, [span])
@@ -63,7 +59,10 @@ class Spares:
         ordered, status = member.ordered, member.heard.status
         before = ordered.piece_items, ordered.surplus
         if status and status.item_s:
-            items = period_s * member.cores / status.item_s
+            count = self._roster.goals.count
+            items = min(period_s * member.cores / status.item_s, 2 * count)
+            if any(form.joinable for form in member.heard.pieces.values()):
+                items = max(items, count / len(self._roster.live) / MOST_UNMERGED)
             if not items / 2.5 < ordered.piece_items <= max(1.25 * items, 1):
                 ordered.piece_items = floor_power_of_two(items)
         if self._roster.is_up_to_date(member):

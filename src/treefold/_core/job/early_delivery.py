@@ -1,0 +1,28 @@
+"""Cuts finished subtrees out of goals that losses keep from being complete, so that they go to the driver first.
+
+Such a round waits for no item and has few nodes. But each takes the driver's link for as long as the whole result
+would, and the driver has to hold its value.
+"""
+
+from .. import ranges
+from ..tree import Span, length
+from .layout import count_pieces, spans_of
+from .roster import Roster
+from .sections import Sections
+
+
+class EarlyDelivery:
+    def __init__(self, roster: Roster, sections: Sections) -> None:
+        self._roster, self._goals, self._sections = roster, roster.goals, sections
+
+    def plan(self, goals: list[Span], least_items: float, most_values: float) -> None:
+        """While no round runs. The driver is never left with over `most_values` that it cannot merge."""
+        holding, count = self._roster.holding, self._goals.count
+        finished = ranges.union(*(member.heard.pieces for member in holding)) if goals else []
+        runs = (items for goal in goals for items in ranges.intersect([goal], finished))
+        spans = [span for items in runs for span in spans_of(items, count) if length(span) >= least_items]
+        for span in sorted(spans, key=length, reverse=True):
+            if count_pieces(ranges.union(self._goals.delivered, [span]), count) <= most_values:
+                while (goal := self._goals.around(span)) != span:
+                    self._sections.cut(goal)
+                return

@@ -1,0 +1,65 @@
+"""Sees to it that finished work outlives its node, once a job has begun to lose nodes. See `journal/churn.md`.
+
+`spares` copies it to other nodes. Where nodes hardly outlive the transfers that this takes, or losses keep a goal from
+being complete, `early_delivery` sends finished subtrees to the driver.
+"""
+
+from math import inf
+
+from ..tree import floor_power_of_two
+from .early_delivery import EarlyDelivery
+from .losses import Losses
+from .pieces import Pieces
+from .reduction import Reduction
+from .roster import Roster
+from .sections import Cadence, Sections
+from .spares import Spares
+
+LEAST_LOOK_S, LOOK_S_PER_NODE = 0.25, 2e-3
+GRAIN_TRANSFERS = 4  # a span is not cut below so many transfers' worth of one node's work
+SHORT_LIFE, SHORTEST_LIFE = 200, 40
+"""In transfers of a partial. Below the first, subtrees go to the driver early. Below the second, none is copied."""
+MOST_PARTS, MOST_PARTS_OF_A_SECTION = 32, 4
+DRIVERS_SHARE = 1 / 4  # of its memory, for values that it cannot merge yet
+
+
+class Safekeeping:
+    def __init__(
+        self, roster: Roster, losses: Losses, pieces: Pieces, sections: Sections, reduction: Reduction
+    ) -> None:
+        self._roster, self._goals, self._losses = roster, roster.goals, losses
+        self._pieces, self._sections, self._reduction = pieces, sections, reduction
+        self._spares, self._early = Spares(roster, pieces), EarlyDelivery(roster, sections)
+        self._has_one_result = not roster.goals.has_sections
+        self._look_at = -inf
+        self.drivers_memory: float = inf
+
+    @property
+    def is_on(self) -> bool:
+        return self._losses.life_s < inf
+
+    def plan(self, link_rate: float, now: float) -> None:
+        losses, reduction, members = self._losses, self._reduction, self._roster.members.values()
+        if not self.is_on or now < self._look_at or not (busy_s := sum(m.heard.work.busy_s for m in members)):
+            return
+        self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
+        item_s = busy_s / max(sum(member.heard.work.items for member in members), 1)
+        nbytes = max(member.heard.work.partial_bytes for member in members)
+        copies_s = self._pieces.copies_s  # a lone one may have met a slow link
+        transfer_s = min(copies_s) if len(copies_s) > 1 else nbytes / link_rate
+        cores = min(member.cores for member in self._roster.live)
+        self._sections.least_items = floor_power_of_two(GRAIN_TRANSFERS * transfer_s * cores / item_s)
+        if not reduction.is_tiled:
+            self._deliver_early(max(nbytes, *(m.heard.work.dense_bytes for m in members)), transfer_s)
+        period_s = losses.period_s(transfer_s)
+        if self._has_one_result:
+            self._sections.cadence = Cadence(2 * period_s)
+
+    def _deliver_early(self, result_bytes: int, transfer_s: float) -> None:
+        goals = self._goals
+        if self._sections.cadence:
+            least_items = self._sections.length / MOST_PARTS_OF_A_SECTION
+            self._early.plan(goals.touching(self._losses.lost_items), least_items, inf)
+        elif self._has_one_result and (self._losses.life_s < SHORT_LIFE * transfer_s or self._reduction.restarts > 1):
+            most_values = DRIVERS_SHARE * self.drivers_memory / max(result_bytes, 1)
+            self._early.plan([*goals.open], goals.count / MOST_PARTS, most_values)
