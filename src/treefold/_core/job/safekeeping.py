@@ -6,13 +6,14 @@ being complete, `early_delivery` sends finished subtrees to the driver.
 
 from math import inf
 
+from ..timings import MOST_AT_RISK_S
 from ..tree import floor_power_of_two
 from .early_delivery import EarlyDelivery
-from .losses import Losses
+from .losses import LEAST_TRANSFERS, Losses
 from .pieces import Pieces
 from .reduction import Reduction
 from .roster import Roster
-from .sections import Cadence, Sections
+from .sections import Sections
 from .spares import Spares
 
 LEAST_LOOK_S, LOOK_S_PER_NODE = 0.25, 2e-3
@@ -52,8 +53,13 @@ class Safekeeping:
         if not reduction.is_tiled:
             self._deliver_early(max(nbytes, *(m.heard.work.dense_bytes for m in members)), transfer_s)
         period_s = losses.period_s(transfer_s)
-        if self._has_one_result:
-            self._sections.cadence = Cadence(2 * period_s)
+        is_dear = LEAST_TRANSFERS * transfer_s > MOST_AT_RISK_S
+        if losses.life_s < (SHORT_LIFE if is_dear and losses.have_all_had_notice else SHORTEST_LIFE) * transfer_s:
+            period_s = inf
+        in_round = {*reduction.holders} if reduction.current else set()
+        self._spares.keep_in_pieces(inf if self._sections.cadence else period_s, in_round)
+        if not (reduction.is_final and not reduction.restarts):  # one try at the last round has the links to itself
+            self._spares.copy(period_s / 3 / item_s, in_round if not reduction.restarts else set())
 
     def _deliver_early(self, result_bytes: int, transfer_s: float) -> None:
         goals = self._goals
