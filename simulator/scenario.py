@@ -179,7 +179,8 @@ def _with_churn(scenario: Scenario, random: Random) -> Scenario:
     work_s = sum(job.elapsed_s[-1] * job.threads for job in scenario.jobs)
     longer = max(_between(random, 30, 300) / work_s, 1)  # the one node that is mended still has to do it all in time
     jobs = [replace(job, elapsed_s=[longer * s for s in job.elapsed_s]) for job in scenario.jobs]
-    jobs = [replace(job, sections=None) if random.random() < 0.7 else job for job in jobs]
+    if not any(job.sections and job.sections.cadence for job in jobs):
+        jobs = [replace(job, sections=None) if random.random() < 0.8 else job for job in jobs]
     slow = _draw_some(random, ["slow_link"], random.choice([0, 0, 1, 2]), size, 1)
     slow = [replace(each, lasts_s=None, nodes=each.nodes[:1], slowdown=_between(random, 10, 1000)) for each in slow]
     away = _draw_some(random, ["cut_driver"], random.random() < 0.3, size, len(jobs))
@@ -222,7 +223,7 @@ def _draw(seed: int) -> Scenario:
     if seed >= FIRST_WITH_SECTIONS:
         jobs = [replace(job, sections=_draw_sections(Random(f"{seed} goals {at}"), job)) for at, job in enumerate(jobs)]
         departures *= seed % 2
-    if FIRST_WITH_CHECKPOINTS <= seed < FIRST_WITH_CHURN:
+    if seed >= FIRST_WITH_CHECKPOINTS and (seed < FIRST_WITH_CHURN or seed % 4 == 0):
         jobs, kills = _draw_checkpoints(Random(f"{seed} checkpoints"), jobs, workers)
         departures += kills
     if seed % FIRST_WITH_DEPARTURES >= FIRST_WITH_PEOPLE:

@@ -50,7 +50,7 @@ class Pieces:
         """Whose copy of a piece a round should use."""
         self.failures: dict[Member, Counter[Member]] = defaultdict(Counter)
         """How often copies have broken, by their source and their target."""
-        self.copies_s = deque[float](maxlen=8)
+        self.copies_s = deque[float](maxlen=64)
         """How long the latest copies have taken."""
         self._inbound: dict[Member, list[Transfer]] = {}
         self._serials, self._now = count(1), 0.0
