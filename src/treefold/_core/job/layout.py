@@ -172,9 +172,8 @@ def _deal(
         load = loads[at]
         items, work_s = items + length(span), work_s + costs.of(span) * (load.unit_s if costs.is_known else unit_s)
         finish_s = load.finish_s(items, work_s)
-        is_too_long = finish_s > limit_s and length(span) > max(
-            load.slots_free_in_s.count(0) or load.slots, load.least_items
-        )
+        least = max(load.slots_free_in_s.count(0) or load.slots, load.least_items)
+        is_too_long = finish_s > limit_s and length(span) > least
         if is_too_long and cuts:
             cuts -= 1
             for half in children(span):

@@ -4,7 +4,7 @@ Each node publishes its work a few seconds at a time, and each such piece is cop
 and drop what lies within a longer piece of their own, so a node has about as many pieces as the tree has levels.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from itertools import islice
 
 from .. import ranges
@@ -15,6 +15,7 @@ from .pieces import Ending, Pieces, Transfer
 from .roster import Roster
 
 MOST_CANDIDATES = 64
+MOST_OUTBOUND, MOST_INBOUND = 2, 3  # copies at a time; the pieces that wait may merge meanwhile
 MOST_UNMERGED = 32  # of a node's own pieces, where only the driver would join them
 
 
@@ -44,14 +45,16 @@ class Spares:
             ):
                 for edge in items:
                     edges[edge].append(member)
+        outbound = Counter(transfer.source for transfer in self._transfers.values())
         for source in live:
             at_risk = ranges.subtract(ranges.union(source.heard.pieces), safe)
             for span in sorted(source.heard.pieces, key=length, reverse=True) if at_risk else ():
-                if ranges.size(at_risk) <= most_waves * source.cores:
+                if ranges.size(at_risk) <= most_waves * source.cores or outbound[source] >= MOST_OUTBOUND:
                     break
                 if ranges.intersect([span], at_risk) and (target := self._target(span, source, edges, turns)):
                     at_risk = ranges.subtract(at_risk, [span])
                     self._transfers[span] = self._pieces.copy(span, source, target, HEIRS_PATIENCE_S, self._ended)
+                    outbound[source] += 1
                     for edge in span:
                         edges[edge].append(target)
 
@@ -84,9 +87,9 @@ class Spares:
 
         def can_take(member: Member) -> bool:
             is_cut = member.id in source.cut_from or self._pieces.failures[source][member] > 1
-            has_room = self._pieces.has_room(member, source.heard.pieces[span].nbytes)
+            is_free = member is not source and member.live and len(member.ordered.copies) < MOST_INBOUND
             is_new = not ranges.intersect([span], member.ordered.wanted)
-            return member is not source and member.live and has_room and is_new and not is_cut
+            return is_free and is_new and not is_cut and self._pieces.has_room(member, source.heard.pieces[span].nbytes)
 
         above = self._roster.goals.parent(span)
         edge = span[0] if above and children(above)[1] == span else span[1]
