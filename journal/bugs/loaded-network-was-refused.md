@@ -6,3 +6,4 @@
 - **Fix:** The trial compares strings by value, and tries properties too. Reading it showed a wrong answer: a fill passed the trial if another cache kept its draws. The inner fill is now tried as well.
 - **Cost:** Such a property is computed 2 to 32 more times in each worker.
 - **Test:** `tests/answers/test_draws_of_caches.py`
+- **Later:** The repeated calls were [removed](../cutting-the-worker.md#cut), and such a fill is refused.
