@@ -30,6 +30,7 @@ class Channel:
         self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, UNSENT_BYTES)
         for option, value in KEEPALIVE.items():
             self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
+        self._unseen_s = connection.unseen_round_trip_s
         self._header = bytearray(HEADER_BYTES)
         self._body = memoryview(b"")
         self.arrived: Arrived | None = None
@@ -44,7 +45,7 @@ class Channel:
         """As TCP has measured them. They are 0 where the kernel does not say."""
         info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         usual, least = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
-        return RoundTrips(min(least, usual) / 1e6, usual / 1e6)
+        return RoundTrips(min(least, usual) / 1e6 + self._unseen_s, usual / 1e6 + self._unseen_s)
 
     def limit_in_flight(self, chunk_bytes: int) -> InFlightLimit:
         return InFlightLimit(self._socket, chunk_bytes, self.round_trips().least_s)

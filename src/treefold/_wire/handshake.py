@@ -8,8 +8,9 @@ import os
 import socket
 import ssl
 import struct
+import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, TypeVar
 
 import msgspec
@@ -25,6 +26,7 @@ from .frames import HEADER_BYTES, MOST_MESSAGE_BYTES, BadFrame, Cipher, decode, 
 from .protocol import VERSION, Forwarded, Hello, Welcome
 
 LEAST_KEY_LENGTH = 32
+FORWARDING_ROUND_TRIPS = 4  # TCP, TLS, the greetings, and the answer
 RESEND_US = (20_000, 10_000)
 """A lost packet with none behind it waits for TCP's timer, which is otherwise 200 ms or more.
 
@@ -54,6 +56,7 @@ class Connection:
     socket: socket.socket
     sending: Cipher
     receiving: Cipher
+    unseen_round_trip_s: float = 0.0
 
 
 @functools.lru_cache(maxsize=8)
@@ -97,7 +100,9 @@ def dial(
 ) -> tuple[Connection, Welcome]:
     """Once the peer's kernel has accepted, the time-out is `greeting_s` if that is longer."""
     hello = Hello(os.urandom(32), role, driver, owner, [*folders])
+    began = time.monotonic()
     plain = _connect_through(gateway, address, keys, timeout_s) if gateway else connect(address, timeout_s)
+    hello.unseen_round_trip_s = (time.monotonic() - began) / FORWARDING_ROUND_TRIPS if gateway else 0.0
     return _greet(plain, keys, hello, max(timeout_s, greeting_s))
 
 
@@ -145,7 +150,8 @@ def answer(
             raise
         welcome = greet(hello, os.urandom(32))
         _send(tls, welcome)
-        return _leave_tls(tls, welcome.secret, hello.secret), hello
+        connection = _leave_tls(tls, welcome.secret, hello.secret)
+        return replace(connection, unseen_round_trip_s=hello.unseen_round_trip_s), hello
 
 
 def _tune(plain: socket.socket) -> socket.socket:

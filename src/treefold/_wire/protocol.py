@@ -27,6 +27,8 @@ class Hello(Message):
     """As in `AskVersions`."""
     target: str = ""
     """The member to which a head is to "forward" the connection."""
+    unseen_round_trip_s: float = 0.0
+    """From the driver to its gateway. The node's TCP sees only the rest of the way."""
 
 
 class WorkersPython(Message):
