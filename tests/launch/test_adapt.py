@@ -1,5 +1,6 @@
 """`treefold up --adapt` on a real Slurm."""
 
+import contextlib
 import json
 import os
 import signal
@@ -11,6 +12,7 @@ import pytest
 from sites import TREEFOLD, output, start_slurm, wait_until
 from users import PIPES, command_lines, treefold_runs_on
 
+from testbed.environments import Environment
 from tests.sharing.gates import Gates
 from treefold._launch.slurm_queue import _seconds
 
@@ -59,9 +61,9 @@ class Site:
         assert up.stdout.readline() == "export TREEFOLD_CLUSTER=host0:7420\n", up.stderr.read()
         return up
 
-    def call(self, user, items, calls=1, host=0):
+    def call(self, user, items, calls=1, host=0, python=sys.executable):
         gates, shell = Gates(self.folder / user), ["env", "TREEFOLD_CLUSTER=host0:7420", f"LOGNAME={user}"]
-        script = [sys.executable, "-c", CALLER, self.folder / user / "gates", items, calls]
+        script = [python, "-c", CALLER, self.folder / user / "gates", items, calls]
         caller = self.bed.popen(host, [*shell, *script], **PIPES)
         caller.gates, caller.calls = gates, calls
         return caller
@@ -91,6 +93,47 @@ def finish(caller):
 
 def read_until(up, words):
     return next(line for line in up.stderr if words in line)
+
+
+def test_a_day_of_several_users_from_no_nodes_to_many_and_back(site):
+    """Ann runs a loop of calls, Bob has another numpy, Cat's laptop reaches only the head, and Dan's job is stopped."""
+    site, machines, laptop = site(4, others=1), [1, 2, 3, 4], 5
+    for machine in machines:
+        site.bed.cut(laptop, machine)
+    up = site.up("0:4", "--time=4:00:00 --mem=2000", "--workers=2")
+    assert [row["workers"] for row in site.status()] == [0] and not site.queue()
+
+    callers = {
+        "ann": site.call("ann", 96, calls=3),
+        "bob": site.call("bob", 96, python=Environment(site.folder / "venv", numpy=2).python),
+        "cat": site.call("cat", 96, host=laptop),
+        "dan": site.call("dan", 96),
+    }
+    for caller in callers.values():
+        caller.gates.open(range(1, 96))  # Each job's first shot lasts until the peak is over.
+    wait_until(lambda: all(0 in each.gates.arrived() for each in callers.values()))
+    callers["eve"] = site.call("eve", 8)  # Hers keep the rest of the cluster wanted.
+    wait_until(lambda: len(site.status()) == 5 and all(each.gates.arrived() for each in callers.values()))
+
+    at_the_peak = site.queue("%i")
+    for pid in site.bed.pids(2):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if "--join=host0:7420" in psutil.Process(pid).cmdline():
+                os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: {*site.queue("%i")} - {*at_the_peak})
+    [dans] = [call for row in site.status() for call in row.get("calls", ()) if call["owner"].startswith("dan@")]
+    output(site.bed, laptop, [*TREEFOLD, "cancel", dans["id"], "host0:7420"])
+    assert "JobCancelled" in callers.pop("dan").communicate()[1]
+    for caller in callers.values():
+        caller.gates.open_all()
+    for caller in callers.values():
+        finish(caller)
+
+    wait_until(lambda: not site.queue() and not treefold_runs_on(site.bed, machines))
+    assert "only its head" in finish(site.call("cat", 8, host=laptop))
+    wait_until(lambda: not site.queue())
+    up.send_signal(signal.SIGINT)
+    assert "before its node joined" not in up.communicate()[1] and up.returncode == 0
 
 
 def test_when_it_is_killed_its_nodes_finish_their_job_and_leave_slurm(site):
