@@ -20,6 +20,7 @@ def parse_arguments() -> argparse.Namespace:
     option = parser.add_argument
     option("--layout", type=layout, default="8x2", help="nodes x workers a node (8x2)")
     option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
+    option("--callers-mbit", type=positive, help="the rate of the callers' links (--mbit)")
     option("--round-trip-ms", type=float, default=0, help="between the callers and the cluster (0)")
     option("--model-mb", type=positive, default=200, help="(200)")
     option("--result-mb", type=positive, default=40, help="(40)")
@@ -36,6 +37,8 @@ def main() -> None:
     with fresh_site(nodes + 3, args.mbit) as site:
         for host in hosts:
             site.bed.cut(callers["gateway"], host)
+        for host in callers.values():
+            site.bed.set_rate(host, args.callers_mbit or args.mbit)
         if args.round_trip_ms:
             site.bed.delay(callers.values(), [*hosts, head], args.round_trip_ms)
         sizes = args.model_mb * MB, args.result_mb * MB
