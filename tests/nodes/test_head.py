@@ -6,6 +6,7 @@ import secrets
 import signal
 import subprocess
 import sys
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -157,3 +158,13 @@ def test_losing_the_head_costs_a_job_nothing_and_a_new_one_takes_its_place(start
     treefold.Cluster(head.address, min_nodes=2).close()
     command("drain", head.address)
     assert head.wait() == 0
+
+
+def test_either_of_two_heads_will_do(start):
+    first, second = start(), start()
+    both = types.SimpleNamespace(address=f"{first.address},{second.address}")
+    with treefold.Cluster(both.address) as cluster:
+        job = cluster.submit(abs, operator.add, range(4))
+        first.kill()
+        start(both)
+        assert job.result() == 6

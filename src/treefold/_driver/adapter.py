@@ -81,14 +81,14 @@ class Adapter:
         if changes.failed:
             lines = [f"Slurm job {first_few(changes.failed)} ended before its node joined"]
             say(without_key("\n  ".join(lines + queue.last_words(changes.failed[0])), self._key))
-        if changes.drain:
-            say(f"draining {first_few([own[job]['address'] for job in changes.drain])}")
-        self._drain(changes.drain, own)
         if changes.unheard:
             say(f"cancelling Slurm job {first_few(changes.unheard)}, whose node does not answer")
         for jobs in filter(None, (changes.withdraw, changes.unheard)):
             self._listed_with = None
             queue.cancel(*jobs, only_pending=jobs is changes.withdraw)
+        if changes.drain:  # only now, or queued jobs would start on their machines
+            say(f"draining {first_few([own[job]['address'] for job in changes.drain])}")
+        self._drain(changes.drain, own)
         if changes.submit:
             self._submit(changes.submit, now)
 
