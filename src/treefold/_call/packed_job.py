@@ -146,6 +146,10 @@ class PackedJob:
                 return self.page(number)
         return self.answers.answer(asked)
 
+    def note_findings(self, findings: list[bytes]) -> None:
+        """What workers have sent with their tasks' results. It runs on the driver's loop."""
+        self.first_fills.compare(findings)
+
     def bad_items(self) -> dict[int, str]:
         return self.delivery.bad_items()
 

@@ -7,7 +7,7 @@ import os
 import pickle
 import secrets
 import sys
-from collections import ChainMap
+from collections import ChainMap, deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, cast
@@ -23,6 +23,7 @@ from treefold._checkpoint.data_files import DataFiles, FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import TIMES, Identity, types_in
 from treefold._core.tree import Span, floor_power_of_two
+from treefold._evidence.notes import is_of_uses, uses_in
 from treefold._evidence.states import REMOTE, Use
 from treefold._options import CallOptions
 from treefold._pack.digests import DIGEST_BYTES
@@ -52,6 +53,7 @@ class CheckpointedJob(PackedJob):
             is_vouched_for=not self.is_watched,
         )
         self.on_unwatched: Callable[[Use], None] = lambda use: None
+        self._unread_uses = deque[bytes]()
         self._read_notes: set[bytes] = set()
         self._roots = {
             "fn": fn,
@@ -92,10 +94,7 @@ class CheckpointedJob(PackedJob):
     def answer(self, question: bytes) -> list[memoryview]:
         match pickle.loads(question):
             case ("used", span, uses, modules, failed_item):
-                self._data_files.note(uses, span, failed_item)
-                for use in uses:
-                    if use.how in ("unwatched", REMOTE):
-                        self.on_unwatched(use)
+                self._note_uses(uses, span, failed_item)
                 with self.answers.lock:
                     unknown = self.identity.note_imports(modules)
                 return to_message(lambda _: unknown)
@@ -115,10 +114,23 @@ class CheckpointedJob(PackedJob):
                 return answer
         return super().answer(question)
 
+    def note_findings(self, findings: list[bytes]) -> None:
+        """Uses wait for the saver, since they may take a look at a file."""
+        self._unread_uses.extend(filter(is_of_uses, findings))
+        super().note_findings([each for each in findings if not is_of_uses(each)])
+
+    def _note_uses(self, uses: list[Use], span: Span, failed_item: int | None = None) -> None:
+        self._data_files.note(uses, span, failed_item)
+        for use in uses:
+            if use.how in ("unwatched", REMOTE):
+                self.on_unwatched(use)
+
     def check(self) -> None:
         """No later run will know of these writes, and the items that an earlier one mapped are not sent."""
         for number in self.inputs.pages.unjudged():
             self.page(number)
+        while self._unread_uses:
+            self._note_uses(*uses_in(self._unread_uses.popleft()))
         self._data_files.skipped_writes.check()
         super().check()
 

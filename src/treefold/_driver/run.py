@@ -160,7 +160,7 @@ class Run:
 
     def compare_fills(self, fills: list[bytes]) -> None:
         if packed := self._packed:
-            packed.first_fills.compare(fills)
+            packed.note_findings(fills)
 
     def heard(self, node: NodeId, status: Status) -> None:
         if packed := self._packed:

@@ -1,4 +1,4 @@
-"""Passes on what a job's workers have cached, which means nothing to the node. See `_pack/fills`."""
+"""Passes on what a job's workers have cached or used, unread. See `_pack/fills` and `_evidence/notes`."""
 
 from .._core.messages import JobId
 from .._wire.control import Control

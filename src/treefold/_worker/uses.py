@@ -1,7 +1,8 @@
 """What a job with a checkpoint has used in a worker and did not get from its caller: files, variables and modules.
 
 Such a worker serves one call, and is watched from its birth. The caller is told before any value that may depend on
-them. The tracer's log lies behind the worker's position, where the node finds it if the worker dies.
+them, mostly in notes that go with the task's result, so that no task waits for it. The tracer's log lies behind the
+worker's position, where the node finds it if the worker dies.
 """
 
 import contextlib
@@ -17,6 +18,7 @@ from typing import Any
 
 from treefold._core.position import POSITION_BYTES, item_at
 from treefold._core.tree import Span
+from treefold._evidence.notes import notes_of
 from treefold._evidence.recorder import (
     ATTRIBUTES_OF,
     GROUP,
@@ -60,6 +62,7 @@ _LIST_FOR_OTHERS = re.compile(r"(glob|os|pathlib|importlib\.resources)(\..*)?")
 _WALK_FOR_OTHERS = re.compile(r"(pathlib|importlib\.metadata|treefold\._worker\.files)(\..*)?")
 _OF_A_SESSION = re.compile(r"(SLURM|PBS|LSB|SGE|SSH|XDG|PYTEST|TERM|COLOR).*|JOB_ID|COLUMNS|LINES|DISPLAY|PWD|_")
 """Libraries read these to describe where they run. The user's own code may compute with them."""
+_AUDITED = frozenset({"open", "os.listdir", "os.scandir", "os.getxattr", "os.listxattr"})
 _asks_for_a_group = ContextVar("asks_for_a_group", default=False)
 
 
@@ -71,6 +74,7 @@ class Uses:
         self._told: set[object] = set()
         self._written: set[str] = set()
         self._pid, self._refusal = os.getpid(), ""
+        self._notes: list[bytes] = []
         self.has_untold = False
         """Whether a failed task may have left what it read in a cache. The worker must then map no more."""
         if is_watched:
@@ -86,9 +90,7 @@ class Uses:
         except OSError as error:
             self._refusal = error.strerror or str(error)
         else:
-            sys.addaudithook(_tell_of_imports_listings)
-            sys.addaudithook(_tell_of_attributes)
-            sys.addaudithook(_tell_of_entry_points)
+            sys.addaudithook(_audit)
             sys.meta_path.append(_FailedImports())
             reads.note = _tell_of_variable
             metadata.entry_points = _telling_of_groups(metadata.entry_points)
@@ -100,8 +102,11 @@ class Uses:
                 setattr(os.stat_result, name, _telling_of_folders(getattr(os.stat_result, name)))
 
     @around_users_code
-    def during_a_task(self, ask: Ask, span: Span, position: memoryview) -> Iterator[None]:
-        """What a failed one has used counts only if `on_error` replaces its item."""
+    def during_a_task(self, ask: Ask, span: Span, position: memoryview, copied_folder: str) -> Iterator[None]:
+        """What a failed one has used counts only if `on_error` replaces its item.
+
+        The caller has to look at once at its own files in `copied_folder`, of which this node may have only a copy.
+        """
         if self._refusal:  # The user is warned now, and not when the first item has ended.
             ask("used", span, [Use("unwatched", self._refusal, SPECIAL)], [], None)
             self._refusal = ""
@@ -116,11 +121,18 @@ class Uses:
                     ask("used", span, uses, [], item)
             raise
         if os.getpid() == self._pid:
-            self._tell(ask, span)
+            self._tell(ask, span, copied_folder)
 
-    def _tell(self, ask: Ask, span: Span) -> None:
+    def take_notes(self) -> tuple[bytes, ...]:
+        notes, self._notes = self._notes, []
+        return tuple(notes)
+
+    def _tell(self, ask: Ask, span: Span, copied_folder: str) -> None:
         uses, modules = self._new_uses(), self._new_modules()
-        if uses or modules:
+        if not (modules or (copied_folder and any(f"{use.name}/".startswith(f"{copied_folder}/") for use in uses))):
+            self._notes += notes_of(uses, span)
+            self._told.update(uses)
+        else:
             only_here = ask("used", span, uses, modules, None)[0]
             self._told.update(uses, modules)
             if libraries := [use for top in only_here for use in self._uses_of_library(top)]:
@@ -165,13 +177,23 @@ def _sign(text: str) -> None:
     os.access(SIGNS + text, os.F_OK)
 
 
-def _tell_of_imports_listings(event: str, _: tuple[Any, ...]) -> None:
+def _audit(event: str, arguments: tuple[Any, ...]) -> None:
+    if event not in _AUDITED:  # Even `id` raises one.
+        return
+    if event == "open":  # as `pkg_resources` and the backport of `importlib.metadata` read entry points
+        if str(arguments[0]).endswith("-info/entry_points.txt"):
+            _tell_of_a_walk(callers())
+    elif event.endswith("xattr"):
+        _tell_of_attributes(arguments[0], callers())
+    else:
+        _tell_of_imports_listings(callers())
+
+
+def _tell_of_imports_listings(frames: Iterator[tuple[str, str]]) -> None:
     """The folders of the search path hold logs and outputs too. What matters there is only what was not found."""
-    if event in ("os.listdir", "os.scandir"):
-        modules = (module for module, _ in callers())
-        lister = next((each for each in modules if not _LIST_FOR_OTHERS.fullmatch(each)), "")
-        if top_of(lister) in _IMPORT_SYSTEM and not lister.startswith(("treefold._ops", "treefold._libraries")):
-            _sign(IMPORT_LISTS)
+    lister = next((module for module, _ in frames if not _LIST_FOR_OTHERS.fullmatch(module)), "")
+    if top_of(lister) in _IMPORT_SYSTEM and not lister.startswith(("treefold._ops", "treefold._libraries")):
+        _sign(IMPORT_LISTS)
 
 
 def _telling_of_times(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -224,12 +246,6 @@ def _telling_of_walks(discover: Callable[..., Any]) -> Callable[..., Any]:
     return telling
 
 
-def _tell_of_entry_points(event: str, arguments: tuple[Any, ...]) -> None:
-    """As `pkg_resources` and the backport of `importlib.metadata` read them."""
-    if event == "open" and str(arguments[0]).endswith("-info/entry_points.txt"):
-        _tell_of_a_walk(callers())
-
-
 def _tell_of_a_walk(frames: Iterator[tuple[str, str]]) -> None:
     walker = next((module for module, _ in frames if not _WALK_FOR_OTHERS.fullmatch(module)), "")
     if not _asks_for_a_group.get() and top_of(walker) != "treefold":
@@ -241,11 +257,11 @@ def _tell_of_group(group: str) -> None:
     _sign(GROUP + group)
 
 
-def _tell_of_attributes(event: str, arguments: tuple[Any, ...]) -> None:
+def _tell_of_attributes(file: Any, frames: Iterator[tuple[str, str]]) -> None:
     """`shutil` asks for them only to copy them."""
-    if event in ("os.getxattr", "os.listxattr") and _is_for_the_user(callers()):
+    if _is_for_the_user(frames):
         with contextlib.suppress(OSError, ValueError, TypeError):
-            path = f"/proc/self/fd/{arguments[0]}" if isinstance(arguments[0], int) else os.fsdecode(arguments[0])
+            path = f"/proc/self/fd/{file}" if isinstance(file, int) else os.fsdecode(file)
             _sign(ATTRIBUTES_OF + os.path.realpath(path))
 
 

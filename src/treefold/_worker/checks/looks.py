@@ -50,6 +50,7 @@ class Looks:
         own = standpoint(callers_own.folder)
         self._folder, self._ask, self._pid = callers_own.folder, ask, os.getpid()
         self._is_proved = bool(own.place) and own.place == callers_own.place
+        self.copied_folder = "" if self._is_proved else self._folder
         self._is_needed = bool(self._folder) and not (self._is_proved and own.rights == callers_own.rights)
         self._job, self._temporary = secrets.token_hex(8), os.path.dirname(tempfile.gettempdir())
         machines_own = (*_MACHINES_OWN, self._temporary)
