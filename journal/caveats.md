@@ -19,7 +19,7 @@ What became of each place where the manual promised less than the brief (X), or 
 - X15 (`bad_items`): removed. The list is true of the result.
 - X16 (a job ends with its caller): stays. The caller is no node, and `checkpoint=` covers it. A default folder would be a feature.
 - X17 (saved work that is not used): removed for the same bytes under other times. An unseeded generator and `np.empty` are other inputs in each run, and another release or instruction set may give other bits, so those stay.
-- X18 (a folder's limits): a script's calls stay until it has ended, and unfinished jobs for 14 days. A stage waits for its longest item, as it is one subtree. A value's type is known only once there is one, and a full disk must not end the job.
+- X18 (a folder's limits): a script's calls stay until it has ended, and unfinished jobs for 14 days. A section waits for its longest item, as it is one subtree. A value's type is known only once there is one, and a full disk must not end the job.
 - X19 (signals): stays. Slurm's SIGTERM kills the nodes too, and Python lets only the main thread set a handler. Either way the last periodic save stands.
 - X20 (resends): a computed global now goes down the tree. Bytes that a broken connection lost cannot arrive without being sent again, and nodes that reach only the driver have no other source.
 - X21 (inputs fetched again between stages): removed. They go to the node's disk, and cross again only if that is full.

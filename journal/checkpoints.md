@@ -8,6 +8,8 @@ The fixed tree lets us do better: any aligned cut of the items gives the same bi
 
 ## Stages
 
+[Sections of one job](sections.md) have replaced these, and the holds below. Commit 4f181676 is the last that has them.
+
 | Option | Verdict |
 |---|---|
 | Each node saves its pieces | Not built. It is 300 images a save, on disks that go with the nodes. |
@@ -116,7 +118,3 @@ Seeded histories kill and restart two jobs that share a full disk. The simulator
 `on_error` replaces a crashing item only once its node has mapped another since. A stage of only bad items, such as a last one of one shot, had no other to show that, and failed.
 Longer stages would only have made it rarer, and to rerun it as its parent span can redo half the job. Now a probe maps an item of an earlier stage, as the stage's item -1.
 If there is none yet, the stage is put off while others are tried, far apart. The first version still retried a lone bad item for ever, since an idle node's failures counted only in a job with an item done.
-
-## Not done
-
-Each stage judges the nodes anew, so one that hangs on every item delays every save by the time that it takes to find that out.

@@ -8,7 +8,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `unfilled_output_folder_differs` | A cached value is [compared between processes](cached-functions.md), and here only one has it. | None, short of running each fill twice. |
 | `resumed_round_reads_later_rows` | A file that items append to [may have grown](files-that-items-left.md), and nothing watches what the script reads. | None. To refuse growth would refuse every inversion that keeps one log. |
 | `programs_test_finds_a_stale_file` | `rm` and `mv` ask about a file too, so [such a look is dropped](copies-of-the-working-folder.md). | Drop only the looks of the process that removes the file. Not tried. |
-| `first_save_waits_for_two_long_items` | Until an item has been timed, a stage has the 8 items of a trial of `op`. | Begin with stages of 4. See `bugs/long-items-put-off-the-saves.md`. |
+| `first_save_waits_for_two_long_items` | Until an item has been timed, a section has the 8 items of a trial of `op`. | Begin with sections of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
@@ -35,7 +35,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `brief_resets_keep_a_whole_result_from_arriving` | `resuming` gives up after a refused dial. The collector then drops what it has of a whole value, and the next round starts at byte 0. | Keep the part across rounds, with a proof that the bytes are the same. Not tried. |
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |
 | `absent_node_still_makes_maps_too_large` | If no node answers, a map is copied unless it [alone exceeds all of `--memory`](bugs/absent-node-made-a-map-too-large.md). A smaller one also marks its device as unshared. While the only node restarts, no memory is known. | Tried: go by the memory of the node that has gone. That [failed calls after a restart with more](bugs/gone-nodes-memory-limited-a-call.md), and was taken out. Not tried: wait for a node before packing a map. |
-| `drain_beside_a_node_that_sits_out` | `Session._staying` counts nodes that sit the call out. After SIGTERM a node [asks only whether the present stage needs it](bugs/drain-did-not-wait-with-a-checkpoint.md), which the script does not show. | Count only the nodes that can run the call. Not tried. |
+| `drain_beside_a_node_that_sits_out` | `Session._staying` counts nodes that sit the call out. After SIGTERM a node [asks only whether an open section needs it](bugs/drain-did-not-wait-with-a-checkpoint.md), which the script does not show. | Count only the nodes that can run the call. Not tried. |
 | `drain_beside_another_kind_loses_work` | `Kinds` takes a leaving node for gone, so the job [changes its kind at once](bugs/restart-beside-another-kind-failed-the-job.md). | Give it a minute to find an heir of its kind. To wait for ever would hang a job that the other kind can finish. Not tried. |
 | `bad_item_waits_for_a_busy_restarted_node` | An item is reopened on a node that has been away, and only a spare try is taken back from a busy node. | Not changed: to take it back could give a good item a stand-in, if the nodes on which it failed share a fault. |
 | `item_kills_its_node_again_and_again` | A node that is lost before it has tried an item [is asked again](bugs/second-restart-let-a-sick-node-replace-good-items.md), up to four times. | Tell a node that died during the item from one that died before it. Not tried. |

@@ -4,4 +4,4 @@
 - **Cause:** Each stage had a new roster, which knew only the unfit node.
 - **Fix:** A call's jobs share a `History`, which has the addresses of the fit nodes.
 - **Cost:** None known.
-- **Test:** `tests/checkpoints/test_losses.py::test_a_stage_waits_for_the_only_fit_node_to_come_back`
+- **Test:** `tests/checkpoints/test_losses.py::test_a_section_waits_for_the_only_fit_node_to_come_back`

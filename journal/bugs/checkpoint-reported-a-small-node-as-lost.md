@@ -5,3 +5,4 @@
 - **Fix:** The rule is gone, and the last stage's outcome stands.
 - **Cost:** None.
 - **Test:** `tests/checkpoints/test_calls.py::test_a_node_that_sits_out_a_later_stage_is_not_reported_as_lost`
+- **Later:** stages are [gone](../sections.md), and so are the tests of their insides. `tests/core/test_saves.py` has those of sections.

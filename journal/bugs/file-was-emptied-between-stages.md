@@ -5,4 +5,4 @@
 - **Cause:** A node guessed whether a call with no stage was over: at once if its caller had another job there, and otherwise after a second. The worker then unloaded the call, and the next stage opened the file again under the same pid.
 - **Fix:** The guess is gone. A worker keeps the call until the driver's `Ping` no longer names it, and a submitted call now sends that before it waits for its files. A worker lets go earlier only for another call's task, so that models do not pile up in it, and one with open files gets no such task. One that is ended, for memory or because its caller has gone, closes its files as before.
 - **Cost:** A node that sits out the later stages keeps its files open until the call ends, as it does without a checkpoint. The call no longer waits a second for its files.
-- **Test:** `tests/usercode/test_files_left_open.py::test_no_file_is_opened_again_between_two_stages`
+- **Test:** `tests/usercode/test_files_left_open.py::test_no_file_is_opened_again_between_two_sections`

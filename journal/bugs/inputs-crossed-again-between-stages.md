@@ -6,4 +6,4 @@
 - **Fix:** the pin lasts until the call ends. After those 10 s another job may have the memory, and the inputs go to the node's disk, as a silent caller's do.
   Only if the disk refuses them are they dropped, so that the other job does not fail.
 - **Cost:** inputs that have gone to disk are read from there for the rest of the call.
-- **Test:** `tests/core/test_holding_inputs.py::test_inputs_go_to_disk_if_the_next_stage_is_long_in_coming_and_then_serve_it`
+- **Later:** a checkpoint is [one job](../sections.md), so the holds and their tests are gone.

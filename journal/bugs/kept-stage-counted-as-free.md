@@ -5,3 +5,4 @@
 - **Fix:** Such a job counts until the worker has said that it has let go.
 - **Cost:** A large job may wait for that item.
 - **Test:** `tests/core/test_sharing_a_node.py::test_an_ended_stages_inputs_count_while_a_worker_keeps_them_through_another_jobs_item`
+- **Later:** stages are [gone](../sections.md), and so are the tests of their insides. `tests/core/test_saves.py` has those of sections.

@@ -4,4 +4,4 @@
 - **Cause:** Each stage began with all its nodes as relays. One that had joined late, or waited for memory, could so become the root of a tree, and pulled the rest of its inputs from the driver.
 - **Fix:** The call's history has the nodes that have had all the inputs. Any other begins a stage as a late node. The same program then sent exactly one model in four runs.
 - **Cost:** Such a node's first fetch in a stage can wait for one status of a node that is ready.
-- **Test:** `tests/core/test_later_stages.py`
+- **Later:** a checkpoint is [one job](../sections.md), so this rule and its test are gone.

@@ -4,4 +4,4 @@
 - **Cause:** only live nodes were tried before a verdict, and later stages begin without a node that was found sick.
 - **Fix:** before a verdict, such a node is recalled once, if it has not failed in this stage.
 - **Cost:** a stage with a bad item tries a sick node again.
-- **Test:** `tests/core/test_stand_ins.py::test_a_node_that_an_earlier_stage_set_aside_is_asked_before_a_stand_in`
+- **Test:** `tests/core/test_stand_ins.py::test_a_node_that_an_earlier_section_set_aside_is_asked_before_a_stand_in`

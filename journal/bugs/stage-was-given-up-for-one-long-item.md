@@ -6,3 +6,4 @@
   That lasts 40 s at most. Without a limit, a tester's items of 65 s, of which memory let one run at a time, were not saved for 160 s.
 - **Cost:** Such a stage is given up some 30 s later than before.
 - **Test:** `tests/checkpoints/test_pace.py::test_items_behind_one_long_item_are_left_to_idle_workers`
+- **Later:** stages are [gone](../sections.md), and so are the tests of their insides. `tests/core/test_saves.py` has those of sections.

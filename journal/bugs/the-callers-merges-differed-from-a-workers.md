@@ -4,5 +4,5 @@
 - **Cause:** The caller merged whatever was known arithmetic, without the worker's checks, and nothing else.
 - **Fix:** It leaves to a worker any merge in which booleans may meet numbers, a floating-point flag is raised, or its processor could matter. It does those that only gather.
 - **Cost:** A caller whose processor differs from the nodes' has workers merge all but sums.
-- **Test:** `tests/checkpoints/test_losses.py::test_booleans_and_numbers_that_meet_between_stages_are_refused`, `tests/checkpoints/test_losses.py::test_an_overflow_between_stages_raises_if_setup_has_asked_for_that`, `tests/checkpoints/test_losses.py::test_a_caller_with_another_processor_merges_only_what_has_the_same_bits`
+- **Test:** `tests/checkpoints/test_losses.py::test_booleans_and_numbers_that_meet_between_sections_are_refused`, `tests/checkpoints/test_losses.py::test_an_overflow_between_sections_raises_if_setup_has_asked_for_that`, `tests/checkpoints/test_losses.py::test_a_caller_with_another_processor_merges_only_what_has_the_same_bits`
 - **Later:** the caller's own copy of the check of booleans is gone. It merges by `Folder.merge_stored`, as a worker does, on copies of the operands, which takes one more image for a moment. Lists and dicts that are only gathered are joined as in any gathered round.
