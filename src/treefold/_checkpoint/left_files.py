@@ -49,7 +49,7 @@ def left_files(uses: Iterable[Use]) -> Iterator[LeftFile]:
 
 
 def _as_last_left(path: str, uses: list[Use]) -> Iterator[LeftFile]:
-    """Stages are saved in any order. Each node may append to a file of its own under the one name."""
+    """Sections are saved in any order. Each node may append to a file of its own under the one name."""
     written = [use.state for use in uses if use.how == LEFT and is_of_a_file(use.state)]
     removals = [_ctime_in(use.state) for use in uses if use.how == REMOVED]
 
