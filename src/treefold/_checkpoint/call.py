@@ -5,7 +5,6 @@ import importlib
 import math
 import os
 import pickle
-import secrets
 import sys
 from collections import ChainMap, deque
 from collections.abc import Callable, Iterable
@@ -43,7 +42,6 @@ class CheckpointedJob(PackedJob):
         **given: Any,
     ) -> None:
         super().__init__(fn, op, items, options, **given)
-        self.environment += secrets.token_bytes(8)  # A worker that has served another call would not read again.
         self.is_watched = not options["same_inputs"]
         self.evidence = "files" if self.is_watched else "modules"
         self._data_files = DataFiles(

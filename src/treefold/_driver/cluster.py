@@ -18,6 +18,7 @@ from .._call.late_globals import LateGlobals
 from .._call.packed_job import PackedJob
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import CheckpointFolder
+from .._checkpoint.warm_workers import WarmWorkers
 from .._core.job.coordinator import ASSUMED_LINK_RATE, NEW_NODES, Coordinator
 from .._core.job.costs import ItemTimes
 from .._core.job.policy import Policy
@@ -92,7 +93,7 @@ class Cluster:
         self._late_globals = functools.lru_cache(lambda kind: LateGlobals())
         self._hashers = Hashers()
         self._copies = InputCopies(self._hashers)
-        self._known_costs = KnownCosts()
+        self._known_costs, self._warm_workers = KnownCosts(), WarmWorkers()
         self._last_report, self._threads = LastReport(), UsersThreads()
         self._resources = contextlib.ExitStack()
         self._finalizer = weakref.finalize(self, _close_if_owner, self._pid, self._resources)
@@ -387,6 +388,7 @@ class Cluster:
                 packed.instructions.nodes = [(it.processor_for(packed.libraries), it.facts.dispatch) for it in links]
                 saver = Saver.resuming(folder, packed, {processor for processor, _ in packed.instructions.nodes})
                 call.unless_launched = saver.work.close
+            admit.environment += self._warm_workers.token_for(job, (admit.kind, admit.evidence, packed.folder))
             save_before_signals(self._session, job)
             policy = dataclasses.replace(policy, agenda=saver.agenda(), cadence=SAVES)
             admit.items_resumed = tally.items_resumed = saver.items_resumed

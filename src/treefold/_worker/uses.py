@@ -1,8 +1,11 @@
 """What a job with a checkpoint has used in a worker and did not get from its caller: files, variables and modules.
 
-Such a worker serves one call, and is watched from its birth. The caller is told before any value that may depend on
+Such a worker is watched from its birth. The caller is told before any value that may depend on
 them, mostly in notes that go with the task's result, so that no task waits for it. The tracer's log lies behind the
 worker's position, where the node finds it if the worker dies.
+
+A library may keep anything that it has found, so a later call is told of all that the worker has ever used. One that
+has used data serves no later call, whose saves would then depend on another's files.
 """
 
 import contextlib
@@ -36,6 +39,7 @@ from treefold._evidence.states import (
     OUTPUTS,
     OUTPUTS_LINK,
     PACKAGE,
+    PLUG_INS,
     REWRITTEN,
     SPECIAL,
     TIMED,
@@ -62,6 +66,7 @@ _LIST_FOR_OTHERS = re.compile(r"(glob|os|pathlib|importlib\.resources)(\..*)?")
 _WALK_FOR_OTHERS = re.compile(r"(pathlib|importlib\.metadata|treefold\._worker\.files)(\..*)?")
 _OF_A_SESSION = re.compile(r"(SLURM|PBS|LSB|SGE|SSH|XDG|PYTEST|TERM|COLOR).*|JOB_ID|COLUMNS|LINES|DISPLAY|PWD|_")
 """Libraries read these to describe where they run. The user's own code may compute with them."""
+_NO_DATA = ("variable", "library", TIMED)
 _AUDITED = frozenset({"open", "os.listdir", "os.scandir", "os.getxattr", "os.listxattr"})
 _asks_for_a_group = ContextVar("asks_for_a_group", default=False)
 
@@ -75,6 +80,12 @@ class Uses:
         self._written: set[str] = set()
         self._pid, self._refusal = os.getpid(), ""
         self._notes: list[bytes] = []
+        self._questions: dict[tuple[Any, ...], None] = {}
+        """Those from which the caller has learnt facts of the job."""
+        self._is_bound = False
+        """Whether it has done something of which a later call could not be told."""
+        self._library_files: set[Use] = set()
+        self._inherited: list[Use] | None = None
         self.has_untold = False
         """Whether a failed task may have left what it read in a cache. The worker must then map no more."""
         if is_watched:
@@ -109,10 +120,16 @@ class Uses:
         """
         if self._refusal:  # The user is warned now, and not when the first item has ended.
             ask("used", span, [Use("unwatched", self._refusal, SPECIAL)], [], None)
-            self._refusal = ""
+            self._refusal, self._is_bound = "", True
+        if self._inherited is not None:
+            for question in [*self._questions]:
+                ask(*question)
+            ask("used", (0, 0), self._inherited, [], None)
+            self._told, self._inherited = {*self._inherited}, None
         try:
             yield
         except BaseException:
+            self._is_bound = True
             if os.getpid() == self._pid:
                 uses, item = self._new_uses(), item_at(position.tobytes())
                 found = [use.state for use in uses if use.how not in (*OUTPUTS, OUTPUTS_LINK, REWRITTEN)]
@@ -122,6 +139,30 @@ class Uses:
             raise
         if os.getpid() == self._pid:
             self._tell(ask, span, copied_folder)
+
+    def note_question(self, question: tuple[Any, ...]) -> None:
+        if question[0] in ("variable", "file"):
+            self._questions[question] = None
+        self._is_bound |= question[0] in ("globals", "copy_for_an_import")
+
+    @property
+    def may_serve_another_call(self) -> bool:
+        def is_data(use: Use) -> bool:
+            is_of_code = use.how in (*_NO_DATA, "source", PLUG_INS) or use in self._library_files
+            return not (is_of_code or (use.how == "read" and use.state in (MISSING, FOLDER)))
+
+        return not (self._is_bound or any(self._written) or any(map(is_data, self._all_told())))
+
+    def begin_another_call(self) -> bool:
+        """False if it may not, or if anything that it has used has changed."""
+        self._inherited, self._module_count = self._all_told(), 0
+        changeable = (use for use in self._inherited if use.how not in _NO_DATA)
+        return self.may_serve_another_call and all(
+            state_of("read" if how == "source" else how, name) == state for how, name, state in changeable
+        )
+
+    def _all_told(self) -> list[Use]:
+        return sorted(each for each in self._told if isinstance(each, Use))
 
     def take_notes(self) -> tuple[bytes, ...]:
         notes, self._notes = self._notes, []
@@ -137,6 +178,8 @@ class Uses:
             self._told.update(uses, modules)
             if libraries := [use for top in only_here for use in self._uses_of_library(top)]:
                 ask("used", span, libraries, [], None)
+                self._told.update(libraries)
+                self._library_files.update(libraries)
 
     def _new_uses(self) -> list[Use]:
         if not self._is_watched:

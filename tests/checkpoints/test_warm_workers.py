@@ -1,0 +1,53 @@
+"""A worker serves the next call with a checkpoint only if that hides nothing from its saves."""
+
+import operator
+import os
+
+import pytest
+
+
+def workers_of(cluster, fn, folder, version):
+    return cluster.map_reduce(fn, operator.or_, [version] * 64, checkpoint=folder / "saved")
+
+
+@pytest.mark.parametrize("use", ["nothing", "reads", "writes", "lists", "misses"])
+def test_only_a_worker_that_has_used_no_data_serves_the_next_call(cluster, tmp_path, use):
+    def fn(version):
+        {
+            "nothing": (tmp_path / "never").exists,
+            "reads": (tmp_path / "model").read_text,
+            "writes": lambda: (tmp_path / f"log {version} {os.getpid()}").write_text("mapped"),
+            "lists": lambda: os.listdir(tmp_path),
+            "misses": (tmp_path / "override").exists,
+        }[use]()
+        return {os.getpid()}
+
+    (tmp_path / "model").write_text("1")
+    first = workers_of(cluster, fn, tmp_path, 1)
+    (tmp_path / "override").touch()
+    assert bool(first & workers_of(cluster, fn, tmp_path, 2)) == (use == "nothing")
+
+
+JOB = """
+import operator, os, treefold
+
+def migrate(shot):
+    import tabnanny  # Like a library, it looks for its settings once, and keeps what it has found.
+    if not hasattr(tabnanny.Whitespace.__init__, "gain"):
+        tabnanny.Whitespace.__init__.gain = int(os.environ.get("gain".upper(), 1)) + os.path.exists("boost")
+    return shot * tabnanny.Whitespace.__init__.gain
+
+with treefold.Cluster.local(workers=1) as cluster:
+    for step in eval(os.environ["STEPS"]):
+        total = cluster.map_reduce(migrate, operator.add, [step] * 8, checkpoint="saved", scratch=True)
+print(total, treefold.last_report().items_resumed)
+"""
+
+
+def test_what_a_worker_looked_for_only_in_an_earlier_call_is_an_input(tmp_path, run_script):
+    (tmp_path / "job.py").write_text(JOB)
+    assert run_script(STEPS="1, 2")[0] == "16 0\n"
+    assert run_script(STEPS="2,")[0] == "16 8\n"
+    assert run_script(STEPS="2,", GAIN="3")[0] == "48 0\n"
+    (tmp_path / "boost").touch()
+    assert run_script(STEPS="2,")[0] == "32 0\n"
