@@ -51,11 +51,11 @@ class WorkerCrashed(JobError):
 
 
 class NoNodesLeft(JobError):
-    """Every node has refused connections for a minute."""
+    """Every node has refused connections for a minute, or none has answered for three."""
 
 
 class NoProgress(JobError):
-    """The nodes answer, but the job's data cannot get through to or from them."""
+    """The nodes answer, but the job's data cannot get through. Or they are lost faster than the job advances."""
 
 
 class JobTimeout(JobError, TimeoutError):
