@@ -114,3 +114,18 @@ every item in turn, each time waiting for a core. Three waves with no success no
 
 A busy item is left alone until nearly all are done, so one that spun on a node's only worker, with `rebalance=False`, hung the job. Counting the items behind it as done would restart
 every long item of a job whose first items were trivial. Idle nodes take them instead, after ten minutes, which wastes no work. If it has the cluster's only worker, it still hangs the job.
+
+## The exact waits
+
+The manual says only that a verdict may wait, since no user acts on more.
+
+A verdict waits 10 s for a node that has gone silent, and for as long as it takes if the item has failed only on nodes that often fail where that one succeeds.
+There is none while no node is present. Unless two sound nodes agree, it waits for a node that is busy with other jobs (under `on_error`, in any case for one that has been away), but not for one that its own hung writes, or workers that cannot be killed, have held up for 60 s.
+A merge is at fault once it has failed on two nodes that can do other merges. Its operands stay intact, even if `op` works in place.
+
+| Under `on_error`, an item that | Is replaced |
+|---|---|
+| Crashes its worker, or raises what is retried | Once it has failed `retries` more times, each inside `fn`, on a node where `fn` has returned since. While some node has not tried it, that waits until all else is mapped. A node that is restarting gets up to a minute to try it, unless it has failed on two sound nodes. So it does without `on_error`. With a checkpoint, the wait ends with each section, and up to 8 times a call another node tries first, unless other jobs keep it busy for 10 s, or twice the call's longest task. After a crash the exception is a `WorkerCrashed`. If `fn` returns for no item, the job still fails, but only once each has been tried, on two nodes if there are two. So a mistyped path costs a new worker for every item. |
+| Raises any other `Exception` | Once it has also failed on another node, where `fn` returns for other items. For want of such a node, up to `retries` others try it. A task's failed items are tried together, by a worker that is running anyway. If `fn` returns there, that node maps them. With no other node, or with `retries=0`, at once. If the only other nodes are silent, busy or restarting, they are waited for as above. |
+
+A busy item is stopped only once at least 9 items are done. So items that spin on all the workers, or are over 1% of the job, hang it. A node whose worker cannot be killed counts as lost until the worker has gone.
