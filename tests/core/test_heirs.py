@@ -37,3 +37,15 @@ def test_an_heir_maps_nothing_while_a_round_merges_the_piece_that_it_inherits(fi
 
     assert [start.task.kind for start in only(StartTask, commands)] == ["merge"]
     assert only(SendStatus, commands)[-1].status.done == [(0, 1)]  # or the leaving node would be let go too soon
+
+
+def test_a_short_last_span_does_not_wait_for_a_sibling_that_has_become_a_piece():
+    node = Scheduler(3, 10**9)
+    node.heard("driver", Admit("job", 3, [], 0, 0, 0, b""), 0)
+    node.heard("driver", Orders("job", 1, [(0, 3)], [], None, RetryPlan(), None, order=[(2, 3)], piece_items=2), 0)
+    node.decide(0)
+    node.inputs_ready("job", 0)
+    while starts := only(StartTask, node.decide(0)):
+        for start in starts:
+            node.task_done(start.task, start.worker, FORM, 1.0, 0)
+    assert (0, 3) in node.jobs["job"].folding.shelf.pieces

@@ -5,7 +5,7 @@ would, and the driver has to hold its value.
 """
 
 from .. import ranges
-from ..tree import Span, length
+from ..tree import Span, children, length
 from .layout import count_pieces, spans_of
 from .roster import Roster
 from .sections import Sections
@@ -23,6 +23,11 @@ class EarlyDelivery:
         spans = [span for items in runs for span in spans_of(items, count) if length(span) >= least_items]
         for span in sorted(spans, key=length, reverse=True):
             if count_pieces(ranges.union(self._goals.delivered, [span]), count) <= most_values:
-                while (goal := self._goals.around(span)) != span:
-                    self._sections.cut(goal)
+                self._cut_out(span)
                 return
+
+    def _cut_out(self, span: Span) -> None:
+        offcuts = self._sections.offcuts
+        while (goal := self._goals.around(span)) != span:
+            self._sections.cut(goal)
+            offcuts.update(children(goal) if goal in offcuts else [self._goals.around(span)])

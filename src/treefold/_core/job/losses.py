@@ -59,9 +59,8 @@ class Losses:
 
     @property
     def lost_items(self) -> Ranges:
-        """Those that nodes had when they went without handing over, and that have yet to be delivered."""
-        gone = (member for member in self._lost_at if Cause.LEFT not in member.causes and not member.holds)
-        return ranges.union(*(member.heard.done for member in gone))
+        """Those that went with their nodes, and have yet to be mapped again."""
+        return ranges.subtract(ranges.union(*(member.heard.done for member in self._lost_at)), self._roster.done())
 
     def period_s(self, transfer_s: float) -> float:
         """How often work should be made safe. Within limits, that costs about as much as the losses then do."""

@@ -6,6 +6,7 @@ wrong, the items that have not begun are taken back and it is cut again. No fini
 
 from collections import deque
 from collections.abc import Iterator
+from itertools import takewhile
 from math import ceil, inf
 from typing import NamedTuple
 
@@ -54,6 +55,8 @@ class Sections:
         self.shared_out: Ranges = []
         """Items that nodes may begin unattended."""
         self.link_rate = inf
+        self.offcuts: set[Span] = set()
+        """Goals that were cut from a section after a loss, and do not count as further ones."""
         self.least_items = 1
         """No span is cut shorter to even out the nodes."""
         self._is_dealt = roster.goals.has_sections
@@ -142,7 +145,9 @@ class Sections:
     def _has_too_many(self) -> bool:
         """Under `on_error`, an item for which `fn` returns is looked for in any number of sections."""
         goals, members = self._goals, self._roster.members.values()
-        if not self.cadence or list(goals.open).index(goals.front) + self.unreceived < self.cadence.most_open:
+        self.offcuts &= goals.open.keys()
+        begun = sum(goal not in self.offcuts for goal in takewhile(goals.front.__ne__, goals.open))
+        if not self.cadence or begun + self.unreceived < self.cadence.most_open:
             return False
         return bool(goals.sound) or not self._admit.has_on_error or any(each.heard.work.returned for each in members)
 

@@ -395,6 +395,10 @@ class Folding:
     def _publish(self, partial: Partial) -> None:
         self.shelf.publish(partial)
         self._mergeable = ranges.subtract(self._mergeable, [partial.span])
+        for span in [*self._unpaired] if self.backlog.piece_items else ():  # a short last span may be waiting for it
+            above = self.backlog.parent(span)
+            if span in self._unpaired and not (above and ranges.contains(self._mergeable, above)):
+                self._settle(span, self._unpaired.pop(span))
 
     def _want_copies(self, copies: list[Copy]) -> None:
         done = self.done() if copies else []
