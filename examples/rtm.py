@@ -15,12 +15,13 @@ options = survey.option_parser(__doc__).parse_args()
 true, smooth = survey.read_velocity(options)
 segy = options.out / "rtm.sgy"
 survey.write_survey(segy, true, FREQUENCY, options)
+model = treefold.stream(smooth)  # a shot begins once its own columns have reached its node
 
 
 def migrate(shot):
     # The smooth model explains the direct wave, so what is left to migrate is the reflections.
-    _, image = misfit_and_gradient(smooth, shot, FREQUENCY)
-    return treefold.Window(image, offset=(shot.columns.start, 0), shape=smooth.shape)
+    _, image = misfit_and_gradient(model, shot, FREQUENCY)
+    return treefold.Window(image, offset=(shot.columns.start, 0), shape=model.shape)
 
 
 print(f"migrating {segy}", flush=True)

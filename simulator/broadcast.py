@@ -3,7 +3,8 @@
 from collections import deque
 from collections.abc import Callable
 
-from treefold._core.blocks import TREES, BlockKey, all_block_sizes, half
+from treefold._core import ranges
+from treefold._core.blocks import TREES, BlockKey, all_block_sizes, blocks_of, half, turns_in
 from treefold._core.messages import DRIVER, Peer, Sources
 from treefold._core.timings import MOST_PATIENCE_S, PATIENCE_S
 
@@ -34,6 +35,10 @@ class Broadcast:
         self._lacking: tuple[deque[int], deque[int]] = (deque(), deque())
         self._sources: Sources = (None, None)
         self._pulling: set[tuple[int, Peer]] = set()
+        self._turns: dict[int, int] = {}
+        self._streamed = {n for blocks in blocks_of(job.admit.buffer_sizes, job.admit.streamed) for n in blocks}
+        self.asked: set[int] = set()
+        self._told: set[int] | None = None
 
     def add(self, blocks: list[Block]) -> None:
         for block in blocks:
@@ -42,11 +47,27 @@ class Broadcast:
                 self._lacking[tree].append(len(self.blocks))
             self.blocks.append(block)
         self._node.blocks_changed.notify()
+        self._follow(self._turns)
         self.advance()
 
-    def pull_from(self, sources: Sources) -> None:
+    def pull_from(self, sources: Sources, order: list[int]) -> None:
         self._sources = sources
+        self._follow(turns_in(order))
         self.advance()
+
+    def _follow(self, turns: dict[int, int]) -> None:
+        if turns:
+            self._turns = turns
+            self._lacking = tuple(deque(sorted(each, key=lambda n: turns.get(n, 0))) for each in self._lacking)
+
+    def _tell_of_streams(self) -> None:
+        if self._told != self.asked and all(self._streamed.issuperset(each) for each in self._lacking):
+            self._told = {*self.asked}
+            self._node.post(self._streaming, ranges.union((n, n + 1) for n in self.asked))
+
+    def _streaming(self, asked: ranges.Ranges) -> None:
+        if self._node.jobs.get(self._job.id) is self._job:
+            self._node.scheduler.streaming(self._job.id, asked, self._node.clock.now)
 
     def advance(self) -> None:
         for tree, (lacking, source) in enumerate(zip(self._lacking, self._sources, strict=True)):
@@ -58,6 +79,8 @@ class Broadcast:
                 self._job.scope.start(self._pull(tree, source))
         if len(self.blocks) == self._block_count and not any(self._lacking):
             self._on_ready()
+        elif len(self.blocks) == self._block_count and self._streamed:
+            self._tell_of_streams()
 
     def _pull(self, tree: int, source: Peer) -> Steps:
         traffic, patience_s, fruitless = self._job.traffic.trees[tree], PATIENCE_S, 0
@@ -121,3 +144,4 @@ class Broadcast:
         node.blocks_changed.notify()
         for other in node.jobs.values():
             other.broadcast.advance()
+        node.blocks_arrived()

@@ -53,6 +53,9 @@ class Node(NodeState):
         self.scheduler.driver_connected(driver, self.clock.now)
         return self.clients[driver]
 
+    def blocks_arrived(self) -> None:
+        self.workers.end_waits()
+
     def exit(self) -> None:
         self.kill()
         self.on_exit()
@@ -76,6 +79,7 @@ class Node(NodeState):
     def _tick(self, due: float) -> None:
         if due == self._tick_at:
             self._tick_at = float("inf")
+            self.workers.note_waits()
             if self.clock.now >= self._sample_at:
                 self._sample_at = self.clock.now + SAMPLE_S
                 self.workers.sample()
@@ -114,8 +118,8 @@ class Node(NodeState):
                         self.blocks[key] = Block(key)
                         self.memory.set(key, key[1])
                 self.jobs[job].broadcast.add([self.blocks[key] for key in keys])
-            case do.FetchBlocks(job, sources):
-                self.jobs[job].broadcast.pull_from(sources)
+            case do.FetchBlocks(job, sources, order):
+                self.jobs[job].broadcast.pull_from(sources, order)
             case do.FetchPage():
                 self.jobs[command.job].fetch_page(command)
             case do.FetchPiece():

@@ -95,6 +95,10 @@ class NodeState(Host, ABC):
             self.after(0, self._decide)
 
     @abstractmethod
+    def blocks_arrived(self) -> None:
+        """Workers that wait for a stream may go on."""
+
+    @abstractmethod
     def _decide(self) -> None:
         """Carry out the scheduler's commands."""
 

@@ -10,6 +10,7 @@ from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import CollectRoot
 from treefold._core.job.remote_merge import CollectMerge
 from treefold._core.job.standing import Cause
+from treefold._core.job.waves import StreamUse
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Status
 from treefold._core.node.ledger import fit_chunks
 from treefold._core.stand_ins import Makers
@@ -45,18 +46,20 @@ class Run:
         admit.item_bytes, admit.gpus = spec.memory_per_item, float(spec.gpus_per_worker)
         admit.kind = -1 - list(driver.world.specs).index(job) if spec.code is None else spec.code
         admit.user, admit.caller, admit.python = spec.user, driver.id, spec.python
+        admit.streamed = spec.streamed
         admit.cluster_nodes, admit.priority = len(driver.links), spec.priority
         admit.chunk_bytes = chunk_size(sum(spec.buffer_sizes), len(driver.links), driver.link_rate or ASSUMED_LINK_RATE)
         fit_chunks(admit, [node.memory for node in driver.world.scenario.nodes])
         now, self.sections = self._clock.now, driver.world.sections.get(job)
         policy = Policy(spec.rebalance, spec.speculate, spec.retries, spec.costs, spec.on_error is not None)
+        policy = replace(policy, stream_use=StreamUse(False, False)) if spec.had_waves else policy
         deadline = None if spec.timeout_s is None else now + spec.timeout_s
         self.coordinator = driver.world.coordinator_type(
             admit,
             now,
             replace(policy, agenda=self.sections and self.sections.agenda()),
             deadline=deadline,
-            link_rate=driver.link_rate,
+            link_rate=driver.link_rate or (driver.world.scenario.link_rate if spec.aperture else None),
         )
         self._scope, self._merges = Scope(driver), Scope(driver)
         self._chunks: dict[Span, int] = {}

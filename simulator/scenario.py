@@ -9,6 +9,7 @@ from typing import Literal
 
 import numpy as np
 
+from treefold._core.blocks import blocks_of
 from treefold._core.job.sections import SAVES, Cadence
 from treefold._core.node.ledger import DAEMON_BYTES, HEADROOM, WORKER_BYTES
 from treefold._core.tree import Span, children, cover, length
@@ -34,6 +35,8 @@ FIRST_WITH_CHECKPOINTS = 300_000_000
 """From here on they have a cadence instead, and a job whose driver is killed is run again."""
 FIRST_WITH_CHURN = 400_000_000
 """From here on jobs are longer, and nodes keep being replaced or have links that crawl."""
+FIRST_WITH_STREAMS = 25_000_000
+"""From here to the end of each fifty million, most jobs' models are streams."""
 BAD_ITEMS = ("raises", "errs", "crashes")
 Phase = Literal["start", "map", "round"]
 
@@ -99,6 +102,24 @@ class JobSpec:
     sections: SectionsSpec | None = None
     user: str = ""
     python: str = ""
+    aperture: float = 0.0
+    """If not 0, the last buffer is a stream, and each item reads this share of it."""
+    lines: Literal["along", "backwards", "scattered"] = "along"
+    had_waves: bool = False
+    """Whether the last call of its code was one that waves suit."""
+
+    @property
+    def streamed(self) -> list[int]:
+        return [len(self.buffer_sizes) - 1] * bool(self.aperture)
+
+    def blocks_read(self, items: Sequence[int]) -> set[int]:
+        (blocks,) = blocks_of(self.buffer_sizes, self.streamed)
+        width, step = (
+            math.ceil(self.aperture * len(blocks)),
+            {"along": 1, "backwards": -1, "scattered": 7919}[self.lines],
+        )
+        firsts = {(item * step - (step < 0)) % self.count * (len(blocks) - width + 1) // self.count for item in items}
+        return {block for first in firsts for block in blocks[first : first + width]}
 
     @property
     def bad_items(self) -> dict[int, str]:
@@ -231,6 +252,8 @@ def _draw(seed: int) -> Scenario:
     has_on_error, garbles = any(job.on_error is not None for job in jobs), Random(f"{seed} garbles")
     garbled = _draw_some(garbles, ["garble"], garbles.choice([0, 1, 3]) * has_on_error, size, 1)
     garbled += _draw_some(garbles, ["garble_always"], garbles.choice([0, 1, 2]) * has_on_error, size, 1)
+    if seed % (2 * FIRST_WITH_STREAMS) >= FIRST_WITH_STREAMS:
+        jobs = [_draw_stream(Random(f"{seed} stream {job.count}"), job) for job in jobs]
     largest = max(max(sum(job.buffer_sizes), job.partial_bytes, job.item_bytes / 10) for job in jobs)
     return Scenario(
         seed,
@@ -297,6 +320,17 @@ def _draw_crowd(random: Random, workers: list[int], first: int) -> list[JobSpec]
 
 def _draw_person(random: Random, job: JobSpec) -> JobSpec:
     return replace(job, user=random.choice("aabc"), python=random.choice(["", "shared", "shared", f"own {job.driver}"]))
+
+
+def _draw_stream(random: Random, job: JobSpec) -> JobSpec:
+    """Jobs that share a model keep equal sizes. Small partials leave the model most of the link's time."""
+    sizes = [job.buffer_sizes[0], max(job.buffer_sizes[-1], 2 * MB + 3 * KB * job.buffer_sizes[0])]
+    job = replace(job, buffer_sizes=sizes)
+    if random.random() < 0.7:
+        job = replace(job, partial_bytes=min(job.partial_bytes, 30 * KB), page_bytes=min(job.page_bytes, 2 * KB))
+    lines = random.choice(["along", "backwards", "scattered"])
+    job = replace(job, had_waves=random.random() < 0.6)
+    return replace(job, aperture=random.choice([0, 0.01, 0.1, 0.1, 0.2, 0.2, 0.5, 1]), lines=lines)
 
 
 def _draw_hint(random: Random, job: JobSpec) -> np.ndarray | None:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
 
-from treefold._core.blocks import BlockKey
+from treefold._core.blocks import BlockKey, all_block_sizes, blocks_of
 from treefold._core.messages import JobId
 from treefold._core.node.commands import Task, WorkerId
 from treefold._core.node.ledger import WORKER_BYTES
@@ -44,6 +44,10 @@ class Worker:
     replaced: dict[int, str] = field(default_factory=dict)
     is_used: bool = False
     is_to_stop: bool = False
+    wait: tuple[JobSpec, list[int], list] | None = None
+    """What its task goes on with, and the blocks of a stream that have to come first."""
+    waited_s: float = 0.0
+    waited_until: float = 0.0
     mapping: tuple[JobSpec, float, float, int] | None = None
     """A sound map's job, when it began, how slow the processor is, and the item before which it will end."""
 
@@ -103,12 +107,48 @@ class Workers:
         worker.is_used, worker.replaced = True, {}
         worker.blocks = {job: keys for job, keys in worker.blocks.items() if job in node.jobs}
         worker.blocks[task.job] = {block.key for block in node.jobs[task.job].broadcast.blocks}
+        self._check_inputs(task, spec)
         node.world.overlaps.began(node, worker, task)
         operands = [node.values[operand] for operand in task.operands]
         if task.job in worker.loaded:
             self._compute(worker, spec, operands)
         else:
             node.after(LOAD_S * node.world.random.random(), self._load, worker, spec, operands)
+
+    def _check_inputs(self, task: Task, spec: JobSpec) -> None:
+        node, blocks = self._node, self._node.jobs[task.job].broadcast.blocks
+        if len(blocks) < len(all_block_sizes(spec.buffer_sizes)):
+            raise Violation(f"early: {node.id} began {task} before every block had its place")
+        streamed = blocks_of(spec.buffer_sizes, spec.streamed)
+        for number, block in enumerate(blocks):
+            if block.missing and not (any(number in each for each in streamed) and node.memory.users.get(block.key)):
+                raise Violation(f"early: {node.id} began {task} without block {number}, which is plain or on disk")
+
+    def note_waits(self) -> None:
+        for worker in self.processes.values():
+            if worker.wait:
+                self._note_wait(worker)
+
+    def _note_wait(self, worker: Worker) -> None:
+        now = self._node.clock.now
+        worker.waited_s, worker.waited_until = worker.waited_s + now - worker.waited_until, now
+        self._scheduler.waited(worker.id, worker.waited_s, now)
+
+    def end_waits(self) -> None:
+        for worker in self.processes.values():
+            if worker.wait and not any(block.missing for block in worker.wait[2]):
+                self._note_wait(worker)
+                (spec, operands, _), worker.wait = worker.wait, None
+                self._compute(worker, spec, operands)
+
+    def _must_wait(self, worker: Worker, spec: JobSpec, operands: list[int]) -> bool:
+        """A task asks for all its items' blocks at once."""
+        broadcast, numbers = self._node.jobs[worker.task.job].broadcast, spec.blocks_read(_items(worker.task))
+        broadcast.asked |= numbers
+        if lacking := [broadcast.blocks[number] for number in numbers if broadcast.blocks[number].missing]:
+            worker.wait, worker.waited_until = (spec, operands, lacking), self._node.clock.now
+            worker.item = worker.task.span[0]
+        return bool(lacking)
 
     def stop(self, worker: Worker) -> None:
         worker.is_to_stop = True
@@ -148,7 +188,7 @@ class Workers:
     def sample(self) -> None:
         for worker in self.processes.values():
             if worker.task:
-                worker.activity += not worker.is_hung
+                worker.activity += not (worker.is_hung or worker.wait)
                 self._scheduler.sampled(worker.id, worker.item, worker.activity, self._node.clock.now)
 
     def unload_ended_jobs(self, worker: Worker) -> None:
@@ -193,7 +233,7 @@ class Workers:
     def _compute(self, worker: Worker, spec: JobSpec, operands: list[int]) -> None:
         node, task = self._node, worker.task
         (start, stop), is_map = task.span, task.kind == "map"
-        if worker.killed:
+        if worker.killed or (is_map and spec.aperture and self._must_wait(worker, spec, operands)):
             return
         worker.is_hung, worker.item = task.kind in self.hanging, start if is_map else None
         if worker.is_hung:

@@ -11,7 +11,7 @@ import time
 
 import numpy as np
 
-from benchmarks.systems import Setup, set_runner
+from benchmarks.systems import Setup, Site, set_runner
 from testbed.driver import serve
 
 VARIANTS = ("leaders-pipeline", "flat-pipeline")
@@ -19,12 +19,16 @@ SEGMENT_BYTES = 32768
 
 
 def start(setup: Setup):
-    bed = setup.site.bed
+    return mpirun(setup.site, setup.nodes, setup.workers, __name__, setup.variant, setup.job.model_bytes)
+
+
+def mpirun(site: Site, nodes: int, workers: int, module: str, *arguments):
+    bed = site.bed
     cases = [
         f'{bed.hostname(i)}) exec {shlex.join(bed.command(i, ["sh", "-c"], from_inside=True))} "$*";;'
         for i in range(1, bed.hosts)
     ]
-    agent = setup.site.scratch / "agent"  # stands in for ssh
+    agent = site.scratch / "agent"  # stands in for ssh
     agent.write_text("\n".join(["#!/bin/sh", "host=$1; shift", "case $host in", *cases, "esac", ""]))
     agent.chmod(0o755)
 
@@ -34,12 +38,12 @@ def start(setup: Setup):
     for collective in ("bcast", "reduce"):
         settings[f"coll_tuned_{collective}_algorithm"] = "pipeline"
         settings[f"coll_tuned_{collective}_algorithm_segmentsize"] = SEGMENT_BYTES
-    slots = [f"{bed.hostname(i)}:{setup.workers if i else 1}" for i in range(bed.hosts)]
+    slots = [f"{bed.hostname(i)}:{workers if i else 1}" for i in range(bed.hosts)]
     argv = [f"{sysconfig.get_path('scripts')}/mpirun", "--allow-run-as-root", "--bind-to", "none"]
-    argv += ["--host", ",".join(slots), "-n", 1 + setup.nodes * setup.workers]
+    argv += ["--host", ",".join(slots), "-n", 1 + nodes * workers]
     argv += ["--prtemca", "plm_ssh_agent", agent, "--prtemca", "plm_ssh_no_tree_spawn", 1]
     argv += [word for name, value in settings.items() for word in ("--mca", name, value)]
-    return setup.site.driver(program=[*argv, sys.executable, "-m", __name__, setup.variant, setup.job.model_bytes])
+    return site.driver(program=[*argv, sys.executable, "-m", module, *arguments])
 
 
 def main(variant, model_bytes, calls):

@@ -35,6 +35,7 @@ if TYPE_CHECKING:
     from ._values.add import add
     from ._values.collect import Collect
     from ._values.elementwise import elementwise
+    from ._values.stream import stream
     from ._values.window import Window
 
 __all__ = [
@@ -67,6 +68,7 @@ __all__ = [
     "map_reduce",
     "read_checkpoint",
     "serial_map_reduce",
+    "stream",
 ]
 
 # Loaded on first use, so that a node or a worker imports only its own side, and can set up numpy before it loads.
@@ -84,6 +86,7 @@ _HOMES = {
     "map_reduce": "._api",
     "read_checkpoint": "._checkpoint.reading",
     "serial_map_reduce": "._ops.serial",
+    "stream": "._values.stream",
 }
 
 if not TYPE_CHECKING:

@@ -1,6 +1,7 @@
 """How broadcast inputs are cut up: into blocks, which are named and cached, and chunks, which travel."""
 
 from collections.abc import Iterable
+from itertools import accumulate
 
 from blake3 import blake3
 
@@ -40,6 +41,17 @@ def block_sizes(buffer_bytes: int) -> list[int]:
 
 def all_block_sizes(buffer_sizes: Iterable[int]) -> list[int]:
     return [size for buffer_bytes in buffer_sizes for size in block_sizes(buffer_bytes)]
+
+
+def blocks_of(buffer_sizes: Iterable[int], buffers: Iterable[int]) -> list[range]:
+    """The numbers of the blocks of each of those buffers."""
+    firsts = [*accumulate((len(block_sizes(nbytes)) for nbytes in buffer_sizes), initial=0)]
+    return [range(firsts[buffer], firsts[buffer + 1]) for buffer in buffers]
+
+
+def turns_in(order: Iterable[int]) -> dict[int, int]:
+    """By block. One that the order leaves out has the turn 0, since no worker can begin without it."""
+    return {block: turn for turn, block in enumerate(order, 1)}
 
 
 def half(block_bytes: int, tree: int) -> range:

@@ -78,6 +78,8 @@ class Admit(Message):
     """It decides where the job's nodes begin. Workers are kept for each caller, so its calls should return to them."""
     items_resumed: int = 0
     """For `treefold status`."""
+    streamed: list[int] = field(default_factory=list)
+    """The buffers that only streams lie in. The map may begin without them."""
 
 
 class Names(Message):
@@ -241,6 +243,10 @@ class Orders(Message):
     """While its driver is silent, these items are wanted too, and go last."""
     heard_clock: float = 0.0
     """The `clock` of the last status that the driver has seen."""
+    block_order: list[int] = field(default_factory=list)
+    """That in which it fetches the streams' blocks, after all others."""
+    maps_early: bool = False
+    """Whether it maps while the streams arrive. If not, it stops any item that waits for them."""
 
 
 class End(Message):
@@ -336,6 +342,8 @@ class Work(Struct, array_like=True):
     sound: list[Span] = field(default_factory=list)
     """Some of them."""
     maps_with_stand_ins: int = 0
+    for_streams_s: float = 0.0
+    """How long its workers have waited for blocks. That is no part of any task's time."""
 
 
 class Running(Struct, frozen=True, array_like=True):
@@ -451,6 +459,8 @@ class Status(Message):
     """The serial of the `MergeOrder` whose value it has."""
     unattended: list[Span] = field(default_factory=list)
     """The items that it takes for wanted, beyond its orders, until the driver has seen this."""
+    asked_blocks: list[tuple[int, int]] = field(default_factory=list)
+    """While it fetches: the ranges of blocks that its workers have read from streams, or are waiting for."""
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

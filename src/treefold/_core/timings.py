@@ -67,6 +67,8 @@ STILL_S = 10.0
 """How long a round may stand still beyond its flows' patience. Nodes that wait for each other keep flows alive."""
 PROOF_OF_CUTS_S = 20.0
 """The patience with which many flows have to have failed before they are all passed through the driver."""
+LAGGING_S = 1.0
+"""A node with all the inputs is idle for so long before it gets items that are waiting for a stream elsewhere."""
 YIELD_S = 5.0
 """A job that has had nothing to run on a node for so long gives its memory there to one that waits."""
 BLOCKED_S = 60.0

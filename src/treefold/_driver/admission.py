@@ -66,6 +66,7 @@ def admit_for(
         item_bytes=item_bytes(given),
         gpus=float(given["gpus_per_worker"]),
         python=this_interpreter().key,
+        streamed=packed.inputs.manifest.streamed_buffers(),
     )
     sizes = [(each.memory, each.gpus) for each in [link.facts for link in fit] or extent.expected]
     fit_chunks(admit, [memory for memory, _ in sizes])

@@ -24,6 +24,7 @@ from .._core.job.costs import ItemTimes
 from .._core.job.policy import Policy
 from .._core.job.refusals import refusal
 from .._core.job.sections import SAVES
+from .._core.job.waves import StreamUse
 from .._core.messages import Admit, Names
 from .._core.timings import SEEDS_REFUSE_S
 from .._errors import NotSerializable
@@ -49,7 +50,7 @@ from .batch import ReportFiles, save_before_signals
 from .call import Call, LastReport
 from .ending import Ending
 from .job import Job, UsersThreads
-from .known_costs import KnownCosts, checked_costs, kind_of_call
+from .known_costs import MOST_KEPT, KnownCosts, checked_costs, kind_of_call
 from .loop import CLOSED, LoopThread
 from .naming import name_blocks
 from .preflight import Preflight
@@ -94,6 +95,7 @@ class Cluster:
         self._hashers = Hashers()
         self._copies = InputCopies(self._hashers)
         self._known_costs, self._warm_workers = KnownCosts(), WarmWorkers()
+        self._stream_use = functools.lru_cache(MOST_KEPT)(lambda kind: StreamUse())
         self._last_report, self._threads = LastReport(), UsersThreads()
         self._resources = contextlib.ExitStack()
         self._finalizer = weakref.finalize(self, _close_if_owner, self._pid, self._resources)
@@ -364,6 +366,8 @@ class Cluster:
         admit.user, admit.caller = self._session.links.user, self._session.links.driver
         admit.evidence = packed.evidence
         admit.kind = hash(kind_of_call(fn, None, 0))
+        if admit.streamed:
+            policy = dataclasses.replace(policy, stream_use=self._stream_use(admit.kind))
         admit.name, admit.priority, need.items = need.name, need.priority, packed.count
         job.id, job.name = admit.job, admit.name
         tally.item_times = ItemTimes(packed.count)

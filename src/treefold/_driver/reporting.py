@@ -176,6 +176,7 @@ def _idle_s(member: Member, map_began: float, map_ended: float) -> dict[IdleCaus
         "no items left": member.heard.itemless_s,
         "memory": member.heard.work.for_memory_s,
         "items on their way": member.heard.work.for_items_s,
+        "streams on their way": member.heard.work.for_streams_s,
         "other jobs": member.heard.work.for_other_jobs_s + late_s * has_waited,
         "late inputs": late_s * (not has_waited),
         "lost nodes": member.slots * silent_s,

@@ -6,7 +6,7 @@ hashing of large chunks to spare cores, since more lanes would only queue for th
 
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import accumulate, takewhile
 from math import inf
 
@@ -90,10 +90,12 @@ class Broadcast:
                     self._want(block)
             self._advance()
 
-    def pull_from(self, sources: Sources) -> None:
+    def pull_from(self, sources: Sources, order: Sequence[int] = ()) -> None:
         """What has been asked of an earlier source is still read, so nothing is sent twice."""
         with self._store.changed:
             self._sources = list(sources)
+            for lacking in self._lacking:
+                lacking.follow(order)
             self._advance()
 
     def close(self) -> None:

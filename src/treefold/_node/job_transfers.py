@@ -16,6 +16,7 @@ from .._core.blocks import block_sizes, digest
 from .._core.joining import padded
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
+from .._core.ranges import Ranges
 from .._core.stand_ins import Makers
 from .._core.timings import DRIVER_PATIENCE_S, KEEPALIVE_S
 from .._core.tree import Span
@@ -28,7 +29,8 @@ from .._wire.pool import Cancelled, Scope, dial_ahead
 from .._wire.protocol import Later, PeersRequest, PullAnswer, PullChunks, PullPage, PullPiece
 from .._wire.streams import PASSING_ERRORS, pull_value, send_value
 from .arena import Segment, Storage, check_on_disk, parts_of
-from .block_store import BlockStore
+from .arrivals import Arrivals
+from .block_store import Block, BlockStore
 from .broadcast import Broadcast
 from .client import Client
 from .disputes import Disputes
@@ -47,6 +49,7 @@ class Events(Protocol):
 
     def start(self, job: JobId, work: Callable[..., object], *args: object) -> None: ...
     def inputs_ready(self, job: JobId) -> None: ...
+    def streaming(self, job: "JobTransfers", asked_blocks: Ranges) -> None: ...
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None: ...
     def allocate_answer(self, job: JobId, nbytes: int, storage: Storage) -> Segment | None: ...
     def fetched(self, job: JobId, value: ValueId, segment: Segment, makers: Makers) -> None: ...
@@ -84,6 +87,8 @@ class JobTransfers:
         self._keep_trying = functools.partial(client.keep_trying, scope=self._scope, on_error=broke)
         on_changed = functools.partial(events.job_failed, job, changed)
         disputes = Disputes(job, store, client.pool, self._scope, traffic, self._start, self._keep_trying, on_changed)
+        self._store, on_streaming = store, functools.partial(events.streaming, self)
+        self._arrivals = Arrivals(admit, self._storage.memory, on_streaming) if admit.streamed else None
         self.broadcast = Broadcast(
             admit,
             store,
@@ -96,12 +101,23 @@ class JobTransfers:
             on_unreachable=lambda peer: events.transfer_broke(job, peer.id, 0, True),
         )
 
+    def add_blocks(self, blocks: list[Block]) -> None:
+        with self._store.changed:
+            self.broadcast.add(blocks)
+            if self._arrivals:
+                self._store.listeners.add(self._arrivals)
+                self._arrivals.add(blocks)
+
     def load(self) -> tuple[LoadJob, list[Segment]]:
         """What tells a worker where the inputs are, and what keeps them there."""
         segments = [block.segment for block in self.broadcast.blocks]
         extents = (segment.extent for segment in segments if segment.extent)
         inputs = [list(itertools.islice(extents, count)) for count in self._block_counts]
-        return LoadJob(self._job, inputs, self.admit.log_levels, self.admit.variables, self.admit.evidence), segments
+        load = LoadJob(self._job, inputs, self.admit.log_levels, self.admit.variables, self.admit.evidence)
+        if self._arrivals:
+            load.arrivals = self._arrivals.segment.extent
+            segments.append(self._arrivals.segment)
+        return load, segments
 
     def publish(self, span: Span, value: ValueId, makers: Makers) -> None:
         with self._changed:
@@ -189,6 +205,11 @@ class JobTransfers:
         self.stop_copy()
         self.set_round(None)
         self.broadcast.close()
+        if self._arrivals:
+            with self._store.changed:
+                self._store.listeners.discard(self._arrivals)
+                self._arrivals.close()
+            self._arrivals = None  # it refers to this, and a cycle would keep the blocks
 
     def _round(self, round_id: int) -> StripedRound | None:
         if self._striped and self._striped.plan.id > round_id:

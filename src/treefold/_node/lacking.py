@@ -4,8 +4,9 @@ Jobs that need the same block claim its units, so each is fetched once. The stor
 """
 
 import heapq
+from collections.abc import Sequence
 
-from .._core.blocks import MOST_CHUNK_BYTES, UNIT_BYTES, Place
+from .._core.blocks import MOST_CHUNK_BYTES, UNIT_BYTES, Place, turns_in
 from .._core.messages import TreeTraffic
 from .block_store import Block, units
 
@@ -15,22 +16,29 @@ _HURRIED, _IN_TURN = 0, 1
 class Lacking:
     def __init__(self, blocks: list[Block], traffic: TreeTraffic) -> None:
         self._blocks, self._traffic = blocks, traffic
-        self._heap: list[tuple[int, Place]] = []
+        self._heap: list[tuple[tuple[int, int], Place]] = []
+        self._turns: dict[int, int] = {}
         self._hurried: set[Place] = set()
 
     def __len__(self) -> int:
         return len(self._heap)
 
+    def follow(self, order: Sequence[int]) -> None:
+        """Of the streams' blocks."""
+        if (turns := turns_in(order)) != self._turns:
+            self._turns = turns
+            self._heap = sorted(self._entry(urgency, place) for (urgency, _), place in self._heap)
+
     def add(self, place: Place) -> None:
         if self._blocks[place[0]].missing & units(*place[1:]):
-            heapq.heappush(self._heap, (_IN_TURN, place))
+            heapq.heappush(self._heap, self._entry(_IN_TURN, place))
 
     def hurry(self, place: Place) -> None:
         """A child that lacks only an edit should not wait for a relay that lacks the whole model."""
         block = self._blocks[place[0]]
         if self._heap and block.missing & ~block.claimed & units(*place[1:]) and place not in self._hurried:
             self._hurried.add(place)
-            heapq.heappush(self._heap, (_HURRIED, place))
+            heapq.heappush(self._heap, self._entry(_HURRIED, place))
 
     def claim(self, nbytes: int, most: int, frame_bytes: int = 0, longest: int = MOST_CHUNK_BYTES) -> list[Place]:
         """The next chunks that nobody has asked for, until they make up `nbytes` in full frames or number `most`."""
@@ -62,4 +70,7 @@ class Lacking:
 
     def release(self, place: Place) -> None:
         self._blocks[place[0]].claimed &= ~units(*place[1:])
-        heapq.heappush(self._heap, (_HURRIED if place in self._hurried else _IN_TURN, place))
+        heapq.heappush(self._heap, self._entry(_HURRIED if place in self._hurried else _IN_TURN, place))
+
+    def _entry(self, urgency: int, place: Place) -> tuple[tuple[int, int], Place]:
+        return (urgency, self._turns.get(place[0], 0)), place

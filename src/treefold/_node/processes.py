@@ -17,7 +17,7 @@ from .._core.messages import JobId, Message
 from .._core.node.budget import NOISE_BYTES
 from .._core.node.commands import Task, WorkerId
 from .._core.node.ledger import WORKER_BYTES
-from .._core.position import POSITION_BYTES, WORD_BYTES, item_at
+from .._core.position import POSITION_BYTES, WORD_BYTES, item_at, waited_s
 from .._evidence.states import Use, uses_left_in
 from .._supervision.protocol import (
     INLINE_BYTES,
@@ -166,6 +166,9 @@ class WorkerProcess:
 
     def item(self) -> int | None:
         return item_at(os.pread(self._position, POSITION_BYTES, 0))
+
+    def waited_s(self) -> float:
+        return waited_s(memoryview(os.pread(self._position, POSITION_BYTES, 0).ljust(POSITION_BYTES, b"\0")).cast("q"))
 
     def set_stop(self, is_to_stop: bool) -> None:
         """Not a message, since it is to be seen between any two items at almost no cost."""

@@ -175,6 +175,13 @@ class Runtime:
     def inputs_ready(self, job: JobId) -> None:
         self._owners.post(job, lambda: self.scheduler.inputs_ready(job, time.monotonic()))
 
+    def streaming(self, job: JobTransfers, asked_blocks: ranges.Ranges) -> None:
+        def tell() -> None:
+            if self._jobs.get(job.admit.job) is job:  # it may have been forgotten, and have begun again
+                self.scheduler.streaming(job.admit.job, asked_blocks, time.monotonic())
+
+        self._owners.post(job.admit.job, tell)
+
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None:
         return self._values.allocate(job, value, nbytes, storage)
 
@@ -269,9 +276,9 @@ class Runtime:
                     self._jobs[admit.job] = job
                     self._job_opened.notify_all()
             case do.AddBlocks(job_id, keys):
-                self._jobs[job_id].broadcast.add(self._store.get(keys))
-            case do.FetchBlocks(job_id, sources):
-                self._jobs[job_id].broadcast.pull_from(sources)
+                self._jobs[job_id].add_blocks(self._store.get(keys))
+            case do.FetchBlocks(job_id, sources, order):
+                self._jobs[job_id].broadcast.pull_from(sources, order)
             case do.FetchPage():
                 self._jobs[command.job].fetch_page(command)
             case do.FetchPiece():

@@ -168,6 +168,7 @@ class Tasks:
         self._launcher.find_orphans()
         for process in self._processes.values():
             scheduler.measured(process.id, process.private_bytes())
+            self._note_waits(process)
             if reached := process.cut():
                 process.task = scheduler.task_stopped(process.id, reached)
             if process.is_ending and process.task and scheduler.workers.all[process.id].is_out_of_time:
@@ -183,6 +184,10 @@ class Tasks:
     def job_closed(self) -> None:
         for process in self._processes.values():
             self._unload_ended_jobs(process)
+
+    def _note_waits(self, process: WorkerProcess) -> None:
+        if process.task and (job := self._jobs.get(process.task.job)) and job.admit.streamed:
+            self._scheduler.waited(process.id, process.waited_s(), time.monotonic())
 
     def _send_once_checked(
         self, process: WorkerProcess, job: JobId, message: Message, segments: Iterable[Segment]
@@ -272,6 +277,7 @@ class Tasks:
             answer.add_done_callback(lambda done: self._owners.post(ask.job, lambda: reply(done.result())))
 
     def _task_ended(self, process: WorkerProcess, task: Task, message: Computed | Raised) -> None:
+        self._note_waits(process)
         process.flush_output()
         process.forget_output()
         if message.has_open_files or process.open_files:

@@ -24,6 +24,7 @@ from treefold._system.memory_maps import MemoryMap, memory_maps
 from treefold._values.arrays import ALIGNMENT, Array, Index, bases_of, owner_of
 from treefold._values.forms import ArrayForm
 from treefold._values.forms import extent_of as extent_of
+from treefold._values.stream import ids_of_streamed_arrays
 from treefold._values.views import any_share_memory, extents_of, overlap_groups
 
 LARGE_BYTES = 256 << 10
@@ -145,6 +146,14 @@ class ArrayLayout:
         for index, strides in self._strides.items():
             hows[index] = strides
         return [*zip(self.rows["number"].tolist(), self.rows["offset"].tolist(), hows, strict=True)]
+
+    @property
+    def streamed(self) -> list[int]:
+        """The regions in which every array of this pickle is a stream's."""
+        if not (ids := ids_of_streamed_arrays()) or ids.isdisjoint(map(id, self.arrays)):
+            return []
+        are_streams = np.array([id(each) in ids for each in self.arrays])
+        return sorted({*self.rows["number"][are_streams].tolist()} - {*self.rows["number"][~are_streams].tolist()})
 
     def read(self) -> list[Buffer]:
         small = [*self._lone, *(np.asarray(region.read()) for region in self._small)]

@@ -34,6 +34,11 @@ class Manifest(NamedTuple):
     kept_outputs: list[str]
     """The files that workers of the caller's earlier calls have emptied and kept open."""
 
+    def streamed_buffers(self) -> list[int]:
+        """By their numbers in the job, in which this is the first."""
+        payloads = (part.regions[number] for part in self.parts for number in part.streamed if number >= 0)
+        return [1 + each for each in payloads if isinstance(each, int)]
+
 
 class Imports(NamedTuple):
     """What a worker needs in order to import a job's libraries before the manifest has come."""

@@ -25,6 +25,8 @@ class Packet(NamedTuple):
     places: list[Location]
     files: list[Location]
     overlapping: list[Location]
+    streamed: list[int]
+    """The regions that need not have arrived when it is loaded."""
 
     @classmethod
     def of(cls, frames: list[Any], layout: ArrayLayout, beside: list[Buffer]) -> "Packet":
@@ -37,9 +39,8 @@ class Packet(NamedTuple):
             bytes(memory_of(region)) if number in layout.copied else payload_for(region, beside)
             for number, region in enumerate(layout.read())
         ]
-        return cls(
-            [payload_for(each, beside) for each in payloads], regions, layout.places, layout.files, layout.overlapping
-        )
+        payloads = [payload_for(each, beside) for each in payloads]
+        return cls(payloads, regions, layout.places, layout.files, layout.overlapping, layout.streamed)
 
 
 class Page(NamedTuple):

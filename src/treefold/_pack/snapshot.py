@@ -19,6 +19,7 @@ from treefold._python.collector import no_collections
 from treefold._python.objects import CONSTANTS
 from treefold._values.arrays import Array
 from treefold._values.forms import exact_copy
+from treefold._values.stream import Stream, await_bytes, unread
 
 _LONG_STREAM_BYTES = 4096
 _ITSELF = (-1,)
@@ -28,6 +29,7 @@ _ITSELF = (-1,)
 def digest_of(array: Array) -> bytes:
     if large_read_only_map(array):  # It is taken not to change.
         return repr(extent_of(array)).encode()
+    await_bytes(array)
     data = array.ravel("K").view(np.uint8).data
     return blake3(data, max_threads=blake3.AUTO if len(data) > 64 * LARGE_BYTES else 1).digest()
 
@@ -102,6 +104,8 @@ class Snapshot(Pickler):
         kind: Any = type(obj)
         if kind is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # These are common, so they come first.
             return self.reduce_array(obj)
+        if self._is_a_mark and kind is Stream:  # A worker finds writes to it without reading it.
+            return _same, (unread(obj),)
         if self._is_a_mark and (mark := gpu_mark(obj)):
             return _same, (mark,)
         if self._is_a_mark and issubclass(kind, np.ma.MaskedArray):

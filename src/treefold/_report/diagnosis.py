@@ -128,6 +128,11 @@ def _idle_advice(report: ReportData, cause: str) -> str:
                 f"Workers waited for {format_size(report.driver_item_bytes_sent)} of items from the caller. "
                 "Pass file names or indices, and read the data in fn."
             )
+        case "streams on their way":
+            return (
+                "Workers waited for parts of a stream. Index it by the smallest box that an item needs, and order the "
+                "items along its slowest axis."
+            )
         case "nodes that left":
             return "Nodes left during the job. Keep them for longer, or start others sooner."
         case "other jobs":
@@ -158,7 +163,8 @@ def _broadcast_advice(report: ReportData) -> str:
         return "No inputs had to travel, so the job was waiting for nodes to take it. See `treefold status`."
     return (
         "Keep the cluster up between calls, so that unchanged inputs are not sent again; "
-        "or capture less in fn, or give each call more items."
+        "or capture less in fn, or give each call more items. If each item reads only a part of a large array, let fn "
+        "reach that only through treefold.stream(array), and items begin while it travels."
     )
 
 

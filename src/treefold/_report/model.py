@@ -5,7 +5,14 @@ from typing import Literal
 
 Phase = Literal["waiting", "broadcast", "map", "reduce", "done"]
 IdleCause = Literal[
-    "no items left", "memory", "items on their way", "other jobs", "late inputs", "lost nodes", "nodes that left"
+    "no items left",
+    "memory",
+    "items on their way",
+    "streams on their way",
+    "other jobs",
+    "late inputs",
+    "lost nodes",
+    "nodes that left",
 ]
 
 

@@ -21,6 +21,9 @@ LONGEST_RECORD_BYTES = 128 << 10
 MOST_FILES = 60
 """Of each of the four kinds. One message can carry 253 descriptors."""
 
+COMING, CHECKED, ABANDONED = range(3)
+"""The states of a block, for a worker that maps while streams arrive."""
+
 Extent = tuple[int, int, int]
 """Which of the worker's shared files, an offset and a size."""
 
@@ -43,6 +46,8 @@ class LoadJob(Message):
     log_levels: dict[str, int]
     variables: bytes = b""
     evidence: Evidence = "none"
+    arrivals: Extent | None = None
+    """If the job has streams: each block's state, and then a byte for each that workers set when they want it."""
 
 
 class Store(Message):

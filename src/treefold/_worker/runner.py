@@ -37,7 +37,8 @@ from treefold._worker.copies import JobCopies
 from treefold._worker.leaves import HeldLeaves
 from treefold._worker.loading import leftovers
 from treefold._worker.loading.fetching import Ask
-from treefold._worker.loading.inputs import FileRange, read_extents
+from treefold._worker.loading.gate import Flags
+from treefold._worker.loading.inputs import FileRange, Inputs, read_extents
 from treefold._worker.loading.loaded import LoadedJob
 from treefold._worker.open_files.left_open import LeftOpen
 
@@ -74,6 +75,7 @@ class Runner:
         ask: Ask,
         position: memoryview | None = None,
         variables: bytes = b"",
+        flags: Flags | None = None,
     ) -> None:
         """`buffers` says where each of the job's is."""
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
@@ -82,7 +84,7 @@ class Runner:
         self.open_files = LeftOpen(self._manifest.ignored_files)
         self._rivals = RivalWriters(self._manifest, ask, self._position)
         self.builds = BuildCheck(self._manifest.builds, ask)
-        self._variables = variables
+        self._variables, self._flags = variables, flags
         self._replaced: ranges.Ranges = []
         """The items that the driver has found at fault."""
         self.bad_items: dict[int, str] = {}
@@ -109,7 +111,7 @@ class Runner:
 
     def load(self) -> CheckedJob:
         if not self._checked:
-            job = LoadedJob(self._manifest, self._variables, self._buffers, self._ask, self.builds)
+            job = LoadedJob(self._manifest, self._variables, Inputs(self._buffers, self._flags), self._ask, self.builds)
             self._copies.loaded.append(job)
             job.start(self._position, self.looks)
             if job.bad_items:

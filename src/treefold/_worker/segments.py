@@ -21,6 +21,9 @@ class Segments:
     def view_of(self, store: Store, nbytes: int) -> memoryview:
         return self._writable(store.extent, store.serial)(nbytes, store.is_fresh)
 
+    def share(self, extent: Extent) -> memoryview:
+        return self._map(extent, shared=True)
+
     def read(self, operand: bytearray | Extent) -> memoryview:
         """Copy-on-write, so that nothing `op` does, dying included, can harm a stored partial."""
         return memoryview(operand[:]) if isinstance(operand, bytearray) else self._map(operand, shared=False)

@@ -26,6 +26,7 @@ from .policy import Policy
 from .roster import Roster
 from .sections import Sections
 from .stealing import Move, steal
+from .waves import Waves
 
 OVERDUE_TIMES = 4  # the longest task that has finished
 MOST_DOUBLINGS = 10
@@ -65,7 +66,8 @@ class Assignment:
         self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
         self._roster, self._attempts, self._rebalance = roster, attempts, policy.rebalance
         self._sections, self._costs = sections, sections.costs
-        self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, sections, admit.beat_s)
+        self._waves = waves = Waves(admit, policy.stream_use, is_allowed=policy.rebalance)
+        self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, sections, waves, admit.beat_s)
         self._forecast = Forecast(self._costs)
         self._long: Ranges = []
         """Items that go before all others, wherever they are."""
@@ -80,6 +82,7 @@ class Assignment:
 
     def heard(self, member: Member) -> None:
         self._dealer.heard(member)
+        self._waves.heard(member)
         if member.heard.timings:
             cost = self._costs.total([(start, stop) for start, stop, _ in member.heard.timings])
             window = 1.0 if self._costs.is_known else 0.1  # unknown costs drift from one region to the next
@@ -92,6 +95,10 @@ class Assignment:
     def plan(self, live: list[Member], now: float) -> None:
         self._sections.link_rate = self.link_rate
         self._settle_offers()
+        if self._waves.advance(live, self.link_rate) and self._laid_out:
+            self._sections.take_back([])  # so that the shares are of what is left
+            self._had_dealt_all = True
+            self._lay_out(live)
         if has_changed := self._roster.changed or self._roster.has_loose_items:
             self.cover_orphans(live, now)
         if self._laid_out:
@@ -133,8 +140,7 @@ class Assignment:
             return
         if not self._laid_out:
             self._laid_out = True
-            if self._sections.has_next() and self._goals.is_plain:
-                self._lay_out(live)
+            self._lay_out(live)
             return
         holding = self._roster.holding
         kept = ranges.union(
@@ -188,16 +194,21 @@ class Assignment:
 
     def _lay_out(self, live: list[Member]) -> None:
         """Short items are best moved as nodes run out. Planning for them would cut long spans for no gain."""
+        if not (self._sections.has_next() and self._goals.is_plain):
+            return
         costs = self._costs
-        self._goals.deal(self._count)
         if costs.has_long_items(sum(member.slots for member in live)):
             self._plan_at_cost = (1 - FIRST_PLAN_SHARE) * self._cost_left
         elif self._rebalance:
             costs = Costs(self._count)
+        if self._waves.have_begun or not self._waves.are_over:  # the dealer has them
+            return
+        self._goals.count_as_dealt(left := [*self._goals.undealt])
         slots = {member.id: member.cores for member in sorted(live, key=attrgetter("order_key"))}
         for node, span in one_span_each(costs, slots).items():
             self._first_spans[self._roster.members[node]] = span
-            self._give(self._roster.members[node], span)
+            for items in ranges.intersect([span], left):
+                self._give(self._roster.members[node], items)
 
     def _turned_away(self) -> Ranges:
         """The first spans of the nodes that have never admitted the job."""

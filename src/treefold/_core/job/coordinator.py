@@ -32,6 +32,7 @@ from .sending_ahead import SendingAhead
 from .slow_links import SlowLinks
 from .speculation import SpeculativeAssignment
 from .standing import Cause
+from .streaming import Streaming
 from .unattended import Unattended
 
 TICK_S = 0.05
@@ -108,6 +109,7 @@ class Coordinator:
         self._handover = Handover(admit.count, roster, pieces, now)
         self._sending_ahead = SendingAhead(admit.count, roster, pieces)
         self._relays = Relays(admit, roster)
+        self._streaming = Streaming(admit, roster, may_move_items=policy.rebalance) if admit.streamed else None
         self._retries = policy.retries
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster, pieces)
@@ -193,6 +195,8 @@ class Coordinator:
         if self._over:
             return
         self._assignment.heard(member)
+        if self._streaming:
+            self._streaming.heard(member)
         self._note_pieces(member, earlier, status, now)
         if status.failure and Cause.FAILED not in member.causes:
             self._node_failed(member, status.failure, now)
@@ -292,6 +296,8 @@ class Coordinator:
             elif roster.holding and not roster.live:  # leaving nodes may have all that is needed
                 self._reduce(now)
             self._handover.plan(now, is_reducing=self.reduction.is_tiled)
+            if self._streaming:
+                self._streaming.plan(now)
             if not self._over and (merge := self.remote_merge.plan(now)):
                 self._commands.append(merge)
         for node in sorted(roster.touched):

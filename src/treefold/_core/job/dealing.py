@@ -7,6 +7,7 @@ until the queue is empty.
 import heapq
 from collections.abc import Iterator
 from math import inf
+from operator import attrgetter
 
 from .. import ranges
 from ..node.sizing import TASK_S
@@ -14,14 +15,16 @@ from ..tree import Span
 from .member import Member
 from .roster import Roster
 from .sections import Sections
+from .waves import Waves
 
 LEAD_BEATS = 2
 COUNT_CORES_S = 1.0
+BACKLOG_TIMES = 2  # its reserve; a node with more is left out of a wave
 
 
 class Dealer:
-    def __init__(self, roster: Roster, sections: Sections, beat_s: float) -> None:
-        self._goals, self._sections = roster.goals, sections
+    def __init__(self, roster: Roster, sections: Sections, waves: Waves, beat_s: float) -> None:
+        self._goals, self._sections, self._waves = roster.goals, sections, waves
         self._lead_s = LEAD_BEATS * (beat_s + TASK_S)
         self._hungry: dict[Member, None] = {}
         self._now, self._cores, self._counted_at = 0.0, 1.0, -inf
@@ -38,6 +41,9 @@ class Dealer:
         hungry, self._hungry, self._now = self._hungry, {}, now
         if looks_at_all or now >= self._counted_at + COUNT_CORES_S:
             self._cores, self._counted_at = sum(member.cores for member in live), now
+        if not self._waves.are_over:
+            yield from self._in_waves(live, hungry)
+            return
         best = next((each for each in map(self._drawbacks, live) if not any(each)), None)
         best = best or min(map(self._drawbacks, live))
         takers = [member for member in hungry if member.live and self._drawbacks(member) == best]
@@ -51,6 +57,20 @@ class Dealer:
                 heapq.heappush(queue, (self._queued(taker) / taker.cores, taker.order_key, at))
             else:
                 self._hungry[taker] = None
+
+    def _in_waves(self, live: list[Member], hungry: dict[Member, None]) -> Iterator[tuple[Member, Span]]:
+        """When one node needs more, all get more. Otherwise it would take several waves' items, far ahead of theirs."""
+        able = [member for member in live if member.role == "relay" and not (member.is_stuck or member.is_doubted)]
+        able.sort(key=attrgetter("order_key"))
+        while needy := [m for m in able if m in hungry and self._queued(m) < self._reserve(m)]:
+            most_each = BACKLOG_TIMES * max(self._reserve(member) / member.cores for member in needy)
+            wave = self._waves.next_wave([m for m in able if self._queued(m) <= most_each * m.cores])
+            for taker, most in wave:
+                if self._sections.has_next():
+                    yield taker, self._goals.deal(most)
+            if not (wave and self._sections.has_next()):
+                self._hungry |= dict.fromkeys(needy if wave else ())
+                return
 
     def _drawbacks(self, member: Member) -> tuple[bool, ...]:
         """The worst comes first. A node gets no more while another has a better standing."""

@@ -179,6 +179,8 @@ class Member:
             heirs=(Peer(self.id, self.address), ordered.heirs) if ordered.heirs and self.holds else None,
             merge=ordered.merge,
             unattended=ordered.unattended,
+            block_order=[] if self.heard.has_inputs else ordered.block_order,
+            maps_early=ordered.maps_early,
             heard_clock=status.clock if status else 0.0,
             may_leave=Cause.LEFT in self.causes,
             stand_ins_heard=(status.maker, status.work.maps_with_stand_ins) if status else ("", 0),

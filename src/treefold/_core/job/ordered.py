@@ -16,6 +16,8 @@ class Ordered:
     offered: Ranges = field(default_factory=list)
     order: list[Span] = field(default_factory=list)
     sources: Sources | None = None
+    block_order: list[int] = field(default_factory=list)
+    maps_early: bool = False
     retry_plan: RetryPlan = field(default_factory=RetryPlan)
     round: Round | None = None
     add: Span | None = None

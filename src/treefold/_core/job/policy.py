@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from .goals import Agenda
 from .sections import Cadence
+from .waves import StreamUse
 
 
 @dataclass(frozen=True)
@@ -24,6 +25,7 @@ class Policy:
     """None for a plain job."""
     cadence: Cadence | None = None
     """With one, its goals are cut into sections."""
+    stream_use: StreamUse = field(default_factory=StreamUse, compare=False)
 
     def __post_init__(self) -> None:
         if type(self.retries) is not int or self.retries < 0:

@@ -76,6 +76,7 @@ class AddBlocks:
 class FetchBlocks:
     job: JobId
     sources: Sources
+    order: list[int]
 
 
 @dataclass(frozen=True)

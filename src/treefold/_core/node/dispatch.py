@@ -167,24 +167,27 @@ class Dispatch:
     def prepare_workers(self, jobs: list[NodeJob], now: float) -> None:
         """While large inputs arrive, free cores start the workers that the job will need."""
         for job in jobs:
-            if job.admitted and not (job.may_map or job.has_prepared_workers) and job.folding.backlog.unstarted:
+            if not job.admitted or job.may_map or job.has_prepared_workers:
+                continue
+            share = job.admit.count // max(job.admit.cluster_nodes, 1) * bool(job.admit.streamed)  # dealt later
+            if items := ranges.size(job.folding.backlog.unstarted) or share:
                 job.has_prepared_workers = True
                 if sum(job.admit.buffer_sizes) < LONG_BROADCAST_BYTES:
                     continue
                 cores = self._free_cores() // sum(other.admitted and not other.may_map for other in jobs)
-                count = min(cores // job.cores, job.folding.slots, ranges.size(job.folding.backlog.unstarted))
+                count = min(cores // job.cores, job.folding.slots, items)
                 count -= len(self._workers.idle_for(job)) + len(self._workers.working_for(job))
                 for _ in range(min(count, self._budget.free_bytes() // IMPORTS_BYTES)):
                     if (gpus := self._gpus.for_new_worker(job)) is not None:
                         self._commands.append(Prepare(job.id, self._workers.add(job, gpus, now).id))
 
-    def end_waits_for(self, silent: list[NodeJob], jobs: Collection[NodeJob]) -> None:
-        """A worker that waits for a silent driver's answer gives up its core and memory, if another job wants them."""
+    def end_waits_for(self, silent: list[NodeJob], jobs: Collection[NodeJob], now: float) -> None:
+        """A worker that waits for a silent driver gives up its core and memory, if another job wants them."""
         for job in jobs:
             job.awaits_driver = job.awaits_driver and job in silent
         wanting = (job for job in jobs if job.is_queued or (job.may_map and job.folding.backlog.queue))
         for worker in self._workers.busy.values() if silent and any(job not in silent for job in wanting) else ():
-            if worker.is_asking and worker.job and worker.job in silent:
+            if (worker.is_asking or worker.awaits_a_stream(now)) and worker.job and worker.job in silent:
                 worker.job.awaits_driver = True
                 self._workers.end(worker)
 

@@ -31,6 +31,9 @@ class NodeJob:
     state: State = "asked"
     has_inputs: bool = False
     """It is admitted, and every block is here."""
+    lacks_only_streams: bool = False
+    """It is admitted, every block has its place, and all but the streams' are here."""
+    asked_blocks: ranges.Ranges = field(default_factory=list)
     need: MemoryNeed = field(default_factory=MemoryNeed)
     keys: list[BlockKey] = field(default_factory=list)
     pinned: int = 0
@@ -93,8 +96,7 @@ class NodeJob:
 
     @property
     def may_map(self) -> bool:
-        """Whether workers can begin its tasks. They would read a block that has yet to come as zeros."""
-        return self.has_inputs
+        return self.has_inputs or (self.lacks_only_streams and self.orders is not None and self.orders.maps_early)
 
     @property
     def is_queued(self) -> bool:
@@ -234,6 +236,7 @@ class NodeJob:
             self.padding,
             self.outward_state == "waiting" and self.orders and self.orders.serial,
             self.may_map and not folding.running,
+            self.is_fetching and (bool(self.asked_blocks), bool(folding.work.items)),
         )
 
     def status(self, running: list[Running], most_jobs: int, cores: float, spilling_s: float, now: float) -> Status:
@@ -281,4 +284,5 @@ class NodeJob:
             opinions=dict(folding.doubts.opinions),
             merged=folding.shelf.drivers_merge.merged,
             unattended=backlog.unattended,
+            asked_blocks=self.asked_blocks if self.is_fetching else [],
         )

@@ -87,6 +87,9 @@ class Ledger:
     def unpinned_bytes(self, keys: Iterable[BlockKey]) -> int:
         return sum(key[1] for key in set(keys) if key not in self._blocks or key in self._cached)
 
+    def has_on_disk(self, keys: Iterable[BlockKey]) -> bool:
+        return any(self._blocks[key].on_disk for key in keys)
+
     def pin(self, job: JobId, keys: Iterable[BlockKey]) -> None:
         for key in keys:
             block = self._blocks.setdefault(key, _BlockEntry())

@@ -130,6 +130,12 @@ class Scheduler:
             job.progress_at = job.progress_at if job.may_map else now
             job.has_inputs = True
 
+    def streaming(self, job_id: JobId, asked_blocks: Ranges, now: float) -> None:
+        """Only streams are still to come, and workers have asked for those blocks."""
+        if (job := self.jobs.get(job_id)) and job.is_fetching:
+            job.progress_at = job.progress_at if job.lacks_only_streams else now
+            job.lacks_only_streams, job.asked_blocks = True, asked_blocks
+
     def relaying(self, job_id: JobId, is_relaying: bool) -> None:
         if job := self.jobs.get(job_id):
             job.is_relaying = is_relaying and job.admitted
@@ -212,6 +218,9 @@ class Scheduler:
 
     def sampled(self, worker_id: WorkerId, item: int | None, activity: int, now: float) -> None:
         self.workers.all[worker_id].sample(item, activity, now)
+
+    def waited(self, worker_id: WorkerId, total_s: float, now: float) -> None:
+        self.workers.all[worker_id].note_wait(total_s, now)
 
     def asking(self, worker_id: WorkerId, is_asking: bool) -> None:
         self.workers.all[worker_id].is_asking = is_asking
@@ -351,19 +360,19 @@ class Scheduler:
         first = None if self.departure else self._admission.admit_in_turn(list(self.jobs.values()), resting, admit, now)
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
         stopping = {w.task.job for w in self.workers.busy.values() if w.task and w.job and not w.job.admitted}
-        ready = [j for j in self.jobs.values() if j.may_map and j.id not in stopping and j.driver not in lost]
+        ready = [j for j in self.jobs.values() if self._can_load(j) and j.id not in stopping and j.driver not in lost]
         ready = [job for job in ready if not (job.awaits_driver and job in silent)]
         for job in ready:
             job.folding.attend(self._heard_at[job.driver], now)
         self._gpus.note_jobs(self.jobs.values(), ready, silent)
-        may_map = self._dispatch.start_merges(ready, silent, now)
+        may_map = [job for job in self._dispatch.start_merges(ready, silent, now) if job.may_map]
         self._gpus.take_back(now)
         may_map = [job for job in may_map if not first or job.admit.priority > first.admit.priority]
         self._dispatch.share_cores(may_map, silent, self.jobs.values(), now)
         if not first:
             self._dispatch.prepare_workers(list(self.jobs.values()), now)
         self._dispatch.stop_maps(ready, now)
-        self._dispatch.end_waits_for(silent, self.jobs.values())
+        self._dispatch.end_waits_for(silent, self.jobs.values(), now)
         self.budget.leave_room_for_reuse()
         self.workers.interpreters.end_unused(now)
         self._reports.count_waiting(ready, now)
@@ -386,11 +395,18 @@ class Scheduler:
         if len(jobs) != 1 or not jobs[0].folding.backlog.queue or len(self.workers.busy) < jobs[0].folding.slots:
             return 0.0
         busy = self.workers.busy.values()
-        if any(worker.is_to_stop or worker.unplaced_bytes for worker in busy):
+        if jobs[0].is_fetching or any(worker.is_to_stop or worker.unplaced_bytes for worker in busy):
             return 0.0
         return min([jobs[0].reported_at + jobs[0].admit.beat_s, *(worker.stop_at for worker in busy)]) - now
 
+    def _can_load(self, job: NodeJob) -> bool:
+        """A block on disk is read back and checked before a worker gets it, so it has to be whole."""
+        return job.has_inputs or (job.lacks_only_streams and not self.ledger.has_on_disk(job.keys))
+
     def _keep_up(self, job: NodeJob, now: float) -> None:
+        for worker in self.workers.working_for(job) if job.lacks_only_streams and not job.may_map else ():
+            if worker.task and worker.task.kind == "map" and worker.awaits_a_stream(now) and not worker.open_files:
+                self.workers.end(worker)
         if job.admitted:
             job.folding.stream_items(job.may_map, lambda: self._room_ahead(job))
         elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:
@@ -461,7 +477,7 @@ class Scheduler:
                 if worker.task and job.folding.is_unwanted(worker.task):
                     self.workers.end(worker, patience_s=inf)
             if orders.sources and job.is_fetching:
-                self._commands.append(FetchBlocks(orders.job, orders.sources))
+                self._commands.append(FetchBlocks(orders.job, orders.sources, orders.block_order))
 
     def _admitted(self, job_id: JobId) -> NodeJob | None:
         job = self.jobs.get(job_id)
@@ -471,7 +487,7 @@ class Scheduler:
         if job.admitted:
             self.workers.end_all(lambda worker: worker.job is job, patience_s)
             job.folding.running.clear()
-            job.is_relaying = job.has_inputs = False
+            job.is_relaying = job.has_inputs = job.lacks_only_streams = False
             self._commands.append(Close(job.id))
             self.ledger.release(job.id, job.keys[: job.pinned])
 

@@ -14,6 +14,7 @@ from .job import NodeJob
 
 SAMPLE_S = 1.0
 """How often a busy worker is looked at for signs of work."""
+WAITING_S = 0.2  # a worker that waits for a stream is seen to more often than this
 
 
 @dataclass(eq=False)
@@ -59,6 +60,9 @@ class WorkerState:
     """How long it may take to end, if finished items' output is in its buffers."""
     is_asking: bool = False
     """It is waiting for an answer from its driver."""
+    waited_s: float = 0.0
+    waited_at: float = -inf
+    """For how long in all it has waited for streams, and when it was last seen to in this task."""
     unplaced_bytes: int = 0
     """Its result, if that is waiting for memory."""
     waits_until: float | None = None
@@ -76,6 +80,19 @@ class WorkerState:
         self.idle_s = self.idle_s + seconds if is_same and activity == self.activity else 0.0
         self.stopping_s += seconds * self.ending
         self.item, self.activity, self.sampled_at = item, activity, now
+
+    def note_wait(self, total_s: float, now: float) -> None:
+        """A wait for a stream is no cost of the task. Nor is it a stall, unless the driver has called it off."""
+        seconds, self.waited_s = min(total_s - self.waited_s, now - self.since), total_s
+        if seconds > 0 and self.job:
+            self.waited_at = now
+            self.job.folding.work.for_streams_s += seconds
+            if self.job.may_map and not self.ending:
+                self.since, self.stop_at, self.job.progress_at = self.since + seconds, self.stop_at + seconds, now
+                self.item_s, self.idle_s, self.activity = 0.0, 0.0, None
+
+    def awaits_a_stream(self, now: float) -> bool:
+        return self.job is not None and self.job.is_fetching and now - self.waited_at < WAITING_S
 
     @property
     def is_out_of_time(self) -> bool:
@@ -155,6 +172,7 @@ class WorkerTable:
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
+        worker.waited_at = -inf
         self.busy[worker.id] = worker
 
     def rest(self, worker: WorkerState, now: float) -> None:

@@ -11,6 +11,7 @@ import re
 import resource
 import struct
 import weakref
+from collections.abc import Callable
 
 import numpy as np
 from blake3 import blake3
@@ -21,6 +22,8 @@ from treefold._pack.snapshot import digest_of
 from treefold._python.references import other_references_to_attribute
 from treefold._system.libc import HUGE_PAGE_BYTES, map_over, reserve, whole_pages
 from treefold._values.arrays import Array
+from treefold._values.stream import gates
+from treefold._worker.loading.gate import Flags, Gate
 
 FileRange = tuple[int, int, int]
 """A descriptor, an offset and a length."""
@@ -54,7 +57,7 @@ class Mapping:
 
     _mapped_runs = 0
 
-    def __init__(self, extents: list[FileRange]) -> None:
+    def __init__(self, extents: list[FileRange], before_copying: Callable[[], None] = lambda: None) -> None:
         self._runs = _runs(extents)
         self._starts = [0, *itertools.accumulate(nbytes for _, _, nbytes in self._runs)]
         self.nbytes = self._starts[-1] - -extents[-1][2] % _PAGE
@@ -67,6 +70,7 @@ class Mapping:
         Mapping._count(count)
         weakref.finalize(self._region, Mapping._count, -count)
         for start, (fd, offset, nbytes) in by_size[count:]:
+            before_copying()
             for at in range(0, nbytes, _BYTES_A_READ):
                 data = os.pread(fd, min(_BYTES_A_READ, nbytes - at, self.nbytes - start - at), offset + at)
                 if data != bytes(len(data)):
@@ -80,6 +84,10 @@ class Mapping:
 
     def view(self) -> memoryview:
         return self._region.data
+
+    def guard(self, gate: Gate) -> None:
+        gates.add(gate)
+        weakref.finalize(self._region, gates.discard, gate)
 
     def scan(self) -> None:
         pages, found = -(-self.nbytes // _PAGE), []
@@ -135,8 +143,9 @@ class Mapping:
 
 
 class Inputs:
-    def __init__(self, buffers: list[list[FileRange]]) -> None:
-        self._buffers = buffers
+    def __init__(self, buffers: list[list[FileRange]], flags: Flags | None = None) -> None:
+        """With `flags`, some blocks may have yet to come."""
+        self._buffers, self._flags = buffers, flags
         self._sizes = [sum(nbytes for _, _, nbytes in buffer) for buffer in buffers]
         self._starts: list[int] = []
         self._extents: list[FileRange] = []
@@ -153,8 +162,17 @@ class Inputs:
         self._faults = -1
 
     def view(self, number: int) -> memoryview:
-        self.mappings = self.mappings or [Mapping(self._extents)]
+        self.mappings = self.mappings or [self._map_all()]
         return self.mappings[0].view()[self._starts[number] :][: self._sizes[number]]
+
+    def _map_all(self) -> Mapping:
+        if not self._flags:
+            return Mapping(self._extents)
+        mapping, starts = Mapping(self._extents, functools.partial(self._flags.wait_for, slice(None))), list[int]()
+        for start, buffer in zip(self._starts, self._buffers, strict=True):
+            starts += itertools.accumulate((nbytes for _, _, nbytes in buffer[:-1]), initial=mapping.address + start)
+        mapping.guard(Gate(self._flags, starts, mapping.address + mapping.nbytes))
+        return mapping
 
     def read(self, number: int) -> memoryview:
         """For a buffer that `fn` cannot reach."""

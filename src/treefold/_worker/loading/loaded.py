@@ -35,6 +35,7 @@ from treefold._pack.variables import Variables, leaves
 from treefold._python.contexts import around_users_code
 from treefold._python.notes import note_place
 from treefold._values.arrays import Array
+from treefold._values.stream import await_bytes, gates
 from treefold._worker import devices
 from treefold._worker.checks.builds import BuildCheck
 from treefold._worker.checks.fills import InputNames
@@ -44,7 +45,7 @@ from treefold._worker.loading.environ import reads
 from treefold._worker.loading.fetching import Ask, Fetcher
 from treefold._worker.loading.handles import Handles
 from treefold._worker.loading.importer import finder
-from treefold._worker.loading.inputs import FileRange, Inputs
+from treefold._worker.loading.inputs import Inputs
 from treefold._worker.loading.namespaces import Namespaces
 from treefold._worker.loading.process import JobVariables, size_thread_pools
 from treefold._worker.loading.reducers import Reducers
@@ -57,11 +58,9 @@ kept_caches, _kept_tables = KeptCaches(), KeptTables()
 
 
 class LoadedJob(Originals):
-    def __init__(
-        self, manifest: Manifest, variables: bytes, buffers: list[list[FileRange]], ask: Ask, builds: BuildCheck
-    ) -> None:
+    def __init__(self, manifest: Manifest, variables: bytes, inputs: Inputs, ask: Ask, builds: BuildCheck) -> None:
         super().__init__()
-        self.manifest, self.inputs, self.ask = manifest, Inputs(buffers), ask
+        self.manifest, self.inputs, self.ask = manifest, inputs, ask
         self.environment, self._fetcher = JobVariables(manifest, variables), Fetcher(self, ask)
         self.on_new_variables: Callable[[Variables], None] = lambda variables: None
         self.namespaces = Namespaces(self._fetcher.fetch_global, lambda variables: self.on_new_variables(variables))
@@ -221,9 +220,14 @@ class LoadedJob(Originals):
         primed: Sequence[Any],
     ) -> tuple[Loader, list[memoryview]]:
         regions = [self._payload(each, view) for each in packet.regions]
-        buffers = buffers_at(
-            packet.places, lambda number: regions[number] if number >= 0 else self._regions[-1 - number]
-        )
+
+        def region(number: int) -> memoryview:
+            return regions[number] if number >= 0 else self._regions[-1 - number]
+
+        # Nothing guards the reads of a plain array, so none is made over memory that is still arriving.
+        for number in {place[0] for place in packet.places}.difference(packet.streamed) if gates else ():
+            await_bytes(np.asarray(region(number)))
+        buffers = buffers_at(packet.places, region)
         frames = [each if isinstance(each, bytes) else read(each) for each in packet.frames]
         return Loader(frames, buffers, self, ChainMap(self.local, self.objects), primed), regions
 

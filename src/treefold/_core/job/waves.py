@@ -1,0 +1,75 @@
+"""While streams travel, items are dealt a wave at a time, so that all nodes need the same part of them first.
+
+Each wave leaves every node a further piece. So waves are only for items that read a part, and whose values are small.
+"""
+
+from dataclasses import dataclass
+from math import ceil, inf
+
+from ..blocks import all_block_sizes
+from ..messages import Admit, Traffic
+from ..tree import ceil_power_of_two, floor_power_of_two
+from .member import Member
+
+LEAST_TRAVEL_S = 0.05  # a shorter broadcast would not pay for the pieces
+MOST_WAVES = 16  # in the time that the streams take, or in the whole job if that is shorter
+SMALL_VALUE_SHARE = 1 / 64  # of the streams; even dense values are then cheap to send for each wave
+
+
+@dataclass
+class StreamUse:
+    """What the first items of a call have shown. The next call of the same code begins with it."""
+
+    reads_most: bool | None = None
+    is_dense: bool | None = None
+
+
+class Waves:
+    """Until it is known what the items read and return, only one node has any. All would be waiting for blocks."""
+
+    def __init__(self, admit: Admit, use: StreamUse, *, is_allowed: bool) -> None:
+        self._count, self._use, self._seen = admit.count, use, StreamUse()
+        self._nbytes = sum(admit.buffer_sizes[number] for number in admit.streamed)
+        self._sizes = all_block_sizes(admit.buffer_sizes) if admit.streamed else []
+        self.are_over = not (is_allowed and admit.streamed)
+        self._is_probing = True
+        self._dealt_to: set[Member] = set()
+        self._travel_s, self._cores = 0.0, 1.0
+
+    @property
+    def have_begun(self) -> bool:
+        return len(self._dealt_to) > 1
+
+    def heard(self, member: Member) -> None:
+        if not (self._nbytes and (status := member.heard.status)):
+            return
+        if self._seen.reads_most is None and status.asked_blocks:
+            asked = sum(sum(self._sizes[start:stop]) for start, stop in status.asked_blocks)
+            self._use.reads_most = self._seen.reads_most = 3 * asked > 2 * self._nbytes
+        if self._seen.is_dense is None and status.work.items:
+            large = max(status.work.dense_bytes / 2, SMALL_VALUE_SHARE * self._nbytes)
+            self._use.is_dense = self._seen.is_dense = status.work.partial_bytes > large
+
+    def advance(self, live: list[Member], link_rate: float) -> bool:
+        """True if more may be dealt than before."""
+        if self.are_over:
+            return False
+        self._travel_s, self._cores = self._nbytes / link_rate, sum(member.cores for member in live)
+        was_probing, self._is_probing = self._is_probing, self._use.is_dense is None
+        have_come = 2 * sum(member.cores for member in live if member.heard.has_inputs) > self._cores
+        are_useless = self._use.reads_most or self._use.is_dense or self._travel_s < LEAST_TRAVEL_S or len(live) == 1
+        self.are_over = have_come or are_useless or (self._is_probing and any(map(self._has_half, live)))
+        return self.are_over or was_probing != self._is_probing
+
+    def next_wave(self, takers: list[Member]) -> list[tuple[Member, int]]:
+        """Those of them that get items now, and the most for each."""
+        if self._is_probing:
+            takers = [] if self._dealt_to else takers[:1]
+        self._dealt_to.update(takers)
+        times_s = (member.heard.status.item_s for member in takers if member.heard.status and member.heard.work.items)
+        each = min(self._travel_s / (max(times_s, default=0) or inf), self._count / self._cores) / MOST_WAVES
+        return [(member, ceil_power_of_two(ceil(member.cores)) * floor_power_of_two(2 * each)) for member in takers]
+
+    def _has_half(self, member: Member) -> bool:
+        traffic = member.heard.status.traffic if member.heard.status else Traffic()
+        return 2 * (sum(self._sizes) - traffic.model_received - traffic.model_cached) < self._nbytes

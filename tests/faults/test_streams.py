@@ -1,0 +1,238 @@
+"""`treefold.stream` on links so slow that items run while it travels. A byte that is read early changes a checksum."""
+
+import operator
+import os
+import pickle
+import tempfile
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from stage import BULK, DRIVER, MBIT
+from streamed_job import APERTURE, ROWS, StreamedJob, read_rows
+from traced_job import Trace, wait_until
+
+import treefold
+from testbed.cluster import BedCluster, connection
+
+SHORT = BULK // 4
+
+
+def catch_mapping_early(stage, job, **options):
+    """Gives the busiest relay, at a time when all nodes have begun items and none has half of the model."""
+    stage.bed.set_rate(DRIVER, MBIT // 4)  # so that a busy machine gets there in time too
+    stage.start(job, **options)
+    stage.wait_for(lambda: stage.trace.has("finished") and all(stage.trace.items("started", h) for h in stage.hosts))
+    assert stage.received()[stage.hosts].max() < BULK / 2
+    stage.bed.set_rate(DRIVER, MBIT)
+    return max(stage.hosts, key=stage.sent().__getitem__)
+
+
+@pytest.mark.parametrize("is_backwards", [False, True])
+def test_items_run_while_the_model_travels_once(stage, is_backwards):
+    catch_mapping_early(stage, StreamedJob(is_backwards=is_backwards))
+    report = stage.finish()
+    assert stage.sent()[DRIVER] < 1.1 * BULK and stage.received()[stage.hosts].max() < 1.15 * BULK
+    assert all(node.model_bytes_received <= report.model_bytes for node in report.nodes)
+    assert len(stage.trace.read("started")) == ROWS
+
+
+def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(stage):
+    for seed in range(2):
+        stage.start(StreamedJob(seed, item_s=0.01), read=lambda model, row: read_rows(np.asarray(model), row))
+        report = stage.finish()
+        assert max(report.item_costs) < 1 < min(node.idle_s["streams on their way"] for node in report.nodes)
+    assert {row for _, row, _ in stage.trace.read("started")[ROWS:][:4]} == {0, 16, 32, 48}
+
+
+def kill_its_worker(stage, host):
+    stage.workers(host)[0].kill()
+
+
+def pause_until_missed(stage, host):
+    stage.pause(host)
+    stage.wait_for(lambda: stage.trace.has("missed"))
+    stage.resume(host)
+
+
+def restart(stage, host):
+    stage.kill(host)
+    stage.cluster.start_node(host, join=stage.others(host))
+
+
+def leave_only_a_late_node(stage, _):
+    stage.cluster.start_node(late := len(stage.hosts) + 1)
+    stage.wait_for(lambda: stage.received()[late] > 100_000)
+    for host in stage.hosts:
+        stage.kill(host)
+
+
+def terminate(stage, host):
+    stage.ended.add(host)
+    stage.cluster.processes[host].terminate()
+
+
+def kill(stage, host):
+    stage.kill(host)
+
+
+@pytest.mark.parametrize("fault", [kill, kill_its_worker, pause_until_missed, restart, terminate])
+def test_a_relay_fails_while_items_wait_for_its_blocks(stage, fault):
+    fault(stage, catch_mapping_early(stage, StreamedJob(is_backwards=True)))
+    report = stage.finish()
+    assert all(node.model_bytes_received <= report.model_bytes for node in report.nodes)
+
+
+def test_a_node_that_joins_meanwhile_can_finish_the_job(stage):
+    def read(model, row, trace=stage.trace):
+        while row == ROWS - 1 and not trace.has("gate"):
+            time.sleep(0.01)
+        return read_rows(model, row)
+
+    leave_only_a_late_node(stage, catch_mapping_early(stage, StreamedJob(item_s=0.01), read=read))
+    stage.finish()
+
+
+def test_items_do_not_wait_at_a_link_that_crawls(stage):
+    stage.bed.set_rate(slow := catch_mapping_early(stage, StreamedJob()), 1)  # the model would take minutes
+    stage.finish()
+    assert stage.received()[slow] < 0.8 * BULK
+
+
+def test_bytes_that_the_caller_changes_are_never_read(stage):
+    def run(cluster, trace):
+        array = StreamedJob().model()
+        model, right = treefold.stream(array), [*map(zlib.crc32, array)]
+
+        def fn(row):
+            trace.note("right" if zlib.crc32(model[row]) == right[row] else "wrong")
+            return 1
+
+        def edit(progress):
+            if progress.items_done:
+                array[-2] = 7
+
+        cluster.map_reduce(fn, operator.add, range(ROWS), progress=edit)
+
+    with pytest.raises(treefold.InputChanged):
+        stage.cluster.run(run, stage.trace)
+    assert stage.trace.has("right") and not stage.trace.has("wrong")
+
+
+def through_a_file(model, row):
+    with tempfile.TemporaryFile() as file:
+        return os.pread(file.fileno(), os.write(file.fileno(), read_rows(model, row)), 0)
+
+
+def in_a_fork(model, row):
+    source, sink = os.pipe()
+    if not (child := os.fork()):
+        os.write(sink, read_rows(model, row))
+        os._exit(0)
+    os.close(sink)
+    with open(source, "rb") as pipe:
+        data = pipe.read()
+    os.waitpid(child, 0)
+    return data
+
+
+def in_threads(model, row):
+    with ThreadPoolExecutor() as threads:
+        return b"".join(threads.map(model.__getitem__, range(ROWS)[row : row + APERTURE]))
+
+
+def test_awkward_readers(new_stage):
+    stage = new_stage(2)
+    for seed, read in enumerate([through_a_file, in_a_fork, in_threads]):
+        stage.bed.set_rate(DRIVER, MBIT // 8)
+        stage.start(StreamedJob(seed, True, 0, BULK // 2), read=read)
+        stage.wait_for(lambda seed=seed: len(stage.trace.read("finished")) > seed * ROWS)
+        assert stage.sent()[DRIVER] < BULK // 2
+        stage.bed.set_rate(DRIVER, MBIT)
+        stage.finish()
+
+
+def ways_to_reach(array, other):
+    """Each is `fn` and its items. They begin with the rows that would come last."""
+    model, second, rows = treefold.stream(array), treefold.stream(other), range(ROWS)[::-1]
+    held = {"models": [model]}
+    return {
+        "a plain reference": (lambda row: [zlib.crc32(array[row]), len(model)], rows),
+        "items that are views": (lambda row: [zlib.crc32(row), len(model)], [*array[::-1]]),
+        "items that hold it": (lambda item: [zlib.crc32(item[0][item[1]])], [(model, row) for row in rows]),
+        "items that are streams": (lambda row: [zlib.crc32(row[:]), len(model)], [*map(treefold.stream, array[::-1])]),
+        "a pickle": (lambda row: [zlib.crc32(pickle.loads(pickle.dumps(model))[row])], rows),
+        "a container": (lambda row: [zlib.crc32(held["models"][0][row])], rows),
+        "two streams": (lambda row: [zlib.crc32(model[row]), zlib.crc32(second[-row])], rows),
+        "a view as the value": (lambda row: [model[row, :9]], rows),
+        "itself as the value": (lambda row: [model], range(2)),
+    }
+
+
+def test_other_ways_to_reach_its_memory(new_stage):
+    def run(cluster):
+        wrong = []
+        for seed, name in enumerate(ways_to_reach(np.ones((2, 2)), np.ones(2))):
+            fn, items = ways_to_reach(*(StreamedJob(2 * seed + k, nbytes=SHORT).model() for k in (0, 1)))[name]
+            right = [value for item in items for value in fn(item)]
+            wrong += [name] * (not np.array_equal(cluster.map_reduce(fn, operator.add, items), right))
+        return wrong
+
+    assert new_stage(2).cluster.run(run) == []
+
+
+def test_a_caller_behind_a_gateway(testbed, tmp_path):
+    bed, job = testbed(4, MBIT), StreamedJob(is_backwards=True, item_s=0, nbytes=BULK // 2)
+    bed.cut(DRIVER, 1), bed.cut(DRIVER, 2)
+    nodes, trace = BedCluster(bed, tmp_path, hosts=[1, 2], head=3), Trace(tmp_path)
+    bed.set_rate(DRIVER, MBIT // 10)
+    call = nodes.submit(job.run, trace)
+    wait_until(lambda: trace.has("finished") or call.done())
+    assert bed.bytes(DRIVER)[1] < job.nbytes
+    bed.set_rate(DRIVER, MBIT)
+    assert call.result()[0] == job.expected()
+    assert bed.bytes(DRIVER)[1] < 1.1 * job.nbytes
+
+
+def test_a_write_is_refused(new_stage):
+    def write(model, row):
+        model[row][0] += 1
+        return b""
+
+    stage = new_stage(2)
+    with pytest.raises(treefold.ImpureFunction, match="`model`"):
+        stage.cluster.run(StreamedJob().run, stage.trace, read=write)
+
+
+def test_compression_changed_blocks_and_submit(new_stage):
+    def run(cluster):
+        array, reports = np.linspace(1500, 4500, BULK // 4, dtype=np.float32).reshape(ROWS, -1), []
+        model = treefold.stream(array)
+        for _ in range(2):
+            right = [*map(zlib.crc32, array)]
+            job = cluster.submit(lambda row: [zlib.crc32(model[row])], operator.add, range(ROWS))
+            array[-8:] += 1
+            assert job.result() == right
+            reports.append(job.report)
+        return reports
+
+    stage = new_stage(2)
+    before = stage.bed.bytes(DRIVER)[1]
+    _, second = stage.cluster.run(run)
+    assert stage.bed.bytes(DRIVER)[1] - before < 0.7 * BULK
+    assert all(BULK / 8 <= node.model_bytes_received < BULK / 5 for node in second.nodes)
+
+
+def test_a_checkpoint_resumes_only_with_the_same_model(new_stage, tmp_path):
+    def run(seed):
+        cluster = connection()
+        model = treefold.stream(array := StreamedJob(seed, nbytes=SHORT).model())
+        rows, folder = range(ROWS)[::-1], tmp_path / "saved"
+        value = cluster.map_reduce(lambda row: [zlib.crc32(model[row])], operator.add, rows, checkpoint=folder)
+        assert value == [*map(zlib.crc32, array[::-1])]
+        return cluster.last_report.items_resumed
+
+    stage = new_stage(2)
+    assert [stage.cluster.start_driver().run(run, seed) for seed in (0, 0, 1)] == [0, ROWS, 0]
