@@ -7,6 +7,8 @@ import sys
 import time
 from collections.abc import Iterable
 
+from .._supervision.orphans import UNMARKED, worker_of
+
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _RESIDENT = re.compile(rb"^VmRSS:\s+(\d+) kB", re.MULTILINE)
 _OF_FILES = re.compile(rb"^RssFile:\s+(\d+) kB", re.MULTILINE)
@@ -40,7 +42,7 @@ def charged_bytes(status: bytes) -> int:
 
 def family_bytes(pid: int, inherited_bytes: int) -> int:
     """With the programs that its main thread has started, and without what a fork shares with its parent."""
-    children = children_of(pid)
+    children = [child for child in children_of(pid) if worker_of(child) != UNMARKED]  # That is a tracer, starting.
     if _counts_shared_pages:
         resident = 1024 * sum(map(int, _RESIDENT.findall(_read(f"/proc/{pid}/status"))))
         return resident + sum(family_bytes(child, 0) for child in children)
