@@ -3,14 +3,13 @@
 import pickle
 from collections.abc import Iterator
 
-from treefold._core.tree import Span
 from treefold._evidence.states import OUTPUTS, Use
 
 _TAG = b"uses:"
 _MOST_BYTES = 32 << 10  # One message holds hundreds.
 
 
-def notes_of(uses: list[Use], task: Span) -> Iterator[bytes]:
+def notes_of(uses: list[Use], task: tuple[int, int]) -> Iterator[bytes]:
     """Only outputs need their task, and without it workers that have read the same say the same."""
     note = _TAG + pickle.dumps((uses, task if any(use.how in OUTPUTS for use in uses) else (0, 0)))
     if len(note) > _MOST_BYTES and (half := len(uses) // 2):
@@ -24,6 +23,6 @@ def is_of_uses(note: bytes) -> bool:
     return note.startswith(_TAG)
 
 
-def uses_in(note: bytes) -> tuple[list[Use], Span]:
+def uses_in(note: bytes) -> tuple[list[Use], tuple[int, int]]:
     uses, task = pickle.loads(note.removeprefix(_TAG))
     return uses, task
