@@ -46,6 +46,21 @@ class Moments:
     histogram: np.ndarray
 
 
+class Shot:
+    def __init__(self, x):
+        self.x = x
+
+
+def read_headers():
+    for i in range(300_000):
+        yield {"x": i, "tags": [i]}
+
+
+def numbered_dicts():
+    headers = [{"x": i, "y": "a"} for i in range(MILLION)]
+    return Case(lambda pair: pair[1]["x"], lambda: enumerate(headers))
+
+
 def spin(steps):
     return sum(range(steps))
 
@@ -83,6 +98,9 @@ CASES: dict[str, Callable[[], Case]] = {
     "dicts": lambda: Case(operator.itemgetter("x"), [{"x": i, "y": "a"} for i in range(3 * MILLION)]),
     "strings": lambda: Case(len, [f"line {i}" for i in range(3 * MILLION)]),
     "generator": lambda: Case(sum, lambda: ([i, 1] for i in range(MILLION))),
+    "yielded-dicts": lambda: Case(operator.itemgetter("x"), read_headers),
+    "numbered-dicts": numbered_dicts,
+    "object-items": lambda: Case(operator.attrgetter("x"), [*map(Shot, range(500_000))]),
     "rows": lambda: Case(np.ndarray.sum, np.ones((MILLION, 32))),
     "tiny-arrays": lambda: Case(np.ndarray.sum, [np.ones(4) for _ in range(MILLION)]),
     "row-views": lambda: Case(np.ndarray.sum, list(np.ones((300_000, 32)))),

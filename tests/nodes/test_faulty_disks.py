@@ -14,7 +14,7 @@ import treefold
 from tests.core.test_sharing_a_node import Node
 from tests.memory.gauge import MB, wait_until
 from tests.nodes.test_limits import FULL_DISK, AlteredNode
-from treefold._call import iterators
+from treefold._call import spool
 
 COUNT, SIZE = 24, 20 * MB // 8
 FAILING_WRITE_BACK = """
@@ -154,7 +154,7 @@ def test_damage_to_the_callers_file_of_records_is_found(monkeypatch, tmp_path):
             yield buffer
         wipe_files_in(tmp_path, os.getpid())
 
-    monkeypatch.setattr(iterators, "_SPOOLED_IN_MEMORY_BYTES", 1)
+    monkeypatch.setattr(spool, "_SPOOLED_IN_MEMORY_BYTES", 1)
     with AlteredNode("") as node, pytest.raises(treefold.JobError, match="gave back other bytes"):
         monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
         node.cluster.map_reduce(np.sum, operator.add, records(), timeout=60)

@@ -5,12 +5,12 @@ import tracemalloc
 import numpy as np
 
 import treefold
-from treefold._call import iterators
+from treefold._call import iterators, spool
 
 
 def test_a_generators_records_stay_in_the_file(cluster, monkeypatch):
     monkeypatch.setattr(iterators, "_MOST_HELD_BYTES", 0)
-    monkeypatch.setattr(iterators, "_SPOOLED_IN_MEMORY_BYTES", 1)
+    monkeypatch.setattr(spool, "_SPOOLED_IN_MEMORY_BYTES", 1)
     records = (np.full(125_000, float(number)) for number in range(300))
     tracemalloc.start()
     try:

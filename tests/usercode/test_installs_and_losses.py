@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._call import iterators
+from treefold._call import spool
 from treefold._pack import packages, settings
 from treefold._system import file_stamps
 from treefold._system.machine import build_of
@@ -35,7 +35,7 @@ def test_an_iterator_that_edits_one_cell_of_what_it_yields(cluster, cells, conta
 
 @pytest.mark.parametrize("model", [np.zeros(500_000), [0.5] * 50_000], ids=["array", "list"])
 def test_reading_one_large_object_again_and_again_is_refused(cluster, monkeypatch, model):
-    monkeypatch.setattr(iterators, "MOST_REREAD_BYTES", 40_000_000)
+    monkeypatch.setattr(spool, "MOST_REREAD_BYTES", 40_000_000)
     with pytest.raises(treefold.InputTooLarge, match="Let fn capture"):
         cluster.map_reduce(len, operator.add, edited_now_and_then(model, 100))
 

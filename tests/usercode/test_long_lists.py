@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._call import iterators
+from treefold._call import iterators, spool
 from treefold._call.packed_job import PackedJob
 from treefold._call.pages import MOST_SURVEYED_ITEMS
 from treefold._options import with_defaults
@@ -148,7 +148,7 @@ RECORDS = {
 @pytest.mark.parametrize("wrap", [lambda data: data, lambda data: {"data": data}], ids=["bare", "in a dict"])
 def test_a_generators_records_are_not_all_held(packed, cluster, monkeypatch, kind, wrap):
     monkeypatch.setattr(iterators, "_MOST_HELD_BYTES", 4_000_000)
-    monkeypatch.setattr(iterators, "_SPOOLED_IN_MEMORY_BYTES", 1)
+    monkeypatch.setattr(spool, "_SPOOLED_IN_MEMORY_BYTES", 1)
 
     def records():
         for shot in range(400):

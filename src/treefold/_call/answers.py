@@ -43,7 +43,7 @@ class Answers:
         self._inputs, shipment = inputs, inputs.shipment
         self._modules_at_the_call = {*shipment.reach.loaded_modules}
         self._late, self._asked = late, list[tuple[Space, str]]()
-        self._shipment, self._first_later_part = shipment, inputs.part_count
+        self._shipment, self._first_later_part = shipment, shipment.part_count
         self._known = len(shipment.reach.modules), len(shipment.reach.strings)
         self._later_parts: list[list[memoryview]] = []
         self._loaded_modules, self._importing_parts = {*shipment.reach.loaded_modules}, set[int]()

@@ -1,7 +1,7 @@
 """Turns the root's bytes into the call's result, and a worker's exception into the caller's."""
 
 import warnings
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from treefold._call.copies import InputCopies
@@ -27,9 +27,8 @@ Op = Callable[[Any, Any], Any]
 
 
 class Delivery:
-    def __init__(self, inputs: PackedInputs, initial: Any, source: Iterable[Any]) -> None:
-        """`source` is the items as the call was given them."""
-        self._inputs, self.initial, self._source = inputs, initial, source
+    def __init__(self, inputs: PackedInputs, initial: Any) -> None:
+        self._inputs, self.initial = inputs, initial
         self.frozen_op: Callable[[], Op] = lambda: inputs.op
         """Gives `op` as it was at the call."""
         self._initials_ownership: Ownership | None = None
@@ -96,7 +95,7 @@ class Delivery:
         for text in filter(None, dict.fromkeys(self._warnings)):
             warn(text)
         inputs = self._inputs
-        packaging = [self._source, inputs.items] if isinstance(self._source, Iterator) else []
+        packaging = [inputs.source, inputs.items] if isinstance(inputs.source, Iterator) else []
         if inputs.manifest.check_fn and holds_a_generator(inputs.pages.originals, packaging, inputs.scratch):
             warn(
                 "fn changed only copies of the random generators in the items, so yours will repeat their draws. "

@@ -88,6 +88,8 @@ class GlobalsAtSubmit:
             if (key := (owner, name)) in self._sent:
                 if not is_larger(value, LARGEST_UNNAMED_BYTES) or key in self._of_op():
                     self._digests[key] = self._digest(value)
+            elif _is_the_drivers(value):
+                self._copies[key] = left_out(owner, name, value, is_large=False)
             elif is_larger(value, LARGEST_UNNAMED_BYTES):
                 self._copies[key] = left_out(owner, name, value)
             else:
@@ -177,6 +179,12 @@ class _View(Mapping[str, Any]):
 
     def __len__(self) -> int:
         return len(self._names)
+
+
+def _is_the_drivers(value: Any) -> bool:
+    """A cluster, a job or a collection of them. None can travel, and each leads to thousands of objects."""
+    parts = value.values() if type(value) is dict else value if type(value) is list else [value]
+    return bool(parts) and all(str(type(each).__module__).startswith("treefold._driver.") for each in parts)
 
 
 def _may_change(value: Any) -> bool:

@@ -2,7 +2,7 @@
 
 import functools
 import pickle
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -41,6 +41,7 @@ class PackedInputs:
         fn: Callable[[Any], Any],
         op: Callable[[Any, Any], Any],
         items: Sequence[Any],
+        source: Iterable[Any],
         options: CallOptions,
         *,
         workers: int,
@@ -49,20 +50,21 @@ class PackedInputs:
         mapped_files: MappedFiles,
         late: LateGlobals,
     ) -> None:
+        """`source` is the items as the call was given them."""
+        self.source = source
         self.fn, self.op, self.items, self.on_error = fn, op, items, options["on_error"]
         self.scratch = [] if isinstance(options["scratch"], bool) else list(options["scratch"])
         self.mapped_files, self.imported, self.calls_builds = mapped_files, late.packages, CallsBuilds()
         self.common = shared_objects(items)
         """What many items hold. It travels once, with `fn`."""
         self.shipment = shipment = Shipment()
-        shipment.reach.locate = mapped_files.locate
+        shipment.reach.locate, shipment.watched = mapped_files.locate, source
 
         parts, named = [shipment.add(self._roots(options))], {*shipment.reach.modules}
         parts += late.send_ahead(shipment, memory)
         self.modules_of_earlier_calls = shipment.reach.modules - named
         self.pages = ItemPages(items, shipment, self.common, workers, memory, needs_copies)
         parts += self.pages.parts
-        self.part_count = len(parts)
 
         self.variables = inherited_variables() | capture_variables(shipment.reach.strings)
         self.secret_settings = take_secrets(settings := capture_settings())

@@ -67,6 +67,7 @@ class PackedJob:
             fn,
             op,
             sequence,
+            items,
             options,
             workers=workers,
             memory=memory,
@@ -75,7 +76,7 @@ class PackedJob:
             late=late,
         )
         self.answers = Answers(inputs, late)
-        self.delivery = Delivery(inputs, options["initial"], items)
+        self.delivery = Delivery(inputs, options["initial"])
         self.sections = SectionValues(inputs, self.delivery)
         self.evidence: Evidence = "none"
 

@@ -19,17 +19,20 @@ from treefold._errors import ImpureFunction, InputChanged, InputTooLarge, NotSer
 from treefold._libraries.data_frames import pandas_managers
 from treefold._libraries.torch import is_tensor
 from treefold._pack.arrays import ArrayLayout, SentMemory
+from treefold._pack.bundles import Bundles
 from treefold._pack.code import CodePart, InputPickler, Shipment, noted_by
-from treefold._pack.contents import Containers
+from treefold._pack.contents import Containers, is_opaque
 from treefold._pack.held_items import items_at, places_of_items
 from treefold._pack.left_behind import Culprit, culprits, refusal
 from treefold._pack.packet import Packet, Page, to_message
 from treefold._pack.pickling import Pickler, dump
+from treefold._pack.reach import Reach
 from treefold._pack.snapshot import Snapshot
 from treefold._python.collector import no_collections
 from treefold._python.references import have_other_references, other_references, other_references_to_attribute
 from treefold._sizes import format_size
 from treefold._values.arrays import Array
+from treefold._values.trees import TreeProver
 
 PAGE_BYTES = 1 << 20
 MOST_SURVEYED_ITEMS = 8192
@@ -50,6 +53,8 @@ _MANY_PAGES = 1024
 _SMALL_PAGE_BYTES = 64 << 10
 _ODD_PAGE_BYTES = 16 << 20
 _SAMPLES = 9
+_PROVED_AT_ONCE = 8192
+"""Other threads wait meanwhile."""
 _PLACE_BYTES = 88
 _ADDRESS_BITS = 64
 _MOST_PAGE_OBJECTS = 4096
@@ -121,7 +126,8 @@ class ItemPages:
         self._sent_before: dict[int, _Sent] = {}
         """By page, so that a page is the same each time it is made."""
         self._with_fn = {*map(id, (*shipment.reach.originals.values(), *common, *shipment.captured))}
-        self._recurring: set[int] | None = None
+        self._are_trees = self._prove_trees()
+        self._recurring: set[int] | None = set() if self._are_trees else None
         self._picklings = itertools.count(1)
         self.originals: dict[int, Any] = {}
         """The items' objects that compare by identity, by token."""
@@ -129,6 +135,17 @@ class ItemPages:
         self.page_items = self.largest_bytes = 0
         self.inline: range | bytes | None = None
         self._cut()
+        self._first_parts = shipment.part_count
+
+    def _prove_trees(self) -> bool:
+        """Whether the items are many, and only the list of them leads to any part that does not travel with `fn`."""
+        items, given = self._items, self._shipment.watched
+        if not isinstance(items, list | tuple) or len(items) <= _MOST_INLINE_ITEMS:
+            return False
+        references = 3 if type(given) is list else 2  # from `items`, a slice of them, and the list that they copy
+        prover = TreeProver(references=references, allows_views=True)
+        prover.left_out |= self._with_fn
+        return all(prover.proves(items[at : at + _PROVED_AT_ONCE]) for at in range(0, len(items), _PROVED_AT_ONCE))
 
     def _cut(self) -> None:
         """And again, if the items' code has brought globals that hold some of the items' objects."""
@@ -214,7 +231,8 @@ class ItemPages:
     def _message(self, page: _PickledPage, parts: int = 0) -> list[memoryview]:
         is_watched = self.page_items and self._may_overlap and page.is_callers.any()
         homes = page.columns("number", "home_offset", "home_bytes").tobytes() if is_watched else b""
-        return to_message(lambda beside: Page(Packet.of(*page.part, beside), parts, homes, page.renamed))
+        is_unshared = self._are_trees and max(parts, self._first_parts) <= self._shipment.parts_before_watched
+        return to_message(lambda beside: Page(Packet.of(*page.part, beside), parts, homes, page.renamed, is_unshared))
 
     def _pickle(self, start: int, stop: int) -> _PickledPage:
         return self._lay_out(self._sent, *self._dump(start, stop, self._sent))
@@ -237,9 +255,10 @@ class ItemPages:
         items, reach = self._items[start:stop], copy.copy(self._shipment.reach)
         reach.originals, reach.pending = before.originals, []  # All else that it learns goes into the job's reach.
         try:
-            pickler = dump(lambda: InputPickler(reach, self._primed), items)
+            pickler = self._pickler_with(items, reach)
             managers = pandas_managers(pickler.noted.values())
-            pickler.dump((noted_by(pickler), self._recurring_in(items)))
+            may_recur = pickler.arrays or any(map(is_opaque, pickler.kinds))
+            pickler.dump((noted_by(pickler), self._recurring_in(items) if may_recur else []))
         except Exception as error:
             raise self._refusal(items, start, error) from error
         sent = self._shipment.reach.originals
@@ -254,6 +273,14 @@ class ItemPages:
         renamed = {key: pickling | key for key in passing}
         self.originals |= {key: noted[key] for key in noted if key not in renamed}
         return *dumped, renamed
+
+    def _pickler_with(self, items: Sequence[Any], reach: Reach) -> InputPickler:
+        if self._are_trees and type(items[0]) is np.ndarray and self._with_fn.isdisjoint(map(id, items)):
+            pickler = InputPickler(reach, self._primed)
+            if bundle := Bundles(pickler.arrays).reference_to(items):
+                pickler.dump(bundle)
+                return pickler
+        return dump(lambda: InputPickler(reach, self._primed), items)
 
     def _recurring_in(self, items: Sequence[Any]) -> list[Any]:
         """Their arrays and libraries' objects that other items may hold too, in this page or any other."""

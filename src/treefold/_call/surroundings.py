@@ -1,29 +1,23 @@
 """Notices if drawing the items changes anything else that the job reads. No copy of an item could mend that."""
 
-import contextlib
 import decimal
-import mmap
-import os
 import pickle
 import sys
 import types
-import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from treefold._call.reading import NamesInUse
 from treefold._call.small_containers import SmallContainers
 from treefold._errors import InputChanged
 from treefold._pack.code import Shipment
-from treefold._pack.mapped_files import place_in_its_file, watch_writes
 from treefold._pack.packages import is_library_module
 from treefold._pack.reach import label
 from treefold._pack.settings import capture_settings, capture_variables
 from treefold._pack.variables import Variables, changes, leaves, take_marks
 from treefold._python.mentions import mentions, overwritten_in
 from treefold._python.objects import ATOMS, HEAP_TYPE
-from treefold._system.file_stamps import opened, times_at
 
 PICKLING_COST = 32
 """Pickling takes about so many times as long as hashing does."""
@@ -136,32 +130,6 @@ class Surroundings:
             for name, part in ((name.rpartition(".")[2], part) for name, part in parts)
             if name in assigned or f"{name}[" in assigned
         ]
-
-
-class MappedWhileDrawn:
-    """The files of the items' large read-only maps, which are not read. So their times must not change."""
-
-    def __init__(self) -> None:
-        self._seen = weakref.WeakSet[mmap.mmap]()
-        self._files: dict[tuple[bytes, int], tuple[str, Callable[[], bool]]] = {}
-
-    def note(self, whole: mmap.mmap) -> None:
-        if whole not in self._seen:
-            self._seen.add(whole)
-            # It may have no file, or no longer a name.
-            with contextlib.suppress(OSError, ValueError), opened(path := place_in_its_file(whole)[0]) as descriptor:
-                if (file := (path, os.fstat(descriptor).st_ino)) not in self._files:
-                    is_written = watch_writes(descriptor, whole)
-                    self._files[file] = times_at(path), is_written
-
-    def check(self) -> None:
-        for (path, inode), (times, is_written) in self._files.items():
-            with contextlib.suppress(FileNotFoundError):  # A file that has been replaced is still mapped as it was.
-                if os.stat(path).st_ino == inode and (times_at(path) != times or is_written()):
-                    raise InputChanged(
-                        f"{os.fsdecode(path)} changed while the items were drawn, and an earlier item is a memory map "
-                        "of it. Yield a copy, as in `np.array(gather)`, or write each item to a file of its own."
-                    )
 
 
 def _is_the_users(code: Any) -> bool:

@@ -1,5 +1,6 @@
 """The frames of pandas and polars."""
 
+import sys
 from collections.abc import Collection
 from typing import Any
 
@@ -39,6 +40,22 @@ def pandas_managers(objects: Collection[Any]) -> list[Any]:
 
 def is_a_pandas_table(kind: type) -> bool:
     return any((each.__module__, each.__name__) == ("pandas.core.generic", "NDFrame") for each in kind.__mro__)
+
+
+def is_a_plain_table(value: Any) -> bool:
+    """Whether it is a frame or a series of pandas' own, and all its cells and labels are numbers, times or text."""
+    pandas = sys.modules.get("pandas")
+    if type(value) not in (getattr(pandas, "DataFrame", None), getattr(pandas, "Series", None)) or value.attrs:
+        return False
+    has_other_fields = any(not name.startswith("_") for name in vars(value))
+    names = [*(axis.name for axis in value.axes), value.name if value.ndim == 1 else None]
+    labels = (axis for axis in value.axes if axis.inferred_type != "string")
+    dtypes = (each.dtype for each in (*value._mgr.blocks, *labels))
+    return not has_other_fields and {str, int, type(None)}.issuperset(map(type, names)) and all(map(_is_plain, dtypes))
+
+
+def _is_plain(dtype: Any) -> bool:
+    return dtype.kind in "biufcmM" if isinstance(dtype, np.dtype) else type(dtype).__name__ == "StringDtype"
 
 
 def columns_of_objects(table: Any) -> list[Any]:

@@ -35,6 +35,7 @@ PyObject *is_normal(PyObject *, PyObject *);
 PyObject *normalize(PyObject *, PyObject *);
 PyObject *describe(PyObject *, PyObject *);
 PyObject *join_pieces(PyObject *, PyObject *);
+PyObject *is_a_tree(PyObject *, PyObject *);
 PyObject *plan_packing(PyObject *, PyObject *);
 PyObject *pack(PyObject *, PyObject *);
 PyObject *unpack(PyObject *, PyObject *);

@@ -24,3 +24,7 @@ def normalize(out, source, /):
     with np.errstate(invalid="ignore"):  # A signalling NaN is made quiet.
         np.add(source, source.dtype.type(0), out=out)
     return source.dtype.kind in "fc" and bool(np.isnan(out).any())
+
+
+def is_a_tree(*arguments):
+    return False  # The caller then looks at each part.

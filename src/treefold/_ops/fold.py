@@ -94,6 +94,7 @@ class Folder:
         self._callers_errors = errors_that_raise()
         self._initial, self._check_op = initial, check_op
         self._pair_stop = _TRIED_PAIR_STOP if initial is NO_INITIAL else 2
+        self._joins_lists = op is operator.add and (initial is NO_INITIAL or type(initial) is list)
         self._promote = None
         self._never_promoted = frozenset[type]() if isinstance(op, np.ufunc) else PYTHON_NUMBERS
         self._checks_types = check_op and (self.plan.is_a_sum or isinstance(op, np.ufunc))
@@ -252,6 +253,13 @@ class Folder:
 
     def merge_last_two(self, stack: list[Any], bounds: tuple[int, int, int]) -> None:
         """`bounds` are the left operand's start, the right one's start, and its stop."""
+        if (
+            self._joins_lists
+            and type(stack[-2]) is type(stack[-1]) is list
+            and not (self.first_values or self._searched)
+        ):
+            stack[-2].extend(stack.pop())  # No check applies, and asking each takes ten times as long as this.
+            return
         if self._check_op and (self.first_values or bounds[2] <= trial_stop(bounds[0]) or not bounds[0]):
             self._try_op_if_due(stack, bounds, None)
         self._merge(stack, bounds, self.plan.on_owned)

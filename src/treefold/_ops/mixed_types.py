@@ -1,6 +1,6 @@
 """A loop adds in a wide type from the first wide value on. A tree has by then added later narrow ones to each other."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -53,11 +53,11 @@ def refuse_mixed_types(left: Any, right: Any, bounds: tuple[int, int, int], *, l
                 )
 
 
-def may_mix_types(numbers: list[Any]) -> bool:
+def may_mix_types(numbers: Sequence[Any]) -> bool:
     """For numbers, or tuples of them."""
-    columns = zip(*numbers, strict=False) if {*map(type, numbers)} == {tuple} else [numbers]
-    kinds = ({*map(type, column)} for column in columns)
-    return any(len(each) > 1 and not each <= BUILTIN_ATOMS for each in kinds)
+    if (kinds := {*map(type, numbers)}) == {tuple}:
+        return any(map(may_mix_types, zip(*numbers, strict=False)))
+    return len(kinds) > 1 and not kinds <= BUILTIN_ATOMS
 
 
 def _unlike_leaves(left: Any, right: Any, leafwise: bool) -> Iterator[tuple[Any, Any]]:

@@ -74,7 +74,9 @@ class InputPickler(Pickler):
 
     def __init__(self, reach: Reach, primed: Sequence[Any] | Pickler = (), shipment: "Shipment | None" = None) -> None:
         super().__init__(primed)
-        self._shipment, self._caches_begun, self._looked_at = shipment, set[int](), set[type]()
+        self._shipment, self._caches_begun = shipment, set[int]()
+        self.kinds: set[type] = set()
+        """Those that it has met, but for plain arrays and what pickle writes by itself."""
         self._ordinary: dict[type, bool] = {}
         """Types whose instances need nothing of ours, and whether they compare by identity."""
         self._forms: dict[object, object] = {}
@@ -109,12 +111,12 @@ class InputPickler(Pickler):
         if id(obj) in self.reach.originals:
             return receive, ("original", id(obj))
         if (by_identity := self._ordinary.get(kind)) is None:
+            if kind not in self.kinds:
+                self._note_kind(kind)
             if kind is OpenFile or kind is OpenLibrary:
                 return receive, ("reopened", kind, *obj)
             if not self._shipment and (reopen := reopener_for(kind)):
                 return reopen(obj)
-            if kind not in self._looked_at:
-                self._note_hooks(kind)
             if needs_a_token(obj) and (libraries.reducer_for(kind) or reducer_of_subclass(kind) or kind is SENTINEL):
                 self.noted[id(obj)] = obj
             if self._shipment and (reduction := self._reduce_gpu_view(obj, self._shipment.gpu_memory)) is not None:
@@ -146,8 +148,8 @@ class InputPickler(Pickler):
             token_of = DeferredCall(receive, "__getattribute__", "token_of")
             self.reach.pending.append((None, "", DeferredCall(refuse_to_trace, function, stale, refuse, token_of)))
 
-    def _note_hooks(self, kind: type) -> None:
-        self._looked_at.add(kind)
+    def _note_kind(self, kind: type) -> None:
+        self.kinds.add(kind)
         if kind.__flags__ & HEAP_TYPE and not issubclass(kind, type | enum.Enum) and has_hooks(kind):
             self.has_met_hooks = True
             if is_user_module(kind.__module__) and is_importable(kind):  # Its `__reduce__` may not name it.
@@ -337,6 +339,9 @@ class Shipment:
         self.is_stamp, self.table_bytes = is_stamp, 0
         self.captured: list[Any] = []
         """What a worker finds in the root of that name, if there is one."""
+        self.watched: object = None
+        self.part_count = self.parts_before_watched = 0
+        """How many parts there are, and how many came before the first that holds the `watched` list or tuple."""
         self._region_count = 0
         self._kept: list[int] = []
         self._stamps: dict[int, tuple[str, Reach]] = {}
@@ -371,6 +376,9 @@ class Shipment:
         self.reach = pickler.reach
         self.reach.originals |= pickler.noted
         self.captured += captured
+        if self.parts_before_watched == self.part_count and not pickler.tables.has_met(self.watched):
+            self.parts_before_watched += 1
+        self.part_count += 1
         self.table_bytes += pickler.tables.nbytes
         frames, arrays = pickler.frames, pickler.arrays
         del pickler, settings, first  # The layout asks what else holds each array.

@@ -161,6 +161,12 @@ def _users_parts(kind: Any, group: list[Any]) -> Iterable[Iterable[Any]]:
     return _flatten(map(columns_of_objects, group)) if is_a_pandas_table(kind) else ()
 
 
+def is_opaque(kind: Any) -> bool:
+    """Whether `Containers` lists its objects apart."""
+    is_open = issubclass(kind, tuple | dict) or kind in (*_UNKEYED, types.SimpleNamespace) or is_a_generator(kind)
+    return not (is_open or kind in ATOMS or issubclass(kind, (*CONSTANTS, frozenset)) or is_plain_user_class(kind))
+
+
 class Containers(list[Any]):
     """Those inside items, in an order that is the same for a copy. A plain object counts as its `__dict__`.
 
@@ -206,7 +212,7 @@ class Containers(list[Any]):
             new = self._add(group)
             return _flatten(new) if kind in _ORDERED else ()
         if not (kind is types.SimpleNamespace or is_plain_user_class(kind)):
-            self.opaque += () if issubclass(kind, (*CONSTANTS, frozenset)) else group
+            self.opaque += group if is_opaque(kind) else ()
             return _flatten(_users_parts(kind, _unseen(group, self._opened)))
         if (lazy := cached_properties(kind)) and not _has_slots(kind):
             self.properties |= dict.fromkeys(map(id, map(vars, group)), lazy)

@@ -275,6 +275,8 @@ class ResultPickler(Pickler):
     def reducer_override(self, obj: Any) -> Any:
         if self._reduce_first and (reduction := self._reduce_first(obj)):
             return reduction
+        if type(obj) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # These are common, so they come first.
+            return self.reduce_array(obj)
         if self._originals.ownership and has_users_finalizer(type(obj)):  # It lives on where it goes.
             never_finalize(obj)
         originals, ownership = self._originals, self._originals.ownership

@@ -51,6 +51,8 @@ class Page(NamedTuple):
     """The arrays whose changes a worker reports: three `int64` each, for the region, the offset and the length."""
     renamed: dict[int, int]
     """The tokens of the objects that existed only while it was pickled, by the ids that they had."""
+    is_unshared: bool
+    """Whether nothing in those parts or in any other item holds a part of these items, so `fn` may change them."""
 
 
 def payload_for(data: Any, beside: list[Buffer]) -> Payload:

@@ -1,5 +1,6 @@
 """What a value holds now: a digest to compare later, and enough to rebuild it in this process."""
 
+import contextlib
 import functools
 import pathlib
 import types
@@ -14,7 +15,15 @@ from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import module_space
 from treefold._pack.packages import is_library_module
-from treefold._pack.pickling import NAN, NEXT_BUFFER, Loader, Pickler, copy_of_globals, is_library_function
+from treefold._pack.pickling import (
+    NAN,
+    NEXT_BUFFER,
+    Loader,
+    Pickler,
+    copy_of_globals,
+    has_special_instances,
+    is_library_function,
+)
 from treefold._python.collector import no_collections
 from treefold._python.objects import CONSTANTS
 from treefold._values.arrays import Array
@@ -62,6 +71,8 @@ class Snapshot(Pickler):
         """
         super().__init__(primed)
         self._primed, self._is_a_mark = primed, is_a_mark
+        self._ordinary: set[type] = set()
+        """Those whose objects need nothing of ours."""
         if leave_out:
             self.persistent_id = leave_out
         self._namespaces: dict[int, dict[str, Any]] | None = {} if with_globals else None
@@ -108,6 +119,9 @@ class Snapshot(Pickler):
             return _same, (unread(obj),)
         if self._is_a_mark and (mark := gpu_mark(obj)):
             return _same, (mark,)
+        if kind in self._ordinary:
+            with contextlib.suppress(Exception):
+                return obj.__reduce_ex__(5)
         if self._is_a_mark and issubclass(kind, np.ma.MaskedArray):
             _ = obj.fill_value
         if kind is _Itself:
@@ -127,6 +141,13 @@ class Snapshot(Pickler):
             except Exception:
                 pass
         return self._itself(obj)
+
+    def reduce_object(self, obj: Any) -> Any:
+        kind: Any = type(obj)
+        has_own_way = kind.__reduce__ is not object.__reduce__ or kind.__reduce_ex__ is not object.__reduce_ex__
+        if not (has_own_way or callable(obj) or has_special_instances(kind) or kind in self.dispatch_table):
+            self._ordinary.add(kind)
+        return super().reduce_object(obj)
 
     def for_another_process(self, obj: Any, reduction: Any) -> Any:
         return reduction

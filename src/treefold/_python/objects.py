@@ -33,6 +33,7 @@ TEXTS = frozenset({str, bytes})
 CONSTANTS = (type, enum.Enum, np.dtype, pathlib.PurePath, types.FunctionType, types.ModuleType, np.ufunc)
 """Their instances are never copied."""
 
+CODE = (type, types.FunctionType, types.ModuleType)
 _TRANSPARENT = {object, dict, list, tuple, set, frozenset, bytearray, types.SimpleNamespace, collections.deque}
 _TRANSPARENT |= {collections.defaultdict, collections.OrderedDict}
 SENTINEL: Any = getattr(builtins, "sentinel", None)
@@ -67,11 +68,11 @@ def is_immutable(value: Any) -> bool:
 def shows_all_its_state(value: Any) -> bool:
     """False for extension types, which may point to memory that the garbage collector does not see."""
     kind: Any = type(value)
-    return _is_transparent(kind)
+    return is_transparent(kind)
 
 
 @functools.lru_cache(maxsize=256)
-def _is_transparent(kind: type) -> bool:
+def is_transparent(kind: type) -> bool:
     return all(
         base in _TRANSPARENT or not isinstance(vars(base).get("__new__"), types.BuiltinFunctionType)
         for base in kind.__mro__

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 _ONE_HOLDER = 2
 """What `getrefcount(container[key])` gives when only the container holds the value."""
+count_weak_references = getweakrefcount
 
 
 def other_references(container: Any, key: Any) -> int:

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import os
 import re
 import stat
@@ -71,10 +72,14 @@ def mounts_beneath(folder: str) -> list[str]:
     )
 
 
-def _mounts() -> Iterator[tuple[list[str], list[str]]]:
-    for line in _MOUNTS.read_text(errors="replace").splitlines():
-        mount, _, source = line.partition(" - ")
-        yield mount.split(), source.split()
+def _mounts() -> list[tuple[list[str], list[str]]]:
+    return _parse_mounts(_MOUNTS.read_text(errors="replace"))
+
+
+@functools.lru_cache(maxsize=1)
+def _parse_mounts(table: str) -> list[tuple[list[str], list[str]]]:
+    halves = (line.partition(" - ") for line in table.splitlines())
+    return [(mount.split(), source.split()) for mount, _, source in halves]
 
 
 def place_of(status: os.stat_result) -> str:

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._libraries.data_frames import is_a_plain_table
 from treefold._libraries.torch import is_tensor, is_torchs, memory_of_tensor, plain_copy, tensor_over
 from treefold._python.containers import attributes
 from treefold._python.objects import (
@@ -39,6 +40,7 @@ from treefold._values.copying import Memo, TreeMemo, deep_copy
 from treefold._values.elementwise import elementwise
 from treefold._values.sameness import are_same
 from treefold._values.sharing import ANY_WIDTH, Sharing
+from treefold._values.trees import TreeProver
 from treefold._values.views import Views
 from treefold._values.window import Window
 
@@ -93,6 +95,7 @@ class Ownership:
         self._keeps_keys, self._copies_closures = keeps_keys, copies_closures
         self._memo = TreeMemo if op is add or type(op) is elementwise else Memo
         self._keeps_views = _may_write_through_views(op)
+        self._is_a_tree = TreeProver().proves
         self.sharings = 0
         """It rises whenever a value that holds something in two places is made private, or arrives."""
         self.leaves_have_sharing = False
@@ -116,8 +119,11 @@ class Ownership:
         The contents of collections with more than `widest` entries are taken to be private.
         """
         kind = type(container[key])
-        if self.check_keys and kind is not np.ndarray and kind is not Window and not depth and widest == ANY_WIDTH:
-            self.check_keys(container, key)
+        if not depth and kind is not np.ndarray and kind is not Window:
+            if is_private(container, key) and self._is_a_tree(container[key], widest):
+                return
+            if self.check_keys and widest == ANY_WIDTH:
+                self.check_keys(container, key)
         alone = is_private(container, key)
         if kind is np.ndarray and not container[key].dtype.hasobject:
             if not (alone and owns_its_memory(container[key], self.mappings)):
@@ -150,6 +156,8 @@ class Ownership:
         memo, copied = self._memo_for(value) if memo is None else memo, []
         if id(value) in memo:
             return memo[id(value)]
+        if is_a_plain_table(value):  # The search for objects with an identity takes longer than the copy.
+            return deep_copy(value, memo)
         kept: dict[int, Any] = {}
         if not memo.parts:
             self._survey(memo.whole or [value], memo)

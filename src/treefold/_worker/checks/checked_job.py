@@ -32,7 +32,8 @@ class CheckedJob:
         is_listed = any(each is os.environ for each in job.roots["scratch"])
         self._variables = LeftVariables(is_checked=job.manifest.check_fn and not is_listed)
         if job.manifest.check_fn:
-            job.folder.fn = self._variables.watching(generators.watching(job.folder.fn))
+            written = () if is_listed else reads.replaced
+            job.folder.fn = generators.watching(job.folder.fn, written, self._variables.refuse_writes)
 
     def may_run(self, span: Span | None) -> bool:
         """An item is never mapped twice on one copy of the state."""

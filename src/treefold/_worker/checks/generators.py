@@ -6,7 +6,7 @@ import functools
 import pickle
 import random
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from typing import Any
 
 import numpy as np
@@ -88,6 +88,7 @@ compiled: dict[str, NumbasGenerators] = {}
 moving_fills: set[str] = set()
 """The caches whose filling has moved a seeded generator in this task."""
 _counting = threading.local()
+_item_id = 0
 
 
 def install() -> None:
@@ -101,18 +102,30 @@ def add(generators: Mapping[str, GlobalGenerator]) -> None:
         _generators[f"`{name}`"] = _Generator(each)
 
 
-def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
-    """An item's seed does not serve the next."""
+def watching(fn: Callable[[Any], Any], findings: Sized, judge: Callable[[], None]) -> Callable[[Any], Any]:
+    """An item's seed does not serve the next. It calls `judge` after an item that leaves another check's `findings`.
+
+    A second wrapper for that would cost as much as the fold of a number does.
+    """
 
     def watched(item: Any) -> Any:
-        while _seeded:
-            _seeded.pop().begin_item()
-        for each in compiled.values():
-            each.begin_item()
-        _counting.item = id(item)
-        return fn(item)
+        global _item_id
+        if _seeded or compiled:
+            _begin_item()
+        _item_id = id(item)
+        value = fn(item)
+        if findings:
+            judge()
+        return value
 
     return watched
+
+
+def _begin_item() -> None:
+    while _seeded:
+        _seeded.pop().begin_item()
+    for each in compiled.values():
+        each.begin_item()
 
 
 def is_counting() -> bool:
@@ -122,7 +135,8 @@ def is_counting() -> bool:
 
 def begin_task(*, are_distinct: bool = False) -> None:
     """`are_distinct` says that no two of the job's items are equal."""
-    _counting.is_on, _counting.item, _counting.are_distinct = True, None, are_distinct
+    global _item_id
+    _counting.is_on, _item_id, _counting.are_distinct = True, 0, are_distinct
     _counting.is_in_a_sole_entry = False
     moving_fills.clear()
     _seeded.clear()
@@ -185,7 +199,7 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[None]:
     An entry for the item itself may use the item's seed. Seeds do serve across an entry that no other item can ask
     for, and one that a cache with no arguments has seeded.
     """
-    is_the_items = is_counting() and _counting.item in map(id, arguments)
+    is_the_items = is_counting() and _item_id in map(id, arguments)
     if not is_counting() or (is_the_items and _counting.are_distinct) or (_counting.is_in_a_sole_entry and _seeded):
         yield
         return
@@ -199,7 +213,7 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[None]:
     was_in_a_sole_entry = _counting.is_in_a_sole_entry
     try:
         with contextlib.ExitStack() as stack:
-            is_watched = _counting.item is not None  # If not, nothing would refuse the draws that `apart` alters.
+            is_watched = _item_id != 0  # If not, nothing would refuse the draws that `apart` alters.
             for own in compiled.values() if is_watched and not (is_the_items or _counting.is_in_a_sole_entry) else ():
                 stack.enter_context(own.apart(lambda: moving_fills.add(cache)))
             _counting.is_in_a_sole_entry = not arguments

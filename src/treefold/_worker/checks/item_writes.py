@@ -14,6 +14,7 @@ from treefold._pack.variables import Mark, take_marks
 from treefold._python.contexts import around_users_code
 from treefold._system.libc import same_bytes
 from treefold._values.arrays import Array
+from treefold._values.sameness import are_same
 from treefold._worker.checks.task import CheckedTask
 from treefold._worker.loading.items import LoadedPage
 from treefold._worker.loading.loaded import LoadedJob, arrays_at
@@ -25,7 +26,7 @@ class ItemWrites:
         self.turn_to(None)
 
     def turn_to(self, page: LoadedPage | None) -> None:
-        is_checked = self._job.manifest.check_fn
+        self._page, is_checked = page, self._job.manifest.check_fn
         self._recurring = _own_to_watch(page.recurring, page.regions) if page else {}
         self._writes = _PageWrites(page.sent, page.regions) if page and page.sent.homes and is_checked else None
         self.files = arrays_at(page.sent.packet.files, page.regions) if page else []
@@ -37,16 +38,28 @@ class ItemWrites:
 
     @around_users_code
     def checking(self, task: CheckedTask, *, ends_the_page: bool) -> Iterator[None]:
-        job, watched = self._job, self._recurring
-        self._recurring = {} if ends_the_page else watched
+        job, page, watched, parts = self._job, self._page, self._recurring, self._job.part_count
+        if ends_the_page:
+            self._page, self._recurring = None, {}
         items = task.items if job.manifest.check_fn and isinstance(task.items, list | tuple) else ()
-        containers = Containers(items, job.own_ids())
-        contents, shared = Contents(containers), _SharedParts(containers, watched)
-        yield
-        if changed := contents.changes() + shared.changes():
+        if page and page.sent.is_unshared and parts <= max(page.sent.parts, len(job.manifest.parts)):
+            yield
+            changed = self._changes_since_loading(page, task) if items and job.part_count > parts else []
+        else:
+            containers = Containers(items, job.own_ids())
+            contents, shared = Contents(containers), _SharedParts(containers, watched)
+            yield
+            changed = contents.changes() + shared.changes()
+        if changed:
             job.ask("changed", task.span, changed)
         if task.page and self._writes and (places := self._writes.new(task.page)):
             job.ask("wrote", task.span[0] // job.manifest.page_items, places)
+
+    def _changes_since_loading(self, page: LoadedPage, task: CheckedTask) -> list[int]:
+        """For items that were not watched. A global that `fn` has fetched meanwhile may be the list of them."""
+        start = task.span[0] % self._job.manifest.page_items
+        sent = page.load_again()[start : start + len(task.items)]
+        return [] if are_same(sent, task.items) else [*range(len(Containers(sent, self._job.own_ids())))]
 
 
 class _PageWrites:

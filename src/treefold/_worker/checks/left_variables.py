@@ -1,13 +1,12 @@
 """`os.environ` is captured state: an item that leaves it changed is refused, unless `scratch=` lists it."""
 
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Iterator
 
 from treefold._errors import ImpureFunction
 from treefold._pack.settings import swap_variables
 from treefold._pack.variables import quoted
 from treefold._python.contexts import around_users_code
-from treefold._worker.loading.environ import reads, undo_writes, value_of
+from treefold._worker.loading.environ import undo_writes, value_of
 
 
 class LeftVariables:
@@ -17,17 +16,9 @@ class LeftVariables:
         self._is_checked = is_checked
         self._left: dict[str, str | None] = {}
 
-    def watching(self, fn: Callable[[Any], Any]) -> Callable[[Any], Any]:
-        """The next item might undo the change, so a look after each task would not do."""
-        replaced = reads.replaced
-
-        def watched(item: Any) -> Any:
-            value = fn(item)
-            if replaced:
-                _refuse(undo_writes())
-            return value
-
-        return watched if self._is_checked else fn
+    def refuse_writes(self) -> None:
+        """After an item. The next might undo the change, so a look after each task would not do."""
+        _refuse(undo_writes())
 
     @around_users_code
     def in_force(self) -> Iterator[None]:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator
+from typing import Any
 
 from treefold._core.form import Checking
 from treefold._errors import ImpureFunction
@@ -21,6 +22,8 @@ _REMEDIES = {
     Write.DRAW: "Seed from the item, as in `rng = np.random.default_rng([seed, item])` or `np.random.seed(item)`.",
     Write.SPARSE: "scipy sorts a sparse matrix for some reads, so call its `sum_duplicates()` before the job.",
 }
+
+_WALK_S_AN_ENTRY = 2e-6
 
 
 class Purity:
@@ -53,13 +56,18 @@ class Purity:
         return times
 
     def _writes(self, task: CheckedTask) -> list[tuple[str, Write]]:
-        if task.is_a_merge and self._job.folder.plan.listed and PlainData(task.values[task.span]).is_plain:
+        if task.is_a_merge and self._job.folder.plan.listed and self._is_plain(task.values[task.span]):
             return []  # No code of the user's has run.
         draws = generators.unseeded_draws() if self._job.manifest.check_fn and not task.is_a_merge else []
         began = time.perf_counter()
         writes = [*self._watch.look().items(), *((name, Write.DRAW) for name in draws)]
         self._check_s += time.perf_counter() - began
         return writes
+
+    def _is_plain(self, value: Any) -> bool:
+        """False if finding out would take longer than the look that it saves."""
+        is_long = type(value) in (list, tuple, dict) and len(value) * _WALK_S_AN_ENTRY > self._watch.look_s
+        return not is_long and PlainData(value).is_plain
 
 
 def _can_be_listed(name: str, how: Write) -> bool:

@@ -1,5 +1,6 @@
 """Gives tasks their items, from the page that a worker has loaded last."""
 
+import functools
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -16,6 +17,7 @@ class LoadedPage(NamedTuple):
     regions: list[memoryview]
     recurring: list[Any]
     """The arrays and libraries' objects that other items may hold too."""
+    load_again: Callable[[], Sequence[Any]]
 
 
 class Items:
@@ -56,8 +58,9 @@ class Items:
         job = self._job
         job.load_later_parts(page.parts)
         job.local, cells = {}, len(job.cells)
-        loader, regions = job.loader_of(page.packet, beside.__getitem__, beside.__getitem__, job.primed)
+        new_loader = functools.partial(job.loader_of, page.packet, beside.__getitem__, beside.__getitem__, job.primed)
+        loader, regions = new_loader()
         self._items, (originals, recurring) = loader.load(), loader.load()
         del job.cells[cells:]
         self._originals = {page.renamed.get(key, key): each for key, each in originals.items()}
-        self._turn_to(LoadedPage(page, self._items, regions, recurring))
+        self._turn_to(LoadedPage(page, self._items, regions, recurring, lambda: new_loader()[0].load()))
