@@ -46,6 +46,12 @@ def test_a_patch_that_fn_is_done_with_is_not_copied(fn, copies):
     assert not copies
 
 
+def test_nor_is_it_in_a_worker_whose_checks_wrap_fn():
+    with treefold.Cluster.local(1, 1) as cluster:
+        image = cluster.map_reduce(named, treefold.add, range(1, 5), setup=lambda: setattr(window, "normalize", None))
+    assert image.min() == 10
+
+
 class Lease:
     def __init__(self, i):
         self.array = np.full(SIZE, float(i))

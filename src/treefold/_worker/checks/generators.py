@@ -13,6 +13,7 @@ import numpy as np
 
 from treefold._libraries.numba_generators import NumbasGenerators
 from treefold._libraries.row import GlobalGenerator
+from treefold._python.last_use import FOLDS
 
 GLOBAL = "the global generator of "
 _MERSENNE_TWISTER_BYTES = 625 * 4
@@ -118,6 +119,7 @@ def watching(fn: Callable[[Any], Any], findings: Sized, judge: Callable[[], None
             judge()
         return value
 
+    FOLDS.add(watched.__code__)
     return watched
 
 
