@@ -22,7 +22,7 @@ def holds_users_code(module: types.ModuleType | None) -> bool:
     if module is None or module.__name__ == "__main__":
         return True
     is_standard = module.__name__.partition(".")[0] in sys.stdlib_module_names
-    return not is_standard and _is_users_source(str(vars(module).get("__file__")))
+    return not is_standard and _is_users_source(str(getattr(module, "__file__", None)))
 
 
 def is_of_a_package(kind: type) -> bool:
