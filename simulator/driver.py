@@ -2,7 +2,7 @@
 
 import msgspec
 
-from treefold._core.messages import DriverId, Goodbye, JobId, Ping, Status
+from treefold._core.messages import Beat, DriverId, Goodbye, JobId, Ping, Status
 from treefold._core.timings import DIAL_S, PING_S, REDIAL_S
 
 from .clock import Steps, Thread
@@ -11,7 +11,7 @@ from .driver_state import DriverState, Link
 from .network import POLL_S, Control, Machine
 from .run import Run
 
-_DECODER = msgspec.msgpack.Decoder(Status)
+_DECODER = msgspec.msgpack.Decoder(Status | Beat)
 
 
 class Driver(DriverState):
@@ -69,10 +69,12 @@ class Driver(DriverState):
         return False
 
     def _adopt(self, link: Link) -> None:
-        def heard(status: Status) -> None:
+        def heard(status: Status | Beat) -> None:
             link.heard_at, link.silent = self.clock.now, False
             self.world.contacts.heard(link.node.id, status)
-            if run := self.runs.get(status.job):
+            if (run := self.runs.get(status.job)) and isinstance(status, Beat):
+                run.coordinator.heard_beat(link.node.id, status, self.clock.now)
+            elif run:
                 run.heard(link.node.id, status)
 
         def closed(control: Control, _: bool) -> None:

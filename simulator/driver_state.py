@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Any
 
+from treefold._core.job.crews import Crews
 from treefold._core.messages import DriverId, JobId, Message, NodeId
 
 from .clock import Signal
@@ -36,4 +37,5 @@ class DriverState(Host):
         self.world, self.id = world, driver
         self.links: dict[NodeId, Link] = {}
         self.runs: dict[JobId, Any] = {}
+        self.crews = Crews(least_spared=1) if world.scenario.acts_large else Crews()
         self.link_rate: float | None = None

@@ -5,7 +5,7 @@ from collections import Counter
 import msgspec
 
 from treefold._core.blocks import BlockKey
-from treefold._core.messages import DriverId, NodeId, ToNode
+from treefold._core.messages import Beat, DriverId, NodeId, ToNode
 from treefold._core.node import commands as do
 from treefold._core.node.commands import Task
 from treefold._core.node.ledger import DAEMON_BYTES
@@ -92,6 +92,9 @@ class Node(NodeState):
                     status.joined_round = job_here.joined_round
                 if control := self.clients.get(driver):
                     control.send(status)
+            case do.SendBeat(driver, job, clock):
+                if control := self.clients.get(driver):
+                    control.send(Beat(job, clock))
             case do.StartTask(task, None):
                 self._add(task)
             case do.StartTask(task, worker):

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Container, Hashable, Mapping
 
 from treefold._core import ranges
-from treefold._core.messages import JobId, NodeId, Orders, Status
+from treefold._core.messages import Beat, JobId, NodeId, Orders, Status
 from treefold._core.node.commands import Task
 
 from .clock import Clock
@@ -40,14 +40,15 @@ class Contacts:
         self.given[node, orders.job] = ranges.union(self.given[node, orders.job], orders.wanted)
         self.round_merges[node, orders.job].update(orders.round.merges if orders.round else ())
 
-    def heard(self, node: NodeId, status: Status) -> None:
+    def heard(self, node: NodeId, status: Status | Beat) -> None:
         pair = (node, status.job)
         if self._is_in_a_lapse(pair):
             self._lapsed_at[pair] = self._clock.now
         if self._is_slow(pair):
             self._slow_at[pair] = self._clock.now
         self._heard_at[pair] = self._clock.now
-        self._unanswered[pair] = [(serial, at) for serial, at in self._unanswered[pair] if serial > status.serial]
+        if isinstance(status, Status):
+            self._unanswered[pair] = [(serial, at) for serial, at in self._unanswered[pair] if serial > status.serial]
 
     def answers(self, node: NodeId, job: JobId) -> bool:
         is_heard = (node, job) in self._heard_at and not self._is_in_a_lapse((node, job))

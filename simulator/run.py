@@ -6,6 +6,7 @@ from dataclasses import replace
 from treefold._core import ranges
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes, chunk_size
 from treefold._core.job.coordinator import ASSUMED_LINK_RATE, TICK_S, Fail, Reraise, Send, StartAgain
+from treefold._core.job.crews import Candidate
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import CollectRoot
 from treefold._core.job.remote_merge import CollectMerge
@@ -14,7 +15,7 @@ from treefold._core.job.waves import StreamUse
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Status
 from treefold._core.node.ledger import fit_chunks
 from treefold._core.stand_ins import Makers
-from treefold._core.timings import BLOCKED_S, DIAL_S, DRIVER_PATIENCE_S, PATIENCE_S, beat_s
+from treefold._core.timings import BLOCKED_S, DIAL_S, DRIVER_PATIENCE_S, PATIENCE_S, beat_s, status_s
 from treefold._core.tree import Span, children
 from treefold._driver.run import DECIDE_S_PER_NODE
 
@@ -48,6 +49,9 @@ class Run:
         admit.user, admit.caller, admit.python = spec.user, driver.id, spec.python
         admit.streamed = spec.streamed
         admit.cluster_nodes, admit.priority = len(driver.links), spec.priority
+        admit.status_s = status_s(len(driver.links))
+        if driver.world.scenario.acts_large:
+            admit.sampled_tasks, admit.status_s = 1, 4 * admit.beat_s
         admit.chunk_bytes = chunk_size(sum(spec.buffer_sizes), len(driver.links), driver.link_rate or ASSUMED_LINK_RATE)
         fit_chunks(admit, [node.memory for node in driver.world.scenario.nodes])
         now, self.sections = self._clock.now, driver.world.sections.get(job)
@@ -74,12 +78,25 @@ class Run:
         driver.runs[job] = self
         if self.sections:
             self.sections.begin(self.coordinator, driver, self._end_if_complete)
+        self._crew = [] if self.sections else driver.crews.choose(admit, self._candidates(), now)
         for link in driver.links.values():
             self.connected(link)
         self._decide_in(0)
         self._name_blocks()
 
+    def _candidates(self) -> list[Candidate]:
+        nodes = (link.node for link in self._driver.links.values() if link.control and not link.silent)
+        return [Candidate(node.id, node.machine.address, "", node.spec.workers, node.spec.gpus) for node in nodes]
+
+    def _call_in_the_others(self) -> None:
+        self._crew = []
+        for node, link in self._driver.links.items():
+            if node not in self.coordinator.members:
+                self.connected(link)
+
     def connected(self, link: Link) -> None:
+        if self._crew and link.node.id not in self._crew:
+            return
         node, silent = link.node, link.silent or not link.control
         facts = (node.id, node.machine.address, node.spec.workers, node.spec.memory)
         rack = node.machine.uplink.address if self._world.scenario.tells_racks else ""
@@ -93,6 +110,7 @@ class Run:
 
     def heard(self, node: NodeId, status: Status) -> None:
         self.coordinator.heard(node, status, self._clock.now)
+        self._driver.crews.heard(node, self.coordinator.admit, status, self._clock.now)
         if status.may_map:
             self._world.reached("map")
         self._decide_soon()
@@ -105,6 +123,7 @@ class Run:
             self.coordinator.end(self._clock.now)
             self._scope.cancel()
             self._merges.cancel()
+            driver.crews.release(self.id)
             driver.link_rate = self.coordinator.link_rate
             for node in self.coordinator.members:
                 if link := driver.links.get(node):
@@ -152,7 +171,11 @@ class Run:
         if self.sections:
             self.sections.add_to(self.coordinator.goals)
         self.coordinator.reduction.collected(*self._progress, self._clock.now)
-        for command in self.coordinator.decide(self._clock.now):
+        if self._crew and self._driver.crews.falls_short(self.coordinator.members.values(), self._clock.now):
+            self._call_in_the_others()
+        commands = self.coordinator.decide(self._clock.now)
+        self._decide_in(self.coordinator.due_in_s)
+        for command in commands:
             match command:
                 case Send(node, message):
                     if isinstance(message, Orders):

@@ -37,6 +37,8 @@ FIRST_WITH_CHURN = 400_000_000
 """From here on jobs are longer, and nodes keep being replaced or have links that crawl."""
 FIRST_WITH_STREAMS = 25_000_000
 """From here to the end of each fifty million, most jobs' models are streams."""
+FIRST_AS_IF_LARGE = 8_000_000
+"""From here to the end of each ten million, statuses are summaries and small jobs have crews, as on large clusters."""
 BAD_ITEMS = ("raises", "errs", "crashes")
 Phase = Literal["start", "map", "round"]
 
@@ -179,6 +181,10 @@ class Scenario:
     uplink_rate: float = 0.0
     tells_racks: bool = False
     churn: Churn | None = None
+
+    @property
+    def acts_large(self) -> bool:
+        return self.seed % 10_000_000 >= FIRST_AS_IF_LARGE
 
 
 def item_costs(random: Random, count: int, mean_s: float, shape: str) -> list[float]:

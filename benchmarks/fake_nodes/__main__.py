@@ -46,8 +46,9 @@ def play(options):
         "pieces_in_round": in_round.total() / options.nodes,
         "most_in_round": max(in_round.values()),
         "driver_cores": driver.spent_s.total() / driver.now,
-        "longest_turn_s": driver.longest_turn_s,
-        "status_bytes": driver.counts["bytes heard"] // driver.counts["hear"],
+        "longest_turn_in_map_s": max(driver.turns_s[:-1]),
+        "rounds_turn_s": driver.turns_s[-1],
+        "heartbeat_bytes": driver.counts["bytes heard"] // driver.counts["hear"],
         "falsely_suspected": sum(bool(member.past_causes) for member in members) - options.lose,
     }, driver
 

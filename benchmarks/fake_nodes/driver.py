@@ -9,28 +9,27 @@ from treefold._core.job.coordinator import TICK_S, Coordinator, Fail, Send
 from treefold._core.job.costs import ItemTimes
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import CollectRoot
-from treefold._core.messages import DRIVER, Admit, Names, Status
+from treefold._core.messages import DRIVER, Beat, Names, Status
 from treefold._core.timings import PING_S
 from treefold._driver import reporting, run
 from treefold._wire import lag
 
-from .nodes import JOB, MODEL_BYTES
+from .nodes import JOB
 
 RECEIVE_S, SEND_S = 45e-6, 25e-6  # assumed for a message's socket, cipher and asyncio, which do not run here
 ONE_WAY_S = 0.0005
 RACK_NODES = 50
 
-decode = msgspec.msgpack.Decoder(Status).decode
+decode = msgspec.msgpack.Decoder(Status | Beat).decode
 
 
 class Driver:
     def __init__(self, cluster, hint, speed):
         """A second of processor time is `speed` seconds on its clock."""
         self._cluster, self._speed, self._nodes = cluster, speed, {node.name: node for node in cluster.nodes}
-        self.now = self.longest_turn_s = 0.0
+        self.now, self.turns_s = 0.0, []
         self.spent_s, self.longest_s, self.counts = Counter(), Counter(), Counter()
-        admit = Admit(JOB, cluster.count, [MODEL_BYTES], 0, 0, 0, b"", beat_s=cluster.beat_s)
-        self.coordinator = Coordinator(admit, 0.0, Policy(costs=hint), link_rate=cluster.link_rate)
+        self.coordinator = Coordinator(cluster.admit, 0.0, Policy(costs=hint), link_rate=cluster.link_rate)
         self._tally = reporting.Tally(0.0, item_times=ItemTimes(cluster.count))
         self._decide_at, self._glance_at, self._ping_at, self._lag_at = 0.0, run.GLANCE_S, PING_S, lag.SAMPLE_EVERY_S
         self._delays, self._lag_s = deque([0.0] * lag.SAMPLES, lag.SAMPLES), 0.0
@@ -49,14 +48,13 @@ class Driver:
             cluster.run_until(self.now)
             before_s = self.spent_s.total()
             self._turn()
-            self.longest_turn_s = max(self.longest_turn_s, self.spent_s.total() - before_s)
+            self.turns_s.append(self.spent_s.total() - before_s)
 
     def _turn(self):
         while self._cluster.statuses:
             node, data = self._cluster.statuses.popleft()
             self._work("hear", self._hear, node, data, extra_s=RECEIVE_S)
             self.counts["bytes heard"] += len(data)
-            self._decide_at = min(self._decide_at, self.now + run.DECIDE_S_PER_NODE * max(len(self._nodes) - 20, 0))
         if self.now >= self._lag_at:
             self._sample_lag()
         if self.now >= self._ping_at:
@@ -80,7 +78,11 @@ class Driver:
         self.coordinator.node_connected(node.name, address, workers, workers << 32, self.now, rack=rack)
 
     def _hear(self, node, data):
-        self.coordinator.heard(node, decode(data), self.now)
+        if isinstance(message := decode(data), Beat):
+            self.coordinator.heard_beat(node, message, self.now)
+            return
+        self.coordinator.heard(node, message, self.now)
+        self._decide_at = min(self._decide_at, self.now + run.DECIDE_S_PER_NODE * max(len(self._nodes) - 20, 0))
         self._tally.item_times.add(self.coordinator.members[node].heard.timings)
 
     def _sample_lag(self):
@@ -100,6 +102,7 @@ class Driver:
             elif isinstance(command, Fail):
                 raise command.error
             self._has_round |= isinstance(command, CollectRoot)
+        self._decide_at = min(self._decide_at, self.now + self.coordinator.due_in_s)
         if now >= self._glance_at:
             self._glance_at = now + run.GLANCE_S
             self._work("progress", reporting.progress, self.coordinator, self._tally, now)

@@ -10,9 +10,10 @@ import msgspec
 
 from treefold._core import ranges
 from treefold._core.form import Form
-from treefold._core.messages import Orders, Running, Status, Traffic, Work
+from treefold._core.messages import Admit, Beat, Orders, Running, Status, Traffic, Work
 from treefold._core.node.backlog import Backlog
-from treefold._core.timings import beat_s
+from treefold._core.summary import may_only_beat, summarize
+from treefold._core.timings import beat_s, status_s
 from treefold._core.tree import cover
 
 JOB = "0" * 12
@@ -25,6 +26,7 @@ class Cluster:
     def __init__(self, nodes, workers, seconds, window_bytes, link_rate):
         self.workers, self.seconds, self.count = workers, seconds.data, len(seconds)
         self.link_rate, self.beat_s, self._window_bytes = link_rate, beat_s(nodes), window_bytes
+        self.admit = Admit(JOB, self.count, [MODEL_BYTES], 0, 0, 0, b"", beat_s=self.beat_s, status_s=status_s(nodes))
         self.nodes = [Node(self, at) for at in range(nodes)]
         self.events, self.serials = [], itertools.count()
         self.statuses = deque()
@@ -62,8 +64,8 @@ class Node:
         self._pieces, self._asked_for = {}, set()
         self._targets, self._items_left = [], []
         self._timings, self._work, self._item_s = [], Work(), 0.0
-        self._serial, self._padding, self._has_sources, self._is_ready = 0, b"", False, False
-        self._reported, self._beat_at, self._progress_at = None, 0.0, 0.0
+        self._orders, self._padding, self._has_sources, self._is_ready = None, b"", False, False
+        self._reported, self._last_status, self._beat_at, self._progress_at = None, (None, 0.0), 0.0, 0.0
 
     def post(self, message, at):
         """`message` may also be a span, which then becomes a piece."""
@@ -83,9 +85,21 @@ class Node:
                 self._pieces[message] = self._cluster.form(message)
         self._start(now)
         news = self._is_ready, len(self._pieces), bool(self._queue), self._backlog.changes, bool(self._running)
-        if news != self._reported or self._padding or now >= self._beat_at:
-            self._reported = news
+        if news != self._reported or self._padding or (now >= self._beat_at and not self._is_steady(now)):
+            self._reported, self._last_status = news, (self._orders, now)
             self._report(now)
+        elif now >= self._beat_at:
+            self._send(Beat(JOB, now), now)
+
+    def _is_steady(self, now):
+        (orders, at), cluster = self._last_status, self._cluster
+        waves = ranges.size(self._queue) / cluster.workers
+        return orders and orders is self._orders and may_only_beat(cluster.admit, orders, waves, self._item_s, now - at)
+
+    def _send(self, message, now):
+        self._cluster.statuses.append((self.name, msgspec.msgpack.encode(message)))
+        self._beat_at = now + self._cluster.beat_s
+        heapq.heappush(self._cluster.events, (self._beat_at, self.at, BEAT))
 
     def _obey(self, orders, now):
         cluster, self._begun = self._cluster, ranges.union(self._begun)
@@ -94,7 +108,7 @@ class Node:
             self._begun = ranges.subtract(self._begun, stopped)
             self._running = {it: at for it, at in self._running.items() if not ranges.contains(stopped, (it, it + 1))}
         self._backlog.refill(self._begun, None)
-        self._queue, self._serial, self._padding = deque(self._backlog.queue), orders.serial, orders.padding
+        self._queue, self._orders, self._padding = deque(self._backlog.queue), orders, orders.padding
         unfinished = ranges.subtract(orders.wanted, ranges.union(self._pieces))
         if (targets := [span for items in unfinished for span in cover(*items, cluster.count)]) != self._targets:
             done = ranges.subtract(self._begun, self._mapping())
@@ -152,7 +166,7 @@ class Node:
             work.partial_bytes = cluster.form((0, work.items // 2 + 1)).nbytes
         status = Status(
             job=JOB,
-            serial=self._serial,
+            serial=self._orders.serial if self._orders else 0,
             clock=now,
             state="admitted",
             may_map=self._is_ready,
@@ -173,6 +187,7 @@ class Node:
             padding=self._padding,
             cores=cluster.workers,
         )
-        cluster.statuses.append((self.name, msgspec.msgpack.encode(status)))
-        self._timings, self._padding, self._beat_at = [], b"", now + cluster.beat_s
-        heapq.heappush(cluster.events, (self._beat_at, self.at, BEAT))
+        if self._orders:
+            summarize(status, cluster.admit, self._orders)
+        self._send(status, now)
+        self._timings, self._padding = [], b""

@@ -102,7 +102,7 @@ def test_only_nodes_with_room_steal_and_only_unstarted_subtrees(costs, slots, pi
         unit_s, can_take = data.draw(st.floats(1e-6, 10)), data.draw(st.booleans())
         loads.append(load(node, n, [(start, stop)] if start < stop else [], unit_s, costs, can_take=can_take))
     before = {one.node: one for one in copy.deepcopy(loads)}
-    moves = steal(costs, loads, piece_s, lead_s=lead_s)
+    moves = [*steal(costs, loads, piece_s, lead_s=lead_s)]
     spans = [move.span for move in moves]
     assert tile_exactly(spans, ranges.union(spans))
     for move in moves:
@@ -123,7 +123,7 @@ def test_two_equally_late_nodes_are_both_helped():
 
 
 def test_nothing_moves_if_the_further_partial_costs_more_than_it_saves():
-    assert steal(Costs(64), [load("a", unstarted=[(0, 64)]), load("b")], piece_s=60) == []
+    assert [*steal(Costs(64), [load("a", unstarted=[(0, 64)]), load("b")], piece_s=60)] == []
 
 
 def test_a_thief_prefers_a_victim_in_its_own_rack():
@@ -135,7 +135,9 @@ def test_a_thief_prefers_a_victim_in_its_own_rack():
 def test_few_thieves_even_out_the_target_job_in_few_pieces_if_the_links_are_fast(piece_s, finish_s, most_pieces):
     costs = Costs(1_200_000)
     loads = first_loads(costs, TARGET, unit_s=3.0)
-    steal(costs, loads, piece_s, lead_s=inf)
+    while [*steal(costs, loads, piece_s, lead_s=400)]:
+        for one in loads:
+            one.can_take = True
     assert max(one.finish_s() for one in loads) == finish_s
     assert max(one.pieces for one in loads) <= most_pieces
 

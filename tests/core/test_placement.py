@@ -6,11 +6,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from simulator import node, stripes
 from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
 from simulator.survey import Survey
 from simulator.survey import play as play_survey
 from simulator.world import World
+from treefold._core.job import assignment
 from treefold._core.job.layout import count_pieces
 from treefold._core.node.dispatch import Dispatch
 
@@ -119,8 +121,19 @@ def test_a_run_of_long_items_begins_in_time(first, hint):
     assert wall_s < (79 if hint == "right" else aim_s)
 
 
+@pytest.mark.parametrize("search_steps", [assignment.SEARCH_STEPS, 7])
+def test_a_costly_region_is_shared_out_early_and_in_few_pieces(monkeypatch, search_steps):
+    """If its items moved only once others had run out, they would by then be long ones, and go a wave at a time."""
+    monkeypatch.setattr(assignment, "SEARCH_STEPS", search_steps)
+    figures = play_survey(Survey("hot", nodes=24, workers=8, items=24_000, item_s=0.5, partial_mb=1, map_only=1))
+    assert figures["wall_s"] < 1.015 * figures["ideal_s"]
+    assert figures["pieces_made"] < 10
+
+
 @pytest.mark.parametrize("options", [{}, {"hint": 0.1}, {"lose": 1, "slow": 0.25}])
-def test_the_map_alone_ends_about_when_the_whole_simulated_job_does(options):
+def test_the_map_alone_ends_about_when_the_whole_simulated_job_does(monkeypatch, options):
+    for module, name in ((node, "BUSY_TICK_S"), (stripes, "BATCHES")):  # a survey changes them
+        monkeypatch.setattr(module, name, getattr(module, name))
     survey = Survey("even", nodes=6, workers=2, items=768, item_s=1.0, partial_mb=1, **options)
     alone, whole = play_survey(replace(survey, map_only=1)), play_survey(survey)
     assert alone["ideal_s"] <= alone["wall_s"] == pytest.approx(whole["wall_s"], rel=0.03)

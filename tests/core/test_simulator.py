@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from simulator.scale import healthy_job
-from simulator.scenario import FIRST_WITH_DEPARTURES, FIRST_WITH_PEOPLE, Fault, draw
+from simulator.scenario import FIRST_AS_IF_LARGE, FIRST_WITH_DEPARTURES, FIRST_WITH_PEOPLE, Fault, draw
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.workers import Workers
@@ -41,6 +41,15 @@ def test_seeds_keep_every_promise_when_nodes_leave(first):
 @pytest.mark.parametrize("first", range(FIRST_WITH_PEOPLE, FIRST_WITH_PEOPLE + 75, 25))
 def test_seeds_keep_every_promise_when_callers_share_users_and_have_their_own_pythons(first):
     assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
+
+
+@pytest.mark.parametrize("first", [FIRST_AS_IF_LARGE, FIRST_AS_IF_LARGE + FIRST_WITH_DEPARTURES])
+def test_seeds_keep_every_promise_with_summaries_beats_and_crews(first):
+    assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
+
+
+def test_a_node_that_runs_out_of_memory_gives_up_the_items_that_it_had_doubts_about():
+    assert try_seed(5_000_458) == ""
 
 
 @pytest.mark.parametrize(

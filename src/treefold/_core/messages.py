@@ -80,6 +80,12 @@ class Admit(Message):
     """For `treefold status`."""
     streamed: list[int] = field(default_factory=list)
     """The buffers that only streams lie in. The map may begin without them."""
+    speculates: bool = False
+    """The driver may race any task on any node, so no status is a summary."""
+    sampled_tasks: int = 7
+    """How many a summary lists of those that are in no way special."""
+    status_s: float = 0.0
+    """For so long after a status, a node with no news and plenty to do may send a `Beat` instead."""
 
 
 class Names(Message):
@@ -346,7 +352,7 @@ class Work(Struct, array_like=True):
     """How long its workers have waited for blocks. That is no part of any task's time."""
 
 
-class Running(Struct, frozen=True, array_like=True):
+class Running(Struct, frozen=True, array_like=True, gc=False):
     span: Span
     age_s: float
     is_map: bool
@@ -461,6 +467,18 @@ class Status(Message):
     """The items that it takes for wanted, beyond its orders, until the driver has seen this."""
     asked_blocks: list[tuple[int, int]] = field(default_factory=list)
     """While it fetches: the ranges of blocks that its workers have read from streams, or are waiting for."""
+    unlisted_tasks: int = 0
+    """If there are any, the last of `running` are a sample. See `summary`."""
+    unlisted_items: int = 0
+    """How many of `mapping` are in fact done."""
+
+
+class Beat(Message):
+    """The node is mapping as its last status foresaw."""
+
+    job: JobId
+    clock: float
+    lag_s: float = 0.0
 
 
 ToNode = Admit | Names | Orders | End | Ping | Goodbye

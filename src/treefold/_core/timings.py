@@ -11,6 +11,11 @@ def beat_s(nodes: int) -> float:
     return min(0.15 + nodes / 2000, SLOWEST_BEAT_S)
 
 
+def status_s(nodes: int) -> float:
+    """How often that report is a whole status, while a node has no news."""
+    return min(nodes / 400, 3.0)
+
+
 SLOWEST_BEAT_S = 0.5
 WAITING_BEAT_S = 3.0
 """For a job that a node has not admitted. Every node hears of every job, so those must cost it little."""
@@ -26,6 +31,10 @@ ANSWER_S = SLOWEST_BEAT_S
 """How long a driver waits for the nodes to say that they admit a job, or have ended it. A heartbeat says either."""
 QUESTION_S = 2 * ANSWER_S
 """How long it waits for what they have to look up: their status, a file's stamp, or the caller's folder."""
+CREW_PATIENCE_S = 0.1
+"""A small call goes to all nodes if one of its few takes longer to answer, or to begin its items."""
+CROWDED_S = 10.0
+"""For so long, small calls avoid a node that had few cores to spare."""
 START_PYTHON_S = 45.0
 """How long a node waits for a caller's Python to start, as from a cold shared disk."""
 

@@ -7,14 +7,14 @@ from .._call.packed_job import PackedJob
 from .._core.job.refusals import refusal
 from .._core.messages import Admit, JobId
 from .._core.node.ledger import fit_chunks
-from .._core.timings import beat_s
+from .._core.timings import beat_s, status_s
 from .._errors import EnvironmentMismatch
 from .._options import CallOptions, item_bytes
 from .._report.output import logging_levels
 from .._report.words import first_few
 from .._system.interpreter import this_interpreter
 from .._wire.protocol import Welcome
-from .builds import mismatches
+from .builds import by_software, mismatches
 from .chunking import choose_chunk_bytes
 from .heads import Extent
 from .links import Link
@@ -30,12 +30,12 @@ def admit_for(
     gone: list[Welcome],
 ) -> Admit:
     """Refuses, before any bytes move, a job that the nodes cannot run. Those that are `gone` may be restarting."""
-    differences, fit = defaultdict(list), []
-    for link in links:
-        if difference := mismatches(link.facts, packed.requirements):
-            differences[difference].append(link.facts.address)
+    differences, fit = defaultdict[str, list[str]](list), list[Link]()
+    for alike in by_software(links):
+        if difference := mismatches(alike[0].facts, packed.requirements):
+            differences[difference] += (link.facts.address for link in alike)
         else:
-            fit.append(link)
+            fit += alike
     lines = "".join(f"\n  {', '.join(sorted(nodes))}: {difference}" for difference, nodes in differences.items())
     here = {link.facts.address for link in links}
     away = [node for node in gone if node.address not in here]
@@ -59,6 +59,7 @@ def admit_for(
         environment=packed.environment,
         threads=given["threads_per_worker"],
         beat_s=beat_s(extent.nodes),
+        status_s=status_s(extent.nodes),
         chunk_bytes=choose_chunk_bytes(packed.blocks, extent.nodes, link_rate),
         log_levels=logging_levels(),
         variables=packed.variables,

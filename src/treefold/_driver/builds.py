@@ -5,6 +5,9 @@ import os
 import sys
 import time
 import weakref
+from collections.abc import Iterator
+from itertools import groupby
+from operator import attrgetter
 
 from .._core.messages import NodeId
 from .._core.timings import HANDSHAKE_S, NO_NODES_S, QUESTION_S
@@ -31,8 +34,8 @@ def is_undecided(node: Welcome) -> bool:
 
 
 def ask_for_builds(link: Link, folders: list[str]) -> None:
-    known = checksum_of(link.facts.versions)
-    link.send(AskVersions([*map(os.fsencode, folders)], known, python_to_ask_for(link.facts), time.monotonic()))
+    known, link.builds_asked_at = checksum_of(link.facts.versions), time.monotonic()
+    link.send(AskVersions([*map(os.fsencode, folders)], known, python_to_ask_for(link.facts), link.builds_asked_at))
 
 
 def mismatches(node: Welcome, requirements: dict[str, str]) -> str:
@@ -49,6 +52,11 @@ def mismatches(node: Welcome, requirements: dict[str, str]) -> str:
     )
 
 
+def by_software(links: list[Link]) -> Iterator[list[Link]]:
+    """Runs of nodes that have the same, as most do."""
+    return ([*alike] for _, alike in groupby(links, attrgetter("facts.versions", "facts.python", "facts.installation")))
+
+
 class NodeBuilds:
     def __init__(self) -> None:
         self._answers: dict[NodeId, weakref.WeakKeyDictionary[asyncio.Future[None], float]] = {}
@@ -62,9 +70,9 @@ class NodeBuilds:
         for link in links:
             ask_for_builds(link, folders)
 
-    def are_in_doubt(self, links: list[Link]) -> bool:
-        """Whether even a job that names no library has to wait for their answers."""
-        return any(is_undecided(link.facts) or mismatches(link.facts, {}) for link in links)
+    def are_in_doubt(self, links: list[Link], needed: dict[str, str]) -> bool:
+        """Whether some node may not run the job. All are then asked, and even a job that names no library waits."""
+        return any(is_undecided(link.facts) or mismatches(link.facts, needed) for link, *_ in by_software(links))
 
     async def wait_for(
         self, links: list[Link], folders: list[str], needed: dict[str, str], deadline: float | None

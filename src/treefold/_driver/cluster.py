@@ -351,12 +351,15 @@ class Cluster:
             _finish_here(call, empty_result(given["initial"]), updates)
             return
         folders = self._session.links.folders = added_folders()  # packing may have found more
-        if (needed := packed.requirements) or self._session.builds.are_in_doubt(links):
+        is_in_doubt = self._session.builds.are_in_doubt(links, needed := packed.requirements)
+        crew = () if is_in_doubt or folder else self._session.crews.likely(packed.count)
+        asked = [link for link in links if link.facts.node in crew] or links
+        if needed or is_in_doubt:
             with preflight.waiting_for("the nodes to list their libraries", packed.count, len(links)):
-                listing = self._session.builds.wait_for(links, folders, needed, call.deadline)
+                listing = self._session.builds.wait_for(asked, folders, needed, call.deadline)
                 self._await(listing, preflight.tick)
         else:  # its workers may yet import something
-            self._loop.post(self._session.builds.ask, links, folders)
+            self._loop.post(self._session.builds.ask, asked, folders)
         link_rate = self._session.link_rate or ASSUMED_LINK_RATE
         gone = self._session.links.lately_gone()
         admit = admit_for(need.id, packed, given, links, extent, link_rate, [node for node, _ in gone])
@@ -426,6 +429,7 @@ class Cluster:
                 printing=session.printing,
                 on_closed=session.run_closed,
                 news=session.news,
+                crews=session.crews,
                 saver=saver,
             )
 

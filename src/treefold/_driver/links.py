@@ -18,7 +18,7 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from .._core.messages import Goodbye, Message, NodeId, Status
+from .._core.messages import Beat, Goodbye, Message, NodeId, Status
 from .._core.timings import (
     ABSENCE_S,
     CLOSING_S,
@@ -71,6 +71,7 @@ class Link:
     """The calls for which its workers have any."""
     has_path: dict[bytes, bool] = field(default_factory=dict)
     """What the node has last said of each path that it was asked about."""
+    builds_asked_at: float = 0.0
     supply: Supply = field(default_factory=Supply)
     """What it has last said, if it is a head."""
 
@@ -416,7 +417,7 @@ class Links:
             nonlocal has_told
             if not isinstance(message, Busy):  # which a node whose loop is stuck for good keeps saying
                 link.heard_at, link.silent = self._loop.time(), False
-            if isinstance(message, Status | Busy):
+            if isinstance(message, Status | Beat | Busy):
                 link.lag_s = message.lag_s
             if isinstance(message, Status) and message.is_leaving and not link.is_leaving:
                 link.is_leaving = True

@@ -109,10 +109,10 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         ),
         error=tally.error,
         bad_items=tally.bad_items,
-        item_costs=() if tally.error else tuple(tally.item_times.filled().round(9).tolist()),
         items_resumed=tally.items_resumed,
         items_saved=coordinator.items_saved or 0,
         checkpoint_notes=tuple(tally.checkpoint_notes),
+        item_costs=() if tally.error or tally.item_times.shift else tuple(tally.item_times.filled().round(9).tolist()),
     )
 
 

@@ -15,6 +15,7 @@ from .._call.parts import Held, Parts
 from .._core import ranges
 from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send, StartAgain
+from .._core.job.crews import Candidate, Crews
 from .._core.job.kinds import Kind
 from .._core.job.likely_peers import DialAhead
 from .._core.job.reduction import CollectRoot
@@ -71,6 +72,7 @@ class Run:
         printing: Printing,
         on_closed: Callable[["Run"], None],
         news: NodeNews,
+        crews: Crews,
         saver: Saver | None = None,
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
@@ -95,7 +97,9 @@ class Run:
         self._last_update, self._glance_at = ("", 0.0), time.monotonic() + GLANCE_S
         self._yet_to_end: set[NodeId] | None = None
         tally.admitted_at = time.monotonic()
-        self._needs_nodes = False
+        self._crews, self._needs_nodes = crews, False
+        self._crew = [] if saver else self._choose_crew()
+        """Empty if the job goes to all nodes."""
         self._connect_if_needed()
         if saver:
             self._receive_with(saver, packed)
@@ -115,10 +119,28 @@ class Run:
         """A job that has resumed all its items sends no node its inputs, unless a worker has to merge."""
         if not (self._needs_nodes or self.coordinator.needs_no_node):
             self._needs_nodes = True
-            for link in self._links.by_node.values():
+            for node in self._crew or self._links.by_node:
+                self.connected(self._links.by_node[node])
+
+    def _choose_crew(self) -> list[NodeId]:
+        """Only where all nodes are known to be of one kind, or the bits of a result would depend on the choice."""
+        links, folder = self._links.by_node.values(), self._folder
+        kinds = [(link.has_path.get(folder), link.facts.processor, link.facts.dispatch) for link in links]
+        if not kinds or kinds[0][0] is None or kinds.count(kinds[0]) < len(kinds):
+            return []
+        usable = (it.facts for it in links if it.control and not (it.silent or it.is_leaving or is_undecided(it.facts)))
+        candidates = [Candidate(it.node, it.address, it.rack, it.workers, it.gpus) for it in usable]
+        return self._crews.choose(self.coordinator.admit, candidates, time.monotonic())
+
+    def _call_in_the_others(self) -> None:
+        crew, self._crew = self._crew, []
+        for link in self._links.by_node.values() if crew else ():
+            if link.facts.node not in self.coordinator.members:
                 self.connected(link)
 
     def connected(self, link: Link) -> None:
+        if self._crew and link.facts.node not in self._crew:
+            return
         if is_undecided(link.facts):  # its answer brings it here again
             ask_for_builds(link, self._links.folders)
         elif self._needs_nodes and not self.ended:
@@ -137,11 +159,14 @@ class Run:
                 gpus=facts.gpus,
                 kind=self._kind_of(link),
             )
+            if link.builds_asked_at < self.tally.called_at:  # the call was expected to do without it
+                ask_for_builds(link, self._links.folders)
             link.send(AskStamp(self._folder))  # the last answer serves meanwhile, and a new one may set the node aside
             self._decide_soon()
 
     def heard_of_path(self, link: Link) -> None:
         if not self.ended and link.facts.node in self.coordinator.members:
+            self._call_in_the_others()
             self.coordinator.kinds.note(link.facts.node, self._kind_of(link))
             self._decide_soon()
 
@@ -165,7 +190,8 @@ class Run:
     def heard(self, node: NodeId, status: Status) -> None:
         if packed := self._packed:
             packed.notes.update(status.notes)
-        self.coordinator.heard(node, status, time.monotonic())
+        self.coordinator.heard(node, status, now := time.monotonic())
+        self._crews.heard(node, self.coordinator.admit, status, now)
         self.tally.item_times.add(self.coordinator.members[node].heard.timings)
         if self._yet_to_end is None:
             self._decide_soon()
@@ -191,6 +217,7 @@ class Run:
             return
         self.tally.ended_at = self.tally.ended_at or time.monotonic()
         self.coordinator.end(self.tally.ended_at)
+        self._crews.release(self.id)
         self._scope.cancel()
         self._collector.close()
         self._packed, self._blocks = None, []
@@ -389,7 +416,10 @@ class Run:
             )
 
     def _decide_soon(self) -> None:
-        due = self._loop.time() + DECIDE_S_PER_NODE * max(len(self.coordinator.members) - 20, 0)
+        self._decide_in(DECIDE_S_PER_NODE * max(len(self.coordinator.members) - 20, 0))
+
+    def _decide_in(self, seconds: float) -> None:
+        due = self._loop.time() + seconds
         if due < self._timer.when() and not self.ended:
             self._timer.cancel()
             self._timer = self._loop.call_at(due, self._decide)
@@ -427,6 +457,8 @@ class Run:
             self.coordinator.safekeeping.drivers_memory = memory_bytes()
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
         self.coordinator.expects_nodes = self._links.has_head()
+        if self._crew and self._crews.falls_short(self.coordinator.members.values(), now):
+            self._call_in_the_others()
         for command in self.coordinator.decide(now):
             match command:
                 case Send(node, message):
@@ -456,6 +488,7 @@ class Run:
                 case Reraise(exception, address) if self._packed:
                     in_background(self.settle, functools.partial(self._packed.delivery.reraise, exception, address))
         self._redial_the_silent(now)
+        self._decide_in(self.coordinator.due_in_s)
 
     def _redial_the_silent(self, now: float) -> None:
         """After a partition, a new connection works long before TCP retries on the old one."""

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import functools
 import queue
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
-from .._core.messages import Admit, JobId, Names, NodeId, Peer, Ping, Status
+from .._core.job.crews import Crews
+from .._core.messages import Admit, Beat, JobId, Names, NodeId, Peer, Ping, Status
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, IDLE_PING_S, PEER_UNUSED_S, PING_S, QUESTION_S
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
 from .._pack.tables import forget_tables
@@ -83,7 +85,7 @@ class Session:
         self._last_output: Counter[NodeId] = Counter()
         """It outlasts the node's link, since one that comes back repeats all that is unconfirmed."""
         self.flush_output, self.is_closed = self.printing.flush, False
-        self.news = NodeNews(self.warn)
+        self.news, self.crews = NodeNews(self.warn), Crews()
         self._dials: queue.SimpleQueue[Link | None] = queue.SimpleQueue()
         in_background(self._start_serving)
         self._timer = self._loop.call_later(PING_S, self._ping)
@@ -232,6 +234,9 @@ class Session:
     def heard(self, link: Link, message: NodeSays) -> None:
         node, address = link.facts.node, link.facts.address
         match message:
+            case Beat(job) if job in self.runs:
+                with _failing(run := self.runs[job]):
+                    run.coordinator.heard_beat(node, message, time.monotonic())
             case Status() if message.job in self.runs:
                 with _failing(run := self.runs[message.job]):
                     if message.state != "ended":  # before a round is planned, in which nodes would go through it all

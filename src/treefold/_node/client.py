@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Executor
 
-from .._core.messages import DRIVER, DriverId, JobId, Message, Peer, Status
+from .._core.messages import DRIVER, Beat, DriverId, JobId, Message, Peer, Status
 from .._core.timings import PATIENCE_S
 from .._wire.channel import Channel
 from .._wire.control import Control
@@ -76,7 +76,7 @@ class Client:
 
     def send(self, message: Message) -> None:
         """Nothing that a node says is lost for good if it is dropped."""
-        if isinstance(message, Status) and self.pool.lag:
+        if isinstance(message, Status | Beat) and self.pool.lag:
             message.lag_s = self.pool.lag.seconds
         if self.control and not self.control.backed_up:
             self.control.send(message)

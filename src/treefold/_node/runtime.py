@@ -10,7 +10,7 @@ from math import inf
 from typing import Any
 
 from .._core import ranges
-from .._core.messages import DriverId, Failure, Goodbye, JobId, NodeId, Orders, Ping, ToNode
+from .._core.messages import Beat, DriverId, Failure, Goodbye, JobId, NodeId, Orders, Ping, ToNode
 from .._core.node import commands as do
 from .._core.node.commands import ValueId
 from .._core.node.inspection import inspect
@@ -255,6 +255,9 @@ class Runtime:
                     job_here.fills.send(job_here.client.control)
                 if client := self.clients.get(driver):
                     client.send(status)
+            case do.SendBeat(driver, job_id, clock):
+                if client := self.clients.get(driver):
+                    client.send(Beat(job_id, clock))
             case do.StartTask(task, None):
                 self._values.add(task, self._jobs[task.job].client.storage)
             case do.StartTask(task, int(worker)):

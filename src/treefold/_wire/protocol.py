@@ -6,7 +6,7 @@ from typing import Any, Literal
 from msgspec import Struct, field
 
 from .._core.blocks import Place
-from .._core.messages import Bequest, JobId, Message, NodeId, Peer, Status, ToNode
+from .._core.messages import Beat, Bequest, JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.stand_ins import Makers
 from .._core.tree import Span
 from .._system.interpreter import Interpreter
@@ -283,7 +283,9 @@ DriverSays = (
     | Testimony
 )
 _Answer = Members | Overview | Stamp | States | Versions | Supply | WasCancelled
-NodeSays = Status | _Answer | Dial | Busy | Output | Logged | Warned | OpenFiles | Filled | Stopping | Undeliverable
+NodeSays = (
+    Status | Beat | _Answer | Dial | Busy | Output | Logged | Warned | OpenFiles | Filled | Stopping | Undeliverable
+)
 
 
 # Bulk connections

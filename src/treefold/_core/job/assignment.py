@@ -4,6 +4,8 @@ No item goes to a node while another that answers may be mapping it. Only a node
 common with others, and that is undone when it is back.
 """
 
+from collections.abc import Iterator
+from itertools import islice
 from math import inf
 from operator import attrgetter
 from typing import NamedTuple
@@ -15,17 +17,16 @@ from ..ranges import Ranges
 from ..timings import ANSWER_S, BLIND_OVERDUE_S, BLOCKED_S, BUSY_STALL_S, LAPSE_S, LEAST_OVERDUE_S, PATIENCE_S
 from ..tree import Span, children, length
 from .attempts import Attempts
+from .balancing import Balancer
 from .costs import Costs
 from .dealing import Dealer
-from .forecast import Forecast
-from .layout import Load, balanced_s, one_span_each, spread
-from .long_items import find_long, hurry
+from .layout import one_span_each, spread
 from .member import Member
 from .outlook import PIECE_S, Outlook, piece_s
 from .policy import Policy
 from .roster import Roster
 from .sections import Sections
-from .stealing import Move, steal
+from .stealing import Move
 from .waves import Waves
 
 OVERDUE_TIMES = 4  # the longest task that has finished
@@ -34,12 +35,9 @@ ROBBED_S = 1.0
 """It doubles for a node that can start nothing, or several such would pass one item round and round."""
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
 SMALL_MODEL_BYTES = 1 << 20  # a larger one takes longer to hash and send than nodes take to answer
-FIRST_PLAN_SHARE = 0.05
-"""Known costs are dealt again once this share is mapped, which shows each node's pace and what a piece costs."""
+SEARCH_STEPS = 300  # in one decision, each a node or a move
 LATER_PLAN_SLACK = 0.1  # of the time that is left
 SHARED_PIECES = 16  # work that takes as long as so many further pieces
-LEAST_MAPPED_S = 2.0  # by each worker; a shorter job's times, and those remembered of it, are mostly noise
-LOOKS_AHEAD = 16  # for long items, in the time that is left
 
 
 class _Offer(NamedTuple):
@@ -57,6 +55,10 @@ class _Offer(NamedTuple):
     """What the items are thought to take, or 0."""
 
 
+def _look_s(live: list[Member]) -> float:
+    return LOOK_S_PER_NODE * max(len(live) - 20, 0)
+
+
 class Assignment:
     def __init__(
         self, admit: Admit, roster: Roster, attempts: Attempts, sections: Sections, policy: Policy, link_rate: float
@@ -68,14 +70,15 @@ class Assignment:
         self._sections, self._costs = sections, sections.costs
         self._waves = waves = Waves(admit, policy.stream_use, is_allowed=policy.rebalance)
         self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, sections, waves, admit.beat_s)
-        self._forecast = Forecast(self._costs)
+        self._balancer = Balancer(admit, self._costs)
+        self._forecast = self._balancer.forecast
         self._long: Ranges = []
         """Items that go before all others, wherever they are."""
         self.link_rate = link_rate
-        self._laid_out = self._has_spares = self._has_planned = self._has_left_items = self._had_dealt_all = False
-        self._cost_left = self._costs.of((0, admit.count))
-        self._plan_at_cost = -inf
-        self._next_look_at = self._look_ahead_at = -inf
+        self._laid_out = self._has_spares = self._has_left_items = self._had_dealt_all = False
+        self._next_look_at = self._drop_at = -inf
+        self._search: tuple[Iterator[Move | None], dict[NodeId, Member]] | None = None
+        """With the nodes that had their items when it began."""
         self._offers: list[_Offer] = []
         self._first_spans: dict[Member, Span] = {}
         self._unordered: set[Member] = set()
@@ -84,13 +87,10 @@ class Assignment:
         self._dealer.heard(member)
         self._waves.heard(member)
         if member.heard.timings:
-            cost = self._costs.total([(start, stop) for start, stop, _ in member.heard.timings])
+            cost, seconds = self._forecast.times.add(member.heard.timings)
             window = 1.0 if self._costs.is_known else 0.1  # unknown costs drift from one region to the next
-            seconds = sum(seconds for _, _, seconds in member.heard.timings)
             member.pace.add(cost, seconds, window)
             member.latest_pace.add(cost, seconds, window / 100)
-            self._cost_left -= cost
-            self._forecast.times.add(member.heard.timings)
 
     def plan(self, live: list[Member], now: float) -> None:
         self._sections.link_rate = self.link_rate
@@ -197,9 +197,7 @@ class Assignment:
         if not (self._sections.has_next() and self._goals.is_plain):
             return
         costs = self._costs
-        if costs.has_long_items(sum(member.slots for member in live)):
-            self._plan_at_cost = (1 - FIRST_PLAN_SHARE) * self._cost_left
-        elif self._rebalance:
+        if self._rebalance and not costs.has_long_items(sum(member.slots for member in live)):
             costs = Costs(self._count)
         if self._waves.have_begun or not self._waves.are_over:  # the dealer has them
             return
@@ -248,11 +246,12 @@ class Assignment:
                 holder.ordered.offered, holder.unstarted = offered, ranges.union(holder.unstarted, kept)
                 self._roster.touched.add(holder.id)
 
-    def drop_finished_elsewhere(self, live: list[Member], now: float) -> None:
+    def drop_finished_elsewhere(self, live: list[Member], now: float, *, at_once: bool = False) -> None:
         """Where two nodes have the same items, the first to finish counts."""
-        if self._has_spares:
+        if self._has_spares and (at_once or now >= self._drop_at):
+            self._drop_at = now + 4 * _look_s(live)
             finished = ranges.union(*(member.heard.pieces for member in live))
-            for member in live:
+            for member in (member for member in live if ranges.intersect(member.unfinished, finished)):
                 # To take away what only awaits a merge would split its piece for nothing.
                 to_do = ranges.union(member.outstanding, (task.span for task in member.heard.running))
                 to_do = ranges.intersect(
@@ -261,18 +260,25 @@ class Assignment:
                 if needless := ranges.intersect(to_do, finished):
                     self._drop(member, needless, live, now)
 
+    @property
+    def is_searching(self) -> bool:
+        """If so, `help_the_late` should be called again at once."""
+        return self._search is not None
+
     def help_the_late(self, live: list[Member], now: float) -> None:
-        if now < self._next_look_at or any(offer.is_return for offer in self._offers):
+        is_returning = any(offer.is_return for offer in self._offers)
+        self._search = None if is_returning or self._goals.undealt else self._search
+        if self._search or is_returning or now < self._next_look_at:
+            self._search_on(now)
             return
-        look_s = LOOK_S_PER_NODE * max(len(live) - 20, 0)
+        look_s = _look_s(live)
         self._next_look_at = now + look_s
         self.drop_finished_elsewhere(live, now)
         ready = [member for member in live if member.heard.may_map]
         idle = [member for member in ready if not member.unstarted]
-        is_planning = self._cost_left <= self._plan_at_cost and not self._offers
         may_move = self._rebalance and not self._goals.undealt  # until then, the dealer evens things out
-        is_looking_ahead = may_move and len(ready) > 1 and now >= self._look_ahead_at and self._foresee(live, now)
-        if not (idle or is_looking_ahead or (is_planning and ready)):
+        is_looking_ahead = may_move and len(ready) > 1 and self._balancer.looks_ahead(live, now)
+        if not (idle or is_looking_ahead):
             return
         longest_s = max(member.heard.longest_task_s for member in ready)
         overdue_s = max(LEAST_OVERDUE_S, OVERDUE_TIMES * longest_s) if longest_s else BLIND_OVERDUE_S
@@ -283,62 +289,35 @@ class Assignment:
             for member in ready
             if not (member.unstarted and member.has_free_slot and member.heard.stalled_s + longest_s < supply_s)
         }
-        if is_looking_ahead:
-            self._hurry(live, supplied, now)
         if self._has_left_items:
             self._pass_on_ranges(idle, supplied)
-        if may_move and (idle or is_planning) and len(live) > 1 and any(member.unstarted for member in live):
-            self._steal(live, supplied, 2 * look_s, now, ahead=is_planning)
+        if may_move and len(live) > 1 and any(member.unstarted for member in live):
+            takers = {member.id for member in self._worth_using(live, [])} - {offer.taker.id for offer in self._offers}
+            price_s = piece_s(live, self.link_rate)
+            search = self._balancer.search(live, takers, price_s, 2 * look_s, now, ahead=is_looking_ahead)
+            self._search = search, supplied
+            self._search_on(now)
         for member in supplied.values():
             if not (member.heard.awaits_items and member.heard.stalled_s < BLOCKED_S):
                 self._help(member, idle, overdue_s, now)
 
-    def _foresee(self, live: list[Member], now: float) -> bool:
-        """Whether enough is known to tell long items from short ones."""
-        self._look_ahead_at = now + self._admit.beat_s
-        slots = sum(member.slots for member in live)
-        if self._forecast.times.total_s < LEAST_MAPPED_S * slots:
-            return False
-        self._forecast.update((task for member in live for task in member.heard.running), slots, now)
-        return self._forecast.costs.is_known
-
-    def _hurry(self, live: list[Member], supplied: dict[NodeId, Member], now: float) -> None:
-        costs, price_s = self._forecast.costs, piece_s(live, self.link_rate)
-        loads = self._loads(costs, live, now)
-        self._look_ahead_at = now + max(balanced_s(loads) / LOOKS_AHEAD, self._admit.beat_s)
-        long = find_long(costs, loads, Outlook(self._admit, costs).usual_unit_s(live), price_s)
-        self._long = ranges.union(*long.values())
-        self._unordered.update(self._roster.members[node] for node in long)
-        self._move(hurry(costs, loads, long, price_s), supplied, now)
-        self._order()
-
-    def _loads(self, costs: Costs, live: list[Member], now: float, trusted_s: float = inf) -> list[Load]:
-        loads = Outlook(self._admit, costs, trusted_s).loads(live, now)
-        useful = {member.id for member in self._worth_using(live, [])} - {offer.taker.id for offer in self._offers}
-        for load in loads:
-            load.can_take &= load.node in useful
-        return loads
-
-    def _steal(
-        self, live: list[Member], supplied: dict[NodeId, Member], lead_s: float, now: float, *, ahead: bool
-    ) -> None:
-        costs = self._forecast.costs
-        costs = costs.padded(sum(member.slots for member in live)) if ahead else costs
-        # Nodes must not stay idle on a hint's word alone that some running item will outlast all others.
-        trusted_s = max(m.heard.longest_task_s for m in live) if self._costs.is_known and not ahead else inf
-        loads = self._loads(costs, live, now, trusted_s)
-        slack_s = LATER_PLAN_SLACK * balanced_s(loads) if ahead and self._has_planned else 0.0
-        if ahead:
-            is_last = self._cost_left < self._costs.of((0, self._count)) / 4
-            self._has_planned, self._plan_at_cost = True, -inf if is_last else self._cost_left / 2
-        price_s = piece_s(live, self.link_rate)
-        doubt_s = min(lead_s, self._admit.beat_s)  # a large cluster's reports are older, and its moves slower
-        moves = steal(costs, loads, price_s, lead_s=inf if ahead else lead_s, slack_s=max(slack_s, doubt_s))
-        self._move([move for move in moves if length(move.span) >= self._sections.least_items], supplied, now)
+    def _search_on(self, now: float) -> None:
+        if self._search:
+            (search, supplied), long = self._search, self._balancer.long
+            steps = [*islice(search, SEARCH_STEPS)]
+            self._search = self._search if len(steps) == SEARCH_STEPS else None
+            moves, least_items = filter(None, steps), self._sections.least_items
+            self._move([move for move in moves if move.is_urgent or length(move.span) >= least_items], supplied, now)
+            if long is not self._balancer.long:
+                self._long = ranges.union(*self._balancer.long.values())
+                self._unordered.update(self._roster.members[node] for node in self._balancer.long)
+                self._order()
 
     def _move(self, moves: list[Move], supplied: dict[NodeId, Member], now: float) -> None:
         for move in moves:
             victim, thief = self._roster.members[move.victim], self._roster.members[move.thief]
+            if not (victim.live and thief.live and ranges.contains(victim.unstarted, move.span)):
+                continue  # it has changed since the search began
             if (victim.id in supplied or not victim.heard.may_map) and self._may_move(move.span, victim, thief):
                 self._relieve(victim, now, is_blocked=victim.heard.may_map and victim.is_blocked(0.0))
                 self._offer([move.span], victim, thief, unit_s=move.unit_s if victim.pace.mapped_s else 0.0)
@@ -464,7 +443,7 @@ class Assignment:
     def _spread(self, items: Ranges, takers: list[Member], now: float) -> list[tuple[Member, Span]]:
         members = self._roster.members
         outlook = Outlook(self._admit, costs := self._forecast.costs)
-        loads, unit_s = outlook.loads(takers, now), outlook.usual_unit_s(takers)
+        loads, unit_s = [*outlook.loads(takers, now)], outlook.usual_unit_s(takers)
         price_s = PIECE_S + max(member.heard.work.partial_bytes for member in members.values()) / self.link_rate
         if not any(member.heard.work.items for member in members.values()):
             # Neither the items' time nor a piece's is known, so a further piece has to save half of a node's share.

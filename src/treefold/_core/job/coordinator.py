@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from ... import _errors as errors
 from .. import ranges
-from ..messages import DRIVER, Admit, Broken, Failure, Names, NodeId, Status, ToNode
+from ..messages import DRIVER, Admit, Beat, Broken, Failure, Names, NodeId, Status, ToNode
 from ..node.gpus import slots_of
 from ..timings import NO_NODES_S, PATIENCE_S, UNREACHED_S
 from .assignment import Assignment
@@ -80,11 +80,13 @@ class Coordinator:
         deadline: float | None = None,
         link_rate: float | None = None,
     ) -> None:
-        self.admit, admit.has_on_error = admit, policy.replaces
+        self.admit, admit.has_on_error, admit.speculates = admit, policy.replaces, policy.speculate
         self.link_rate = link_rate
         """None until a broadcast has been large enough to measure it."""
         self.expects_nodes = False
         """A head answers. The job then waits for nodes until its deadline."""
+        self.due_in_s = TICK_S
+        """How soon after the last decision the next is due."""
         self._deadline = deadline
         self._somebody_at = self._answered_at = now
         self._commands: list[Command] = []
@@ -225,6 +227,13 @@ class Coordinator:
                     self._transfer_broke(member, broken, now)
         member.note_activity(now)
 
+    def heard_beat(self, node: NodeId, beat: Beat, now: float) -> None:
+        """Only a status brings a silent node back."""
+        self._health.wake(now)
+        if (member := self.members[node]).answers:
+            member.heard.note_beat(beat, now)
+            self._health.lags_s[node] = beat.lag_s
+
     def collection_broke(self, round_id: int, source: NodeId | None, now: float) -> None:
         """The driver's own part in a round has failed, in a flow from `source` if that is known."""
         self._health.wake(now)
@@ -276,7 +285,7 @@ class Coordinator:
     # Decisions
 
     def decide(self, now: float) -> list[Command]:
-        roster = self._roster
+        roster, self.due_in_s = self._roster, TICK_S
         if not self._over:
             self._health.wake(now)
             self._health.check(now, is_reducing=self.reduction.is_tiled)
@@ -356,7 +365,8 @@ class Coordinator:
         )
 
     def items_done(self) -> int:
-        return ranges.size(self._roster.done())
+        unlisted = sum(member.heard.status.unlisted_items for member in self._roster.holding if member.heard.status)
+        return min(ranges.size(self._roster.done()) + unlisted, self.admit.count)
 
     def _plan(self, live: list[Member], now: float) -> None:
         roster = self._roster
@@ -367,13 +377,14 @@ class Coordinator:
         self._assignment.plan(live, now)
         if (goal := self.reduction.goal) and goal not in self.goals.open:  # it has been cut
             self.reduction.close(goal)
-        changed = roster.changed or self._pieces_changed
+        changed = (have_nodes_changed := roster.changed) or self._pieces_changed
         if not self._reduce(now):
             return
         if changed:
-            self._assignment.drop_finished_elsewhere(live, now)
+            self._assignment.drop_finished_elsewhere(live, now, at_once=have_nodes_changed or self.reduction.is_final)
         if not self.reduction.is_final:
             self._assignment.help_the_late(live, now)
+            self.due_in_s = 0.0 if self._assignment.is_searching else TICK_S
         self.safekeeping.plan(self._assignment.link_rate, now)
         if self.safekeeping.is_on or self.reduction.rounds or not self.goals.is_plain:
             return

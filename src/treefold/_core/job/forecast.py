@@ -1,95 +1,116 @@
-"""What the items that are left will take, going by their neighbours in this call."""
+"""What the items that are left will take, going by their neighbours in this call. It works on blocks of items."""
 
 from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ..messages import Running
-from .costs import Costs, ItemTimes
+from .costs import Costs, Floats, ItemTimes, runs
+from .heard import Heard
 
+MOST_BLOCKS = 1 << 16
 NEIGHBOURS = 8
-"""The fewest that an item is judged by."""
+"""The fewest items that another is judged by."""
 LEAST_WAVES = 4
-S_PER_ITEM = 0.5e-6  # between two forecasts, which keeps them to about a tenth of a core at most
+S_PER_BLOCK = 0.5e-6  # between two forecasts, which keeps them to about a tenth of a core at most
 LEAST_SPREAD = 0.3  # of the mean; a smaller one may be that of the nodes' speeds, which their paces tell better
 SAMPLED_PAIRS = 8192
-
-Floats = NDArray[np.float64]
+LEAST_GAPS = 16  # with fewer, their ends may be alike by chance
 
 
 class Forecast:
-    """It corrects the hint, or the lack of one, once the errors of neighbouring items have proved alike."""
+    """It corrects the hint, or the lack of one, once the errors of neighbouring blocks have proved alike."""
 
     def __init__(self, hint: Costs) -> None:
         self.costs = hint
-        self.times = ItemTimes(hint.count)
+        self.times = ItemTimes(hint.count, MOST_BLOCKS, hint.sums)
         self._hint = hint
+        self._neighbours = max(NEIGHBOURS >> self.times.shift, 1)
         self._due_at = float("-inf")
 
-    def update(self, running: Iterable[Running], slots: int, now: float) -> None:
-        times, least_gap_s = self.times, S_PER_ITEM * self._hint.count
+    def update(self, nodes: Iterable[Heard], slots: int, now: float) -> None:
+        times, least_gap_s = self.times, S_PER_BLOCK * len(self.times.seconds)
         if times.timed < LEAST_WAVES * slots or times.total_s < slots * 10 * least_gap_s:
             return
         if now >= self._due_at and (self.costs is not self._hint or self._are_neighbours_alike()):
-            self.costs, self._due_at = Costs.in_seconds(self._seconds(running)), now + least_gap_s
+            self.costs, self._due_at = self._hint.in_seconds(self._units_s(nodes)), now + least_gap_s
 
     def _are_neighbours_alike(self) -> bool:
-        seconds, hint = self.times.seconds, self._hint.each
+        seconds, costs = self.times.seconds, self.times.costs
         at = np.arange(0, len(seconds) - 1, len(seconds) // SAMPLED_PAIRS | 1)
         at = at[(seconds[at] > 0) & (seconds[at + 1] > 0)]
-        left, right = seconds[at] / hint[at], seconds[at + 1] / hint[at + 1]
-        return bool(
-            len(at) > NEIGHBOURS and left.std() > LEAST_SPREAD * left.mean() and (left - right).var() < left.var()
-        )
+        return len(at) > NEIGHBOURS and _are_alike(seconds[at] / costs[at], seconds[at + 1] / costs[at + 1])
 
-    def _seconds(self, running: Iterable[Running]) -> Floats:
-        hint, seconds = self._hint.each, self.times.seconds.astype(np.float64)
-        is_timed = seconds > 0
-        usual_unit_s = seconds.sum() / hint.sum(where=is_timed)
-        ages = np.zeros_like(seconds)
-        for task in running:
-            if task.is_map:
-                ages[task.span[0] : task.span[1]] = max(task.age_s, 1e-9) / self._hint.of(task.span)
+    def _ages(self, nodes: Iterable[Heard]) -> Floats:
+        """For each block that is being mapped, what a unit of its cost is known to have taken so far."""
+        ages, shift = np.zeros(len(self.times.seconds)), self.times.shift
+        cells = ages.data
+        for heard in nodes:
+            for start, stop in heard.mapping:
+                ages[start >> shift : (stop - 1 >> shift) + 1] = 1e-9
+            for task in heard.running:
+                if task.is_map and (unit_s := task.age_s / self._hint.of(task.span)) > cells[task.span[0] >> shift]:
+                    ages[task.span[0] >> shift] = unit_s
+        return ages
+
+    def _units_s(self, nodes: Iterable[Heard]) -> Floats:
+        """For each block, the seconds of a unit of the hint."""
+        hint, times, ages = self._hint.by_blocks(self.times.shift), self.times, self._ages(nodes)
+        is_timed = times.seconds > 0
+        seconds: Floats = hint * np.divide(times.seconds, times.costs, out=np.zeros(len(hint)), where=is_timed)
+        usual_unit_s = times.total_s / times.costs.sum()
         is_running = (ages > 0) & ~is_timed
         # Neighbours that are all still running are judged by the oldest, and by those near them that have finished.
-        starts, stops = _runs(is_running)
-        near = np.maximum(starts - NEIGHBOURS, 0), np.minimum(stops + NEIGHBOURS, len(seconds))
-        near_s, near_cost = _totals(seconds, *near), _totals(hint * is_timed, *near)
-        unit_s = np.divide(near_s, near_cost, out=np.full(len(starts), usual_unit_s), where=near_s > 0)
+        starts, stops = runs(is_running)
+        unit_s = _mean(seconds, hint * is_timed, starts - self._neighbours, stops + self._neighbours, usual_unit_s)
         oldest_s = np.maximum.reduceat(ages * is_running, starts) if len(starts) else unit_s
         unit_s += 2 * np.maximum(oldest_s - unit_s, 0)  # what has overrun is likely to go on for as long again
         seconds[is_running] = hint[is_running] * unit_s.repeat(stops - starts)
         is_waiting = ~(is_timed | is_running)
-        seconds[is_waiting] = hint[is_waiting] * usual_unit_s
-        seconds[is_waiting] = hint[is_waiting] * _between(_sums(seconds), _sums(hint), is_waiting)
-        return seconds
+        seconds[is_waiting] = hint[is_waiting] * self._across(seconds, hint, is_waiting, usual_unit_s)
+        seconds[is_waiting] = hint[is_waiting] * self._between(_sums(seconds), _sums(hint), is_waiting)
+        return seconds / hint
+
+    def _across(self, seconds: Floats, costs: Floats, is_waiting: NDArray[np.bool_], usual_unit_s: float) -> Floats:
+        """If what lies before a gap tends to be like what follows it, costly regions are wider than the gaps."""
+        (starts, stops), begun, reach = runs(is_waiting), costs * ~is_waiting, NEIGHBOURS * self._neighbours
+        left = _mean(seconds, begun, starts - reach, starts, usual_unit_s)
+        right = _mean(seconds, begun, stops, stops + reach, usual_unit_s)
+        lengths = stops - starts
+        is_wide = lengths > reach
+        if is_wide.sum() >= LEAST_GAPS and _are_alike(left[is_wide], right[is_wide]):
+            along = (np.flatnonzero(is_waiting) - starts.repeat(lengths) + 0.5) / lengths.repeat(lengths)
+            return left.repeat(lengths) + along * (right - left).repeat(lengths)
+        return np.full(lengths.sum(), usual_unit_s)
+
+    def _between(self, seconds: Floats, costs: Floats, is_waiting: NDArray[np.bool_]) -> Floats:
+        """A block 2n beyond the last one begun is thought to be like the last n. The nearer side weighs more."""
+        starts, stops = runs(is_waiting)
+        at, start, stop = np.flatnonzero(is_waiting), starts.repeat(stops - starts), stops.repeat(stops - starts)
+        total, weights = np.zeros(len(at)), np.zeros(len(at))
+        for edge, direction in ((start, -1), (stop, 1)):
+            reach = np.maximum(abs(at - edge) // 2, self._neighbours)
+            far = np.clip(edge + direction * reach, 0, len(is_waiting))
+            is_any = far != edge
+            total += (seconds[far] - seconds[edge]) / np.where(is_any, costs[far] - costs[edge], 1) / reach
+            weights += is_any / reach
+        return total / weights
 
 
-def _between(seconds: Floats, costs: Floats, is_waiting: NDArray[np.bool_]) -> Floats:
-    """An item that lies 2n beyond the last one begun is thought to be like the last n. The nearer side weighs more."""
-    starts, stops = _runs(is_waiting)
-    at, start, stop = np.flatnonzero(is_waiting), starts.repeat(stops - starts), stops.repeat(stops - starts)
-    total, weights = np.zeros(len(at)), np.zeros(len(at))
-    for edge, direction in ((start, -1), (stop, 1)):
-        reach = np.maximum(abs(at - edge) // 2, NEIGHBOURS)
-        far = np.clip(edge + direction * reach, 0, len(is_waiting))
-        is_any = far != edge
-        total += (seconds[far] - seconds[edge]) / np.where(is_any, costs[far] - costs[edge], 1) / reach
-        weights += is_any / reach
-    return total / weights
-
-
-def _runs(is_in: NDArray[np.bool_]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
-    """Where each run of True starts, and where it stops."""
-    edges = np.flatnonzero(np.diff(is_in, prepend=False, append=False))
-    return edges[::2], edges[1::2]
+def _are_alike(left: NDArray[np.floating], right: NDArray[np.floating]) -> bool:
+    """Whether they vary widely, and mostly together."""
+    return bool(left.std() > LEAST_SPREAD * left.mean() and (left - right).var() < left.var())
 
 
 def _sums(each: Floats) -> Floats:
     return np.append(0.0, each.cumsum())
 
 
-def _totals(each: Floats, starts: NDArray[np.intp], stops: NDArray[np.intp]) -> Floats:
-    sums = _sums(each)
-    return sums[stops] - sums[starts]
+def _mean(
+    seconds: Floats, costs: Floats, starts: NDArray[np.intp], stops: NDArray[np.intp], otherwise: float
+) -> Floats:
+    """The seconds of a unit of cost, in each of the ranges."""
+    starts, stops, all_s, all_costs = np.maximum(starts, 0), np.minimum(stops, len(costs)), _sums(seconds), _sums(costs)
+    total_s, cost = all_s[stops] - all_s[starts], all_costs[stops] - all_costs[starts]
+    unit_s: Floats = np.divide(total_s, cost, out=np.full(len(starts), otherwise), where=(total_s > 0) & (cost > 0))
+    return unit_s

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from ..form import Form
-from ..messages import Running, State, Status, Work
+from ..messages import Beat, Running, State, Status, Work
 from ..ranges import Ranges
 from ..timings import PATIENCE_S
 from ..tree import Span
@@ -15,6 +15,9 @@ class Heard:
 
     at: float
     status: Status | None = None
+    status_at: float = 0.0
+    clock: float = 0.0
+    """Its own, at its last heartbeat."""
     state: State = "asked"
     may_map: bool = False
     has_inputs: bool = False
@@ -22,6 +25,8 @@ class Heard:
     acknowledged: int = 0
     """The serial of the last orders that it has seen."""
     running: list[Running] = field(default_factory=list)
+    tasks: int = 0
+    """How many it runs, whether or not they are listed."""
     mapping: Ranges = field(default_factory=list)
     done: Ranges = field(default_factory=list)
     pieces: dict[Span, Form] = field(default_factory=dict)
@@ -56,12 +61,18 @@ class Heard:
         return self.stalled_s >= overdue_s or self.longest_running_s >= overdue_s
 
     def update(self, status: Status, now: float) -> None:
-        self._note_timings(status, self.status.clock if self.status and self.running else status.clock)
+        self._note_timings(status, self.clock if self.running else status.clock)
+        self.clock = status.clock
         self.status, self.at, self.state, self.acknowledged = status, now, status.state, status.serial
         self.may_map, self.has_inputs, self.awaits_items = status.may_map, status.has_inputs, status.awaits_items
         self.running, self.mapping, self.done, self.work = status.running, status.mapping, status.done, status.work
+        self.status_at, self.tasks = now, len(status.running) + status.unlisted_tasks
         if status.may_map and self.ready_at is None:
             self.ready_at = now
+
+    def note_beat(self, beat: Beat, now: float) -> None:
+        """After a pause the clock stays, so that the next status shows the gap."""
+        self.at, self.clock = now, beat.clock if beat.clock - self.clock <= PATIENCE_S else self.clock
 
     def _note_timings(self, status: Status, since: float) -> None:
         """A pause would make the next call take the items that it struck for long ones."""

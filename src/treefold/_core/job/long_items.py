@@ -33,12 +33,12 @@ def find_long(costs: Costs, loads: list[Load], unit_s: float, piece_s: float) ->
     return {load.node: long for load in loads if (long := costs.over(long_s / load.unit_s, load.unstarted))}
 
 
-def hurry(costs: Costs, loads: list[Load], long: dict[NodeId, Ranges], piece_s: float) -> list[Move]:
+def hurry(costs: Costs, loads: list[Load], long: dict[NodeId, Ranges], piece_s: float, slack_s: float) -> list[Move]:
     """Those that would end late where they are go to the nodes that can first begin them, a wave to each.
 
     A thief would take them only once it had run out. This taker puts its short items off, and those can be stolen.
     """
-    price_s = max(CUT_PIECES * piece_s, LEAST_GAIN_S)
+    price_s = max(CUT_PIECES * piece_s, LEAST_GAIN_S, slack_s)
     in_time_s = max(balanced_s(loads) + price_s, *(load.longest_s for load in loads))
     late = [wave for load in loads for wave in _late_waves(costs, load, long.get(load.node, []), in_time_s)]
     takers = [
@@ -58,7 +58,7 @@ def hurry(costs: Costs, loads: list[Load], long: dict[NodeId, Ranges], piece_s: 
         gain_s = begins_in_s + cost * holder.unit_s - free[slot] - (waves + 1) * cost * taker.unit_s
         if gain_s > price_s + max(holder.doubt_s, taker.doubt_s):
             heapq.heappop(takers)
-            moves += [Move(span, holder.node, taker.node, 0.0) for span in spans_of(items, costs.count)]
+            moves += [Move(span, holder.node, taker.node, 0.0, is_urgent=True) for span in spans_of(items, costs.count)]
     return moves
 
 

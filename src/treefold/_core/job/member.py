@@ -80,7 +80,7 @@ class Member:
     @property
     def holds(self) -> bool:
         """Whether its pieces count."""
-        return self.causes.keys() <= {Cause.LEAVING}
+        return not self.causes or self.causes.keys() <= {Cause.LEAVING}
 
     @property
     def worth_s(self) -> float:
@@ -89,11 +89,11 @@ class Member:
 
     @property
     def answers(self) -> bool:
-        return all(TERMS[cause].answers for cause in self.causes)
+        return not self.causes or all(TERMS[cause].answers for cause in self.causes)
 
     @property
     def cause(self) -> Cause | None:
-        return min(self.causes, key=lambda cause: cause.value, default=None)
+        return min(self.causes, key=lambda cause: cause.value) if self.causes else None
 
     @property
     def outcome(self) -> Outcome:
@@ -122,7 +122,7 @@ class Member:
 
     @property
     def has_free_slot(self) -> bool:
-        return len(self.heard.running) < self.slots
+        return self.heard.tasks < self.slots
 
     @property
     def unfinished(self) -> Ranges:
@@ -196,12 +196,13 @@ class Member:
 
     def update(self, status: Status, delivered: Ranges, now: float) -> None:
         heard, ordered, earlier = self.heard, self.ordered, self.heard.status
+        tasks = heard.tasks
         heard.update(status, now)
         if delivered:
             heard.done = ranges.subtract(heard.done, delivered)
         self.was_missing = False
         if earlier and earlier.may_map and not (earlier.unstarted or ordered.round):
-            heard.itemless_s += max(self.slots - len(earlier.running), 0) * (status.clock - earlier.clock)
+            heard.itemless_s += max(self.slots - tasks, 0) * (status.clock - earlier.clock)
         if not (earlier and earlier.may_map) or earlier.work.busy_s != status.work.busy_s:
             heard.progress_clock, self.steals_from = status.clock, 0.0
         elif status.own_work_s or not self.unfinished:
@@ -228,7 +229,7 @@ class Member:
 
     def note_activity(self, now: float) -> None:
         doing: Doing = None
-        if self.outcome == "lost":
+        if self.causes and self.outcome == "lost":
             doing = "silent"
         elif not self.holds or self.heard.state == "ended":
             doing = None
@@ -239,7 +240,7 @@ class Member:
             maps_on = not all(plan.concerns(task.span) for task in maps)
             doing = "redo" if self._are_spares(maps) else "map" if maps_on else "reduce"
         elif self.heard.running:
-            doing = "redo" if self._are_spares(self.heard.running) else "map"
+            doing = "redo" if self.spares and self._are_spares(self.heard.running) else "map"
         if not self.timeline or self.timeline[-1][1] != doing:
             self.timeline.append((now, doing))
 

@@ -1,10 +1,12 @@
 """When each node is likely to finish, going by what it has reported."""
 
+from collections.abc import Iterator
 from math import inf
 from statistics import median
 
 from .. import ranges
-from ..messages import Admit, Running, Status
+from ..messages import Admit, Status
+from ..summary import weights
 from ..tree import length
 from .costs import Costs
 from .layout import Load, count_pieces
@@ -18,12 +20,16 @@ LEAST_UNIT_S = 1e-9
 class Outlook:
     def __init__(self, admit: Admit, costs: Costs, trusted_s: float = inf) -> None:
         """No running task is thought to go on for longer than `trusted_s`, or than it has run if that is longer."""
-        self._trusted_s = trusted_s
+        self._trusted_s, self._sampled = trusted_s, admit.sampled_tasks
+        self._status_s = max(admit.status_s, admit.beat_s)
         self._costs, self._model_bytes, self._beat_s = costs, sum(admit.buffer_sizes), admit.beat_s
 
-    def loads(self, members: list[Member], now: float) -> list[Load]:
-        usual_unit_s = self.usual_unit_s(members)
-        loads = [self._load(member, usual_unit_s, now) for member in members]
+    def loads(self, members: list[Member], now: float) -> Iterator[Load]:
+        """They are final only once all have been drawn."""
+        usual_unit_s, loads = self.usual_unit_s(members), []
+        for member in members:
+            loads.append(self._load(member, usual_unit_s, now))
+            yield loads[-1]
         # Relays finish together, whatever their depths in the trees make of their first chunks.
         relays = [load for m, load in zip(members, loads, strict=True) if m.role == "relay" and not m.heard.may_map]
         free_in_s = median(load.free_in_s for load in relays) if relays else 0.0
@@ -38,7 +44,6 @@ class Outlook:
         wait_s = max((load.free_in_s for load in queued), default=0.0)
         for load in queued:
             load.free_in_s = wait_s
-        return loads
 
     def usual_unit_s(self, members: list[Member]) -> float:
         """Before any item has finished, this says only how long ago the first began."""
@@ -77,23 +82,26 @@ class Outlook:
         if status is None or not status.may_map:
             load.free_in_s = self._fetching_s(status, now - member.joined_at)
         elif status.running:
-            self._note_running(load, status.running, min(now - member.heard.at, self._beat_s))
+            self._note_running(load, status, min(now - member.heard.status_at, self._status_s))
         else:
             load.free_in_s = max(status.quiet_s - self._beat_s, 0.0)  # a worker takes a moment to start
         return load
 
-    def _note_running(self, load: Load, running: list[Running], since_s: float) -> None:
+    def _note_running(self, load: Load, status: Status, since_s: float) -> None:
         """`since_s` is the age of the report."""
-        left = [0.0] * (int(load.slots) - len(running))
-        for task in running:
-            expected_s = self._costs.of(task.span) * load.unit_s - task.age_s if task.is_map else 0.0
-            expected_s = min(expected_s, max(task.age_s, self._trusted_s))
-            if self._costs.is_known and not self._costs.are_seconds and task.span[0] + 1 == task.span[1]:
+        costs, trusted_s, tasks = self._costs, self._trusted_s, len(status.running) + status.unlisted_tasks
+        sums, is_hinted, left = costs.sums, costs.is_known and not costs.are_seconds, [0.0] * (int(load.slots) - tasks)
+        for task, weight in zip(status.running, weights(status, self._sampled), strict=True):
+            (start, stop), age_s = task.span, task.age_s
+            expected_s = (sums[stop] - sums[start]) * load.unit_s - age_s if task.is_map else 0.0
+            if expected_s > trusted_s:
+                expected_s = min(expected_s, max(age_s, trusted_s))
+            if is_hinted and start + 1 == stop:
                 load.longest_s = max(load.longest_s, expected_s - since_s)
             # A task that has outrun its estimate is likely to go on for a while yet.
-            left_s = max(expected_s, task.age_s / 4) - since_s
-            left.append(left_s if load.unstarted else max(left_s, 0.0))
-        load.free_in_s = sum(left) / max(load.slots, len(running))
+            left_s = (expected_s if expected_s > age_s / 4 else age_s / 4) - since_s
+            left += [left_s if left_s > 0 or load.unstarted else 0.0] * weight
+        load.free_in_s = sum(left) / max(load.slots, tasks)
         load.slots_free_in_s = sorted(left) if len(left) == load.slots else []
 
     def _fetching_s(self, status: Status | None, waited_s: float) -> float:

@@ -11,14 +11,18 @@ NEWS_SHARE = 0.1
 """A smaller change goes with a node's next orders, or each loss would cost a message to every node."""
 
 
-def place_nodes(roster: Roster, caller: str) -> None:
+def first_place(caller: str, nodes: int) -> int:
     """A caller's places begin at the same node in every call, where the model and the workers are warm."""
+    return int.from_bytes(blake3(caller.encode(errors="replace")).digest(4)) * nodes >> 32
+
+
+def place_nodes(roster: Roster, caller: str) -> None:
     needs_all = roster.needs_more_nodes or (bool(roster.live) and all(member.is_failing for member in roster.live))
     roster.needs_more_nodes = False
     if not (roster.changed or needs_all):
         return
     usable = [member for member in roster.members.values() if member.cause in (None, Cause.WAITING)]
-    first = int.from_bytes(blake3(caller.encode(errors="replace")).digest(4)) * len(usable) >> 32
+    first = first_place(caller, len(usable))
     nodes = max(len(roster.live), 1)
     for at, member in enumerate(sorted(usable, key=attrgetter("order_key"))):
         # Work that fails on all its share has to be tried on the others before it can be blamed.

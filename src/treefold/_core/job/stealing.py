@@ -2,7 +2,7 @@
 
 import heapq
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from math import inf
 
@@ -15,6 +15,8 @@ from .layout import Load, balanced_s, count_pieces, spans_of
 CROWDING = 0.25  # of a transfer, for each piece beyond a node's first
 LEAST_GAIN_S = 0.05  # below this, estimates are noise
 MOST_SHARE = 2 / 3  # of a victim's items, beyond its excess; to take all would only make the two change places
+LATE_SHARE = 0.5  # of the time that is left; a node that is less late loses items only to those that run out
+LEAST_SHARE = 1 / 8  # of that time; a smaller move waits until more is known
 
 
 @dataclass(frozen=True)
@@ -24,10 +26,14 @@ class Move:
     thief: NodeId
     unit_s: float
     """What its items are thought to take."""
+    is_urgent: bool = False
+    """Its items are long, and must begin at once."""
 
 
-def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.0, slack_s: float = 0.0) -> list[Move]:
-    """Nodes that will run out within `lead_s` take a span each. If that is infinite, all take what they have room for.
+def steal(
+    costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.0, slack_s: float = 0.0
+) -> Iterator[Move]:
+    """Nodes that will run out within `lead_s` take a span each. If that is infinite, all take the long spans that fit.
 
     Late means later than if all the work were shared evenly. A thief takes the longest span that it has room for,
     even if that is more than the victim's excess. The victim then has room itself, and steals a shorter one in its
@@ -36,20 +42,23 @@ def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.
     even_s, record = balanced_s(loads), max(load.pieces for load in loads)
     in_time_s, ahead = even_s + max(piece_s, slack_s, LEAST_GAIN_S), lead_s == inf
     in_time_s = max(in_time_s, *(load.longest_s for load in loads))  # no move shortens a running item
+    late_s = max(in_time_s, (1 + LATE_SHARE) * even_s) if ahead else in_time_s
+    least_s = LEAST_SHARE * even_s if ahead else 0.0
     thieves: list[tuple[int, int, float, int]] = []
     victims: dict[str, list[tuple[float, int]]] = defaultdict(list)
     """By rack, the latest first."""
 
     def enter(at: int) -> None:
         load = loads[at]
-        if load.unstarted and (finish_s := load.finish_s()) > in_time_s + load.doubt_s:
+        if load.unstarted and (finish_s := load.finish_s()) > late_s + load.doubt_s:
             heapq.heappush(victims[load.rack], (even_s - finish_s, at))
-        elif load.can_take and load.cost * load.unit_s <= lead_s * load.slots:
+        elif load.can_take and (
+            load.finish_s() + least_s <= in_time_s if ahead else load.cost * load.unit_s <= lead_s * load.slots
+        ):
             heapq.heappush(thieves, (load.reliefs, 0 if ahead else load.pieces, load.finish_s(), at))
 
     for at in range(len(loads)):
         enter(at)
-    moves = []
     while thieves and (latest := min(filter(None, victims.values()), key=lambda heap: heap[0], default=None)):
         thief = loads[thief_at := heapq.heappop(thieves)[-1]]
         near = victims[thief.rack]
@@ -59,11 +68,13 @@ def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.
         excess = (victim.finish_s() - even_s) * victim.slots / victim.unit_s
         span = _cut(costs, victim, thief, unit_s, in_time_s + thief.doubt_s, max(excess, MOST_SHARE * victim.cost))
         work_s = costs.of(span) * unit_s
+        if ahead and (work_s < least_s * thief.slots or 2 * length(span) <= thief.slots):
+            continue
         gain_s = victim.finish_s() - max(thief.finish_s(length(span), work_s), even_s)
         gain_s -= max(LEAST_GAIN_S, slack_s, victim.doubt_s, thief.doubt_s)
         if gain_s <= 0 or not _pays(costs, span, victim, thief, excess, record, gain_s / piece_s):
             continue
-        moves.append(Move(span, victim.node, thief.node, unit_s))
+        yield Move(span, victim.node, thief.node, unit_s)
         thief.add(length(span), work_s)
         victim.unsent, victim.unstarted = (ranges.subtract(each, [span]) for each in (victim.unsent, victim.unstarted))
         victim.items, victim.cost = victim.items - length(span), victim.cost - costs.of(span)
@@ -72,7 +83,6 @@ def steal(costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.
         enter(heapq.heappop(heap)[1])
         if ahead and thief.finish_s() < even_s:
             enter(thief_at)
-    return moves
 
 
 def _cut(costs: Costs, victim: Load, thief: Load, unit_s: float, in_time_s: float, most: float) -> Span:

@@ -58,6 +58,13 @@ class SendStatus:
 
 
 @dataclass(frozen=True)
+class SendBeat:
+    driver: DriverId
+    job: JobId
+    clock: float
+
+
+@dataclass(frozen=True)
 class Open:
     driver: DriverId
     admit: Admit
@@ -248,6 +255,7 @@ class Exit:
 
 Command = (
     SendStatus
+    | SendBeat
     | Open
     | AddBlocks
     | FetchBlocks

@@ -81,6 +81,8 @@ class NodeJob:
     served_at: float = float("-inf")
     reported_at: float = float("-inf")
     reported: object = None
+    last_status: tuple[int, float] = (0, float("-inf"))
+    """The serial of the orders that it acknowledged, and its time."""
 
     @property
     def id(self) -> JobId:
@@ -246,7 +248,7 @@ class NodeJob:
         mapping = ranges.union(
             (step.span for step in folding.running.values() if step.kind == "map"),
             (task.span for task in running if task.is_map),
-            folding.doubts.held,
+            folding.doubts.held if self.admitted else (),
         )
         adds_s = [now - step.began_at for step in folding.running.values() if step.kind == "add"]
         return Status(

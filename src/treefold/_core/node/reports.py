@@ -5,10 +5,12 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from math import inf
 
+from .. import ranges
 from ..messages import DriverId, JobId, Running, Status
+from ..summary import may_only_beat, summarize
 from ..timings import WAITING_BEAT_S
 from .budget import MemoryBudget
-from .commands import Command, SendStatus
+from .commands import Command, SendBeat, SendStatus
 from .gpus import Gpus
 from .job import NodeJob
 from .shares import CoreShares, RecentUse
@@ -44,7 +46,11 @@ class Reports:
 
     def send_due(self, now: float) -> None:
         self._spilling_since = min(self._spilling_since, now) if self._budget.spill else inf
-        self.send([job for job in self._jobs.values() if _is_due(job, now)], now)
+        due = [job for job in self._jobs.values() if _is_due(job, now)]
+        for job in (steady := [job for job in due if _is_steady(job, now)]):
+            self._commands.append(SendBeat(job.driver, job.id, now))
+            job.reported_at = now
+        self.send([job for job in due if job not in steady], now)
 
     def send(self, jobs: list[NodeJob], now: float) -> None:
         if not jobs:
@@ -59,6 +65,7 @@ class Reports:
             self._commands.append(SendStatus(job.driver, self._status(job, cores, now)))
             job.padding, job.folding.timings = b"", []
             job.reported, job.reported_at = job.news(), now
+            job.last_status = job.orders.serial if job.orders else 0, now
 
     def _status(self, job: NodeJob, cores: float, now: float) -> Status:
         busy = self._workers.busy.values()
@@ -67,6 +74,8 @@ class Reports:
             running.append(Running(blocked, now - job.progress_at, is_map=False))
         status = job.status(running, self._most_jobs(job.driver), cores, now - min(self._spilling_since, now), now)
         status.dying_s = min((worker.stopping_s for worker in busy), default=0.0)
+        if job.orders:
+            summarize(status, job.admit, job.orders)
         return status
 
     def _most_jobs(self, driver: DriverId) -> int:
@@ -74,6 +83,14 @@ class Reports:
         vacancies = max(JOBS_AT_EASE, 4 * self._cores) - len(self._jobs)
         own = sum(job.driver == driver for job in self._jobs.values())
         return own + vacancies // len(self._drivers) + (vacancies > 0)
+
+
+def _is_steady(job: NodeJob, now: float) -> bool:
+    (serial, at), folding = job.last_status, job.folding
+    if not (job.orders and job.orders.serial == serial and folding.running and job.news() == job.reported):
+        return False
+    waves = ranges.size(folding.backlog.queue) / folding.slots
+    return job.has_inputs and may_only_beat(job.admit, job.orders, waves, folding.sizing.item_s, now - at)
 
 
 def _is_due(job: NodeJob, now: float) -> bool:

@@ -1,0 +1,52 @@
+"""Crews, summaries and beats on real nodes."""
+
+import operator
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+import treefold
+from treefold._core.job.coordinator import Coordinator
+from treefold._core.job.crews import Crews
+from treefold._driver import admission
+
+CALLER = os.getpid()
+
+
+def node_of(_):
+    """The worker's ancestor that this test has started."""
+    pid = os.getpid()
+    while (parent := int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])) != CALLER:
+        pid = parent
+    return pid
+
+
+def fail(_):
+    raise OSError("this node's disk has gone")
+
+
+@pytest.mark.parametrize("harm", [fail, lambda node: os.kill(node, signal.SIGKILL)], ids=["sick", "killed"])
+def test_a_call_of_one_item_goes_to_one_node_and_to_the_others_if_that_fails(harm):
+    with treefold.Cluster.local(nodes=3, workers=1) as cluster:
+        cluster._session.crews = Crews(least_spared=1)
+        _, crew, again = (cluster.map_reduce(node_of, max, [0]) for _ in range(3))
+        assert crew == again and len(cluster.last_report.nodes) == 1
+        assert cluster.map_reduce(lambda _: harm(crew) if node_of(_) == crew else node_of(_), max, [0]) not in (
+            None,
+            crew,
+        )
+        assert len(cluster.last_report.nodes) == 3
+
+
+def test_a_job_of_summaries_and_beats_has_every_items_time(monkeypatch):
+    heard_beat, heard, kinds = Coordinator.heard_beat, Coordinator.heard, set()
+    monkeypatch.setattr(admission, "status_s", lambda nodes: 0.4)
+    monkeypatch.setattr(Coordinator, "heard_beat", lambda *args: kinds.add("beat") or heard_beat(*args))
+    monkeypatch.setattr(Coordinator, "heard", lambda *args: kinds.add(args[2].unlisted_tasks > 0) or heard(*args))
+    with treefold.Cluster.local(workers=10) as cluster:
+        assert cluster.map_reduce(lambda item: time.sleep(0.1) or item, operator.add, range(300)) == 44850
+        assert len(cluster.last_report.item_costs) == 300 and min(cluster.last_report.item_costs) >= 0.09
+    assert kinds == {"beat", True, False}
