@@ -89,10 +89,13 @@ class WorkRecord:
         return sum(attempt.member is member for attempt in self.attempts)
 
     def tries_on_its_like(self, member: Member) -> int:
-        """Each stall doubles the next wait, so one on a node that has mapped nothing counts for all such nodes."""
+        """Each stall doubles the next wait, so those on nodes that have mapped nothing count so for all such nodes."""
         if member.heard.work.returned:
             return self.tries_on(member)
-        return sum(a.member is member or bool(a.stalled_s and not a.member.heard.work.returned) for a in self.attempts)
+        stalls = sum(
+            bool(a.stalled_s) and not (a.member is member or a.member.heard.work.returned) for a in self.attempts
+        )
+        return self.tries_on(member) + (1 << stalls) - 1
 
 
 @dataclass
