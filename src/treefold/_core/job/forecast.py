@@ -80,7 +80,8 @@ class Forecast:
         is_wide = lengths > reach
         if is_wide.sum() >= LEAST_GAPS and _are_alike(left[is_wide], right[is_wide]):
             along = (np.flatnonzero(is_waiting) - starts.repeat(lengths) + 0.5) / lengths.repeat(lengths)
-            return left.repeat(lengths) + along * (right - left).repeat(lengths)
+            units_s: Floats = left.repeat(lengths) + along * (right - left).repeat(lengths)
+            return units_s
         return np.full(lengths.sum(), usual_unit_s)
 
     def _between(self, seconds: Floats, costs: Floats, is_waiting: NDArray[np.bool_]) -> Floats:
