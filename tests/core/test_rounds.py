@@ -111,6 +111,13 @@ def test_slivers_are_merged_without_being_shared_out():
     assert sum(len(part.outbound) for part in parts.values()) == 4
 
 
+def test_slivers_that_lie_on_each_other_stay_light_however_many_are_merged():
+    form = Form(1 << 25, b"a", 1 << 30, sparse=True, blank=((1 << 25, 1 << 30),))
+    parts = plan(64, {(item, item + 1): f"node{item}" for item in range(64)}, period=32, form=form)
+    assert [flow.blank for flow in parts.pop(DRIVER).inbound] == [()]
+    assert [flow.blank for part in parts.values() for flow in part.inbound] == [form.blank] * 63
+
+
 def test_a_node_whose_piece_is_absent_takes_no_part():
     parts = plan(4, {(item, item + 1): f"node{item}" for item in range(4)}, period=4, absent=[(1, 2)])
     assert parts.keys() == {DRIVER, "node0", "node2", "node3"}

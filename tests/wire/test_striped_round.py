@@ -25,7 +25,7 @@ from treefold._partials.stripes import Stripes
 from treefold._wire.channel import Channel
 from treefold._wire.frames import Cipher
 from treefold._wire.handshake import Connection
-from treefold._wire.pool import Pool, Scope, in_background
+from treefold._wire.pool import Cancelled, Pool, Scope, in_background
 from treefold._wire.protocol import StripeFrame
 from treefold._wire.streams import answer_requests
 
@@ -38,6 +38,13 @@ def dense(item):
 
 def window(item):
     return treefold.Window(dense(item)[:300, :400], (17 * item, 13 * item), SHAPE)
+
+
+def strip(item):
+    """Every fifth is dense, and its -0.0 has to meet the zeros that the others do not send."""
+    if item % 5 == 4:
+        return -0.0 * np.abs(dense(item))
+    return treefold.Window(dense(item)[: 40 * (item % 7)], (19 * item, 0), SHAPE)
 
 
 def some_absent(item):
@@ -118,13 +125,13 @@ def assert_right(total, fn, count):
 
 @pytest.mark.parametrize("buffer_bytes", [1, 64 << 20])
 @pytest.mark.parametrize(("count", "nodes", "period"), [(10, 1, 4), (26, 7, 32), (37, 20, 8)])
-@pytest.mark.parametrize("fn", [dense, window, some_absent, only_one_present])
+@pytest.mark.parametrize("fn", [dense, window, strip, some_absent, only_one_present])
 def test_scattered_pieces_give_the_trees_bits_with_any_room(fn, count, nodes, period, buffer_bytes):
     total, _ = run_round(fn, count, nodes, period, buffer_bytes, itertools.repeat(False))
     assert_right(total, fn, count)
 
 
-@pytest.mark.parametrize("fn", [dense, window])
+@pytest.mark.parametrize("fn", [dense, window, strip])
 def test_lost_frames_are_sent_again_while_other_streams_wait_for_them(fn):
     total, _ = run_round(fn, 26, 7, 8, 64 << 20, itertools.cycle([False] * 22 + [True]))
     assert_right(total, fn, 26)
@@ -136,6 +143,39 @@ def test_each_chunk_travels_once_and_a_strip_is_spread_over_the_round(count):
     assert sorted(order) == list(range(count))
     in_first_half = sum(chunk < count // 8 for chunk in order[: count // 2])
     assert abs(in_first_half - count / 16) <= 3
+
+
+def test_blank_chunks_do_not_pass_between_nodes(monkeypatch):
+    chunks, send = [], Channel.send
+
+    def counting(channel, message, body=None):
+        chunks.extend(getattr(message, "chunks", ()))
+        send(channel, message, body)
+
+    def one_row(item):
+        return treefold.Window(dense(item)[:1], (item, 0), SHAPE)
+
+    monkeypatch.setattr(Channel, "send", counting)
+    total, _ = run_round(one_row, 16, 8, 4, 64 << 20, itertools.repeat(False))
+    assert_right(total, one_row, 16)
+    to_the_driver = total.nbytes // CHUNK_BYTES + 2
+    assert 0 < len(chunks) <= to_the_driver + 16 * 3
+
+
+def test_a_node_stays_out_of_a_round_that_was_planned_for_another_making_of_its_piece():
+    holders = {(1, 2): "first", (0, 1): "second"}
+    forms = dict.fromkeys(holders, stored(strip(1))[0])
+    new_part = functools.partial(Round, 1, CHUNK_BYTES, 4, [], 30.0)
+    parts = plan_round((0, 2), holders, new_part, lambda _, source: Peer(source), {}, forms)
+    (part,) = (each for each in parts.values() if not each.inbound)
+
+    def join(value):
+        stripes = Stripes(stored(value)[1], part.chunk_bytes)
+        StripedRound("job", part, lambda _: stripes, None, Scope(), Traffic(), None, None)
+
+    join(strip(1))
+    with pytest.raises(Cancelled):
+        join(strip(2))
 
 
 def test_the_zeros_beside_a_window_do_not_travel():

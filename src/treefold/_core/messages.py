@@ -104,6 +104,8 @@ class Flow(Struct, frozen=True, array_like=True):
     peer: Peer
     lanes: int = 1
     """How many connections take turns with its chunks."""
+    blank: tuple[Span, ...] = ()
+    """Bytes that are zero in all the span's pieces. Neither end spends any time on a chunk that lies within them."""
 
 
 class Round(Struct, array_like=True):

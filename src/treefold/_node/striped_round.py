@@ -9,9 +9,11 @@ import heapq
 import itertools
 import threading
 import time
-from collections import deque
+from bisect import bisect_left, bisect_right
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from math import gcd, inf
+from operator import itemgetter
 from typing import NamedTuple
 
 from .._core import ranges
@@ -56,6 +58,8 @@ class _Sent(NamedTuple):
 class _Outbox:
     def __init__(self, stream: Stream, unsent: list[deque[int]], lock: threading.Lock, most_bytes: float) -> None:
         self.stream, self.unsent, self.most_bytes = stream, unsent, most_bytes
+        self.operands: list[list[tuple[Span, int]]] = []
+        """For each flow, the inbound values that it is made from, and in which phases."""
         self.changed = threading.Condition(lock)
         self.turn = threading.Lock()
         self.channel: Channel | None = None
@@ -92,7 +96,15 @@ class StripedRound:
         ]
         """Which of the result's chunks travels under each number. The header always does, so no round is empty."""
         self._absent, self._flags = set(plan.absent), 0
-        self._inbound = {(flow.span, phase) for flow in plan.inbound for phase in self._phases(flow)}
+        self._number_of = {chunk: number for number, chunk in enumerate(self._chunks)}
+        blanks = {flow.span: flow.blank for flow in (*plan.inbound, *plan.outbound)}
+        self._check_blanks()
+        outside = {blank: self._numbers_outside(blank) for blank in set(blanks.values())}
+        self._travelling = {span: outside[blank] for span, blank in blanks.items()}
+        self._inbound: dict[Span, int] = {}
+        """The phases of each value that come from other nodes."""
+        for flow in plan.inbound:
+            self._inbound[flow.span] = self._inbound.get(flow.span, 0) | flow.phases
         self._lock = threading.Lock()
         self._making = threading.Lock()
         """Threads that made frames at once would hand the GIL to and fro at every call of numpy."""
@@ -101,23 +113,19 @@ class StripedRound:
             (stream.peer.id, stream.lane): _Outbox(stream, numbers, self._lock, most_bytes)
             for stream, numbers, most_bytes in self._streams(plan.outbound)
         }
-        self._operands = {
-            (flow.span, phase): list(self._operands_of(flow.span, phase))
-            for flow in plan.outbound
-            for phase in self._phases(flow)
-        }
-        """The inbound values that each outbound one is made from."""
-        self._users: dict[tuple[Span, int], list[_Outbox]] = {}
+        self._users: dict[Span, list[tuple[int, _Outbox]]] = defaultdict(list)
         for outbox in self._outboxes.values():
-            for flow in outbox.stream.flows:
-                for phase in self._phases(flow):
-                    for operand in self._operands[flow.span, phase]:
-                        self._users.setdefault((operand, phase), []).append(outbox)
+            outbox.operands = [list(self._operands_of(flow.span, flow.phases)) for flow in outbox.stream.flows]
+            for operand, phases in itertools.chain(*outbox.operands):
+                self._users[operand].append((phases, outbox))
         self._period_bytes = plan.chunk_bytes * sum(flow.phases.bit_count() for flow in plan.outbound)
         self._began, self._moved_bytes = time.monotonic(), 0
-        self._slowest: float = 0
+        unsent = [numbers for outbox in self._outboxes.values() for numbers in outbox.unsent if numbers]
+        self._slowest: float = min((numbers[0] for numbers in unsent), default=0)
+        with_blanks = len(self._chunks) * self._period_bytes / plan.chunk_bytes / plan.period
+        self._travelling_share = min((sum(map(len, unsent)) + 1) / (with_blanks + 1), 1)
         self._made = self._made_bytes = 0
-        self._horizon: float = LEAD_PERIODS * plan.period
+        self._horizon: float = self._slowest + LEAD_PERIODS * plan.period / self._travelling_share
         self._held_back: set[_Outbox] = set()
         self._full: set[_Inbox] = set()
         for stream, numbers, most_bytes in self._streams(plan.inbound):
@@ -142,20 +150,35 @@ class StripedRound:
 
     def _streams(self, flows: list[Flow]) -> Iterator[tuple[Stream, list[deque[int]], float]]:
         """Each with its flows' chunks and its share of the buffers. Frames under way take a third of those."""
-        phases, chunks = sum(flow.phases.bit_count() for flow in flows), range(len(self._chunks))
+        phases, period = sum(flow.phases.bit_count() for flow in flows), self.plan.period
         for stream in streams_of(flows):
-            numbers = [deque(stream.numbers(flow, self.plan.period, chunks)) for flow in stream.flows]
+            numbers = [deque(stream.numbers(flow, period, self._travelling[flow.span])) for flow in stream.flows]
             yield stream, numbers, self.plan.buffer_bytes / 3 * stream.phases / phases
 
-    def _phases(self, flow: Flow) -> list[int]:
-        return [phase for phase in range(self.plan.period) if flow.phases >> phase & 1]
+    def _check_blanks(self) -> None:
+        """A piece that has been made anew since the plan may lie elsewhere. The round breaks, as if it were gone."""
+        pieces = sorted(self._pieces)
+        for span, blank in {flow.span: flow.blank for flow in self.plan.outbound if flow.blank}.items():
+            for piece in ranges.touching(pieces, span):
+                if ranges.intersect(self._stripes_of(piece).extents(), [*blank]):
+                    raise Cancelled
 
-    def _operands_of(self, span: Span, phase: int) -> Iterator[Span]:
-        if (span, phase) in self._inbound:
-            yield span
-        elif span not in self._pieces and span not in self._absent:
+    def _numbers_outside(self, blank: tuple[Span, ...]) -> set[int]:
+        """Those of the chunks that have any byte outside these ranges."""
+        bounds = self._bounds
+        within = [
+            (bisect_left(bounds, start, key=itemgetter(0)), bisect_right(bounds, stop, key=itemgetter(1)))
+            for start, stop in blank
+        ]
+        others = ranges.subtract([(0, len(bounds))], [(first, stop) for first, stop in within if first < stop])
+        return {self._number_of[chunk] for each in others for chunk in range(*each) if chunk in self._number_of}
+
+    def _operands_of(self, span: Span, phases: int) -> Iterator[tuple[Span, int]]:
+        if inbound := phases & self._inbound.get(span, 0):
+            yield span, inbound
+        if phases != inbound and span not in self._pieces and span not in self._absent:
             for child in children(span):
-                yield from self._operands_of(child, phase)
+                yield from self._operands_of(child, phases & ~inbound)
 
     # Sending
 
@@ -217,11 +240,14 @@ class StripedRound:
     def _can_make(self, outbox: _Outbox, flow: int) -> bool:
         if not (numbers := outbox.unsent[flow]):
             return False
-        if numbers[0] >= self._horizon:
+        if (number := numbers[0]) >= self._horizon:
             self._held_back.add(outbox)
             return False
-        operands = self._operands[outbox.stream.flows[flow].span, numbers[0] % self.plan.period]
-        return all((operand, numbers[0]) in self._arrived for operand in operands)
+        phase = 1 << number % self.plan.period
+        for span, phases in outbox.operands[flow]:
+            if phases & phase and number in self._travelling[span] and (span, number) not in self._arrived:
+                return False
+        return True
 
     def _make_frame(self, outbox: _Outbox, most_bytes: int) -> tuple[StripeFrame, memoryview, bool]:
         """With its body, and whether that is a view of a piece."""
@@ -270,7 +296,9 @@ class StripedRound:
         """A merge's result is in `out`, if that is given."""
         if span in self._pieces:
             return self._stripes_of(span).read(self._chunks[number])
-        if (span, number % self.plan.period) in self._inbound:
+        if self._inbound.get(span, 0) >> number % self.plan.period & 1:
+            if number not in self._travelling[span]:
+                return None
             used.append((span, number))
             return self._arrived[span, number][0]
         operands = [self._value(child, number, None, used) for child in children(span) if child not in self._absent]
@@ -293,6 +321,7 @@ class StripedRound:
             self._slowest = min(unsent, default=inf)
             ahead_bytes = min(self._rate() * LEAD_S, self.plan.buffer_bytes)
             filled = min((self._made_bytes + self.plan.chunk_bytes) / (self._made + 1) / self.plan.chunk_bytes, 1)
+            filled *= self._travelling_share
             horizon = self._slowest + self.plan.period * max(LEAD_PERIODS, ahead_bytes / self._period_bytes) / filled
             if horizon > self._horizon:
                 self._horizon = horizon
@@ -319,7 +348,7 @@ class StripedRound:
                     span = inbox.stream.flows[flow].span
                     self._arrived[span, number] = chunk, inbox
                     inbox.held_bytes += len(chunk) if chunk else 0
-                    users.update(self._users[span, number % self.plan.period])
+                    users.update(user for phases, user in self._users[span] if phases >> number % self.plan.period & 1)
                 for outbox in users:
                     if self._ready(outbox):
                         outbox.changed.notify_all()

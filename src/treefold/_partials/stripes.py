@@ -106,6 +106,15 @@ class Stripes:
             run.over(chunk)[...] = part
         return chunk
 
+    def extents(self) -> list[tuple[int, int]]:
+        """The bytes of the dense form from each array's first run to its last."""
+        arrays = zip(places_of(self._layout).arrays, self._flat.arrays, strict=True)
+        return [
+            (start + int(table[0, 0]) * elements.itemsize, start + int(table[1, -1]) * elements.itemsize)
+            for start, (table, elements) in arrays
+            if elements.size
+        ]
+
     def combine(self, i: int, left: memoryview | None, right: memoryview | None, out: memoryview) -> memoryview | None:
         """Chunk `i` of `op(left, right)`, where None is all zeros. `out` may be an operand, or longer than a chunk."""
         if left is None and right is None:

@@ -30,9 +30,9 @@ class Stream(NamedTuple):
     lanes: int
     flows: list[Flow]
 
-    def numbers(self, flow: Flow, period: int, chunks: range) -> list[int]:
+    def numbers(self, flow: Flow, period: int, chunks: set[int]) -> list[int]:
         """Those of a flow's chunks that travel in this lane."""
-        return [number for number in chunks if flow.phases >> number % period & 1][self.lane :: self.lanes]
+        return sorted(number for number in chunks if flow.phases >> number % period & 1)[self.lane :: self.lanes]
 
     @property
     def phases(self) -> float:

@@ -46,8 +46,9 @@ class LikelyPeers:
     def _likely_round(self, live: list[Member], dense_bytes: int) -> dict[NodeId, Round]:
         held: dict[Span, tuple[Member, Form]] = {}
         for member in live:
-            usual = Form(member.heard.work.partial_bytes or dense_bytes, dense_bytes=dense_bytes, sparse=True)
-            held |= {span: (member, usual) for items in member.unfinished for span in spans_of(items, self._count)}
+            nbytes = member.heard.work.partial_bytes or dense_bytes
+            spans = (span for items in member.unfinished for span in spans_of(items, self._count))
+            held |= {span: (member, _likely_form(span[0] / self._count, nbytes, dense_bytes)) for span in spans}
             held |= {span: (member, form) for span, form in member.heard.pieces.items() if form.signature}
         if not (tiling := tile(held, self._count)):
             return {}
@@ -61,6 +62,13 @@ class LikelyPeers:
             {},
             {span: held[span][1] for span in tiling},
         )
+
+
+def _likely_form(position: float, nbytes: int, dense_bytes: int) -> Form:
+    """A Window tends to lie as far into the result as its items lie among all."""
+    start = int(position * max(dense_bytes - nbytes, 0))
+    blank = ranges.subtract([(0, dense_bytes)], [(start, start + nbytes)])
+    return Form(nbytes, dense_bytes=dense_bytes, sparse=True, blank=tuple(blank))
 
 
 def _is_ending(member: Member) -> bool:

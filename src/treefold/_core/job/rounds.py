@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection
 from math import ceil
 from typing import NamedTuple
 
+from .. import ranges
 from ..form import Form
 from ..messages import DRIVER, Flow, NodeId, Peer, Round
 from ..tree import Span, ceil_power_of_two, children, floor_power_of_two
@@ -15,8 +16,11 @@ LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES, LEAST_CHUNKS = 64 << 10, 1 << 20, 16
 MOST_LANES, LANE_BYTES = 4, 8 << 20  # one connection is slower than a fast link
 MOST_BUFFER_BYTES, BUFFER_SHARE = 64 << 20, 1 / 32  # of a node's memory
 LEAST_WEIGHT = 1 / 64  # each chunk costs something, however few of its bytes travel
+PIECES_LIKE_A_RESULT = 8  # so many small ones take a node as much processor time as one that is dense
 LIGHT_OPERAND, LIGHT_LOAD = 1 / 16, 1 / 2
 """In results. A merge is shared out only beyond either, since that doubles the peers of every merge above it."""
+LIGHT_TIMES_MEAN = 2
+"""Where all nodes have many light pieces, sharing out their merges would only move load among equals."""
 
 Owners = dict[NodeId, int]
 """Which node has which phases of a value."""
@@ -78,7 +82,7 @@ def plan_round(
     A piece that is not in `forms` is absent.
     """
     planner = _Planner(holders, new_part, peer, stand_ins, forms)
-    root = planner.place(goal, None)
+    root = planner.place(goal, None)._replace(blank=())  # the driver counts every chunk
     for node, phases in root.owners.items():
         planner.send(root, phases, node, DRIVER)
     planner.enlarge_chunks()
@@ -89,6 +93,7 @@ class _Value(NamedTuple):
     span: Span
     owners: Owners
     weight: float
+    blank: tuple[Span, ...] = ()
     absent: tuple[Span, ...] = ()
     """What it has been merged with since it last changed. A value with no owners is absent itself."""
 
@@ -109,8 +114,11 @@ class _Planner:
         self._received: dict[NodeId, float] = defaultdict(float)
         self._to_send: dict[NodeId, float] = defaultdict(float)
         """Both are in results. A node sends all its pieces, but for what it merges with its own."""
-        for span, form in forms.items():
-            self._to_send[holders[span]] += weight(form)
+        self._weights = {span: weight(form) for span, form in forms.items()}
+        for span, each in self._weights.items():
+            self._to_send[holders[span]] += each
+        light = sum(each for each in self._weights.values() if each <= LIGHT_OPERAND)
+        self._light_load = max(LIGHT_LOAD, LIGHT_TIMES_MEAN * light / len(self._to_send))
 
     def place(self, span: Span, next_holder: NodeId | None) -> _Value:
         """`next_holder` has the piece that this span's value is merged with next, if that is a piece."""
@@ -118,7 +126,8 @@ class _Planner:
             return _Value(span, {}, 0.0)
         if span in self._holders:
             self.parts[self._holders[span]].pieces.append(span)
-            return _Value(span, {self._holders[span]: (1 << self._period) - 1}, weight(self._forms[span]))
+            blank = tuple(ranges.union(self._forms[span].blank))
+            return _Value(span, {self._holders[span]: (1 << self._period) - 1}, self._weights[span], blank)
         first, second = children(span)
         left, right = self.place(first, self._holders.get(second)), self.place(second, self._holders.get(first))
         if not (left.owners and right.owners):
@@ -140,21 +149,25 @@ class _Planner:
         for node in owners:
             self.parts[node].merges.append(span)
             self.parts[node].absent += (*left.absent, *right.absent)
-        return _Value(span, owners, min(left.weight + right.weight, 1.0))
+        blank = tuple(ranges.intersect([*left.blank], [*right.blank])) if left.blank and right.blank else ()
+        # Neighbours' Windows overlap, so a sum weighs no more than the bytes that its operands lie within.
+        most = max(1 - ranges.size(blank) / self._dense_bytes, left.weight, right.weight) if blank else 1.0
+        return _Value(span, owners, min(left.weight + right.weight, most), blank)
 
     def send(self, value: _Value, phases: int, source: NodeId, target: NodeId) -> None:
         if source != target:
             share = self._share(value, phases)
             self._received[target] += share
             lanes = max(min(ceil(share * MOST_LANES), int(share * self._dense_bytes / LANE_BYTES)), 1)
-            self.parts[source].outbound.append(Flow(value.span, phases, Peer(target), lanes))
-            self.parts[target].inbound.append(Flow(value.span, phases, self._peer(target, source), lanes))
+            self.parts[source].outbound.append(Flow(value.span, phases, Peer(target), lanes, value.blank))
+            self.parts[target].inbound.append(Flow(value.span, phases, self._peer(target, source), lanes, value.blank))
 
     def enlarge_chunks(self) -> None:
         """Each chunk of each flow costs processor time. Where a link has several results to carry, the pipeline need
         not fill as soon: that link is the bottleneck, and it is busy from the start."""
         chunk_bytes = self.parts[DRIVER].chunk_bytes
-        results = max(*self._received.values(), *self._to_send.values())
+        pieces = len(self._forms) / len(self._to_send)
+        results = max(*self._received.values(), *self._to_send.values(), pieces / PIECES_LIKE_A_RESULT)
         most = min(self._dense_bytes / max(self._period, LEAST_CHUNKS), MOST_CHUNK_BYTES)
         for part in self.parts.values():
             part.chunk_bytes = chunk_bytes and max(floor_power_of_two(min(chunk_bytes * results**2, most)), chunk_bytes)
@@ -182,7 +195,7 @@ class _Planner:
         undivided = min((0, shared), key=busier)
         # Halves are better than an even load now, since whoever takes more has more to merge at the next level too.
         operand = left if undivided else right
-        is_light = self._share(operand, shared) <= LIGHT_OPERAND and busier(undivided) <= LIGHT_LOAD
+        is_light = self._share(operand, shared) <= LIGHT_OPERAND and busier(undivided) <= self._light_load
         return undivided if is_light else _every_other(shared) or undivided
 
     def _merger(self, usual: NodeId, other: NodeId) -> NodeId:
