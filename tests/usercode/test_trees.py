@@ -107,6 +107,43 @@ def test_the_list_of_items_may_be_fetched_in_the_task_that_changes_one(one_worke
         assert one_worker.map_reduce(fn, operator.add, survey.headers) == 0
 
 
+class Station:
+    def __init__(self, number):
+        self.number, self.gain = number, math.nan
+
+
+@dataclasses.dataclass(frozen=True)
+class Frozen:
+    number: int
+
+
+class Restored(Station):
+    def __setstate__(self, state):
+        self.number = -state["number"]
+
+
+@pytest.mark.parametrize("kinds", [[Station], [Frozen], [Station, Frozen]])
+def test_many_objects_come_back_as_the_same_keys(cluster, kinds):
+    items = [kinds[number % len(kinds)](number) for number in range(COUNT)]
+    dead = {items[7001]}
+    found = cluster.map_reduce(lambda item: {item: (item.number, item in dead)}, operator.or_, items)
+    assert found == {item: (item.number, item in dead) for item in items}
+
+
+def test_many_objects_find_themselves_in_the_list_that_their_method_reads(cluster, write_module):
+    write_module("line.py", "class Shot:\n    def is_listed(self): return SHOTS[self.number] is self")
+    line = importlib.import_module("line")
+    line.SHOTS = [line.Shot() for _ in range(COUNT)]
+    for number in range(COUNT):
+        line.SHOTS[number].number = number
+    assert cluster.map_reduce(operator.methodcaller("is_listed"), operator.add, line.SHOTS) == COUNT
+
+
+def test_many_objects_are_loaded_by_their_own_method(cluster):
+    items = [*map(Restored, range(COUNT))]
+    assert cluster.map_reduce(operator.attrgetter("number"), operator.add, items) == -sum(range(COUNT))
+
+
 def test_many_arrays_keep_their_layouts(cluster):
     grid = np.arange(6.0 * COUNT).reshape(COUNT, 2, 3)
     items = [each.T if index % 3 else each.astype("i4") for index, each in enumerate(grid)]

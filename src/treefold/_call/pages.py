@@ -3,6 +3,7 @@
 import copy
 import functools
 import itertools
+import operator
 import random
 import statistics
 import threading
@@ -25,10 +26,12 @@ from treefold._pack.contents import Containers, is_opaque
 from treefold._pack.held_items import items_at, places_of_items
 from treefold._pack.left_behind import Culprit, culprits, refusal
 from treefold._pack.packet import Packet, Page, to_message
-from treefold._pack.pickling import Pickler, dump
+from treefold._pack.pickling import DeferredCall, Pickler, dump
 from treefold._pack.reach import Reach
+from treefold._pack.records import as_dicts
 from treefold._pack.snapshot import Snapshot
 from treefold._python.collector import no_collections
+from treefold._python.objects import compares_by_identity
 from treefold._python.references import have_other_references, other_references, other_references_to_attribute
 from treefold._sizes import format_size
 from treefold._values.arrays import Array
@@ -256,17 +259,14 @@ class ItemPages:
         reach.originals, reach.pending = before.originals, []  # All else that it learns goes into the job's reach.
         try:
             pickler = self._pickler_with(items, reach)
-            managers = pandas_managers(pickler.noted.values())
-            may_recur = pickler.arrays or any(map(is_opaque, pickler.kinds))
-            pickler.dump((noted_by(pickler), self._recurring_in(items) if may_recur else []))
         except Exception as error:
             raise self._refusal(items, start, error) from error
         sent = self._shipment.reach.originals
         self._shipment.reach.pending += (each for each in reach.pending if each[0] or id(each[2]) not in sent)
         dumped, noted = (pickler.frames, pickler.arrays, pickler.reductions), pickler.noted
         # pandas copies on write, so an edit of one slice of a frame does not reach another.
-        self._are_aliases &= not managers
-        del pickler, items, managers
+        self._are_aliases &= not pandas_managers(noted.values())
+        del pickler, items
         # What pickling made must not be kept, since it may be a copy of all that an item holds.
         passing = [key for key in noted if not other_references(noted, key)]
         pickling = next(self._picklings) << _ADDRESS_BITS  # Their addresses will be used again.
@@ -275,12 +275,23 @@ class ItemPages:
         return *dumped, renamed
 
     def _pickler_with(self, items: Sequence[Any], reach: Reach) -> InputPickler:
-        if self._are_trees and type(items[0]) is np.ndarray and self._with_fn.isdisjoint(map(id, items)):
-            pickler = InputPickler(reach, self._primed)
-            if bundle := Bundles(pickler.arrays).reference_to(items):
-                pickler.dump(bundle)
-                return pickler
-        return dump(lambda: InputPickler(reach, self._primed), items)
+        """It has written the items, and then their objects by token and those that other items may hold too."""
+        new_pickler = functools.partial(InputPickler, reach, self._primed)
+        are_objects = self._are_trees and type(items[0]).__module__ != "builtins"
+        sent = self._with_fn, reach.originals.keys()
+        may_be_bundled = are_objects and all(ids.isdisjoint(map(id, items)) for ids in sent)
+        records = as_dicts(items) if may_be_bundled else None
+        if may_be_bundled and (arrays := Bundles((pickler := new_pickler()).arrays).reference_to(items)):
+            pickler.dump(arrays)
+        else:
+            pickler = dump(new_pickler, records or items)
+        noted = noted_by(pickler)
+        if records and compares_by_identity(items[0]):
+            pickler.noted.update(zip(tokens := [*map(id, items)], items, strict=True))
+            noted = DeferredCall(operator.ior, noted, DeferredCall(zip, tokens, records))
+        may_recur = pickler.arrays or any(map(is_opaque, pickler.kinds))
+        pickler.dump((noted, self._recurring_in(items) if may_recur else []))
+        return pickler
 
     def _recurring_in(self, items: Sequence[Any]) -> list[Any]:
         """Their arrays and libraries' objects that other items may hold too, in this page or any other."""

@@ -4,7 +4,6 @@ An error may go only one way: a value that is not understood gets a digest that 
 """
 
 import contextlib
-import copyreg
 import functools
 import itertools
 import marshal
@@ -35,9 +34,9 @@ from treefold._pack.mapped_files import place_in_its_file
 from treefold._pack.packages import is_importable, is_library_module
 from treefold._pack.pickling import Pickler, is_library_function
 from treefold._pack.reach import Reach
-from treefold._pack.variables import is_plain_user_class
+from treefold._pack.records import is_only_its_dict
 from treefold._python.mentions import mentions, parts_of_code
-from treefold._python.objects import HEAP_TYPE, shows_all_its_state, walk
+from treefold._python.objects import HEAP_TYPE, walk
 from treefold._system.file_stamps import times_at
 from treefold._values.arrays import Array, memory_order
 
@@ -51,7 +50,6 @@ _NO_PART_OF_A_CLASS = frozenset(
     | {"__annotate__", "__annotate_func__", "__annotations_cache__"}
 )
 _LEAST_ROWS = 8
-_NEW_ARGUMENTS = ("__getnewargs__", "__getnewargs_ex__")
 _CLASS_ID = re.compile(r"(?<=\S:)\d{7,15}(?=$|[],])")
 _FORM = operator.attrgetter("dtype", "shape", "strides")
 
@@ -157,7 +155,7 @@ class Digester:
             found = "arrays in a ", (_text_of(first.dtype), str((len(rows), first.shape)), _digest_of_all(rows))
         elif kind is dict and (columns := _by_key(rows)):
             found = "dicts in a ", columns
-        elif _is_only_its_dict(kind, first) and (columns := _by_key([row.__dict__ for row in rows])):
+        elif is_only_its_dict(kind) and (columns := _by_key([row.__dict__ for row in rows])):
             found = "objects in a ", (kind, *columns)
         else:
             return None
@@ -284,12 +282,6 @@ def _by_key(rows: list[dict[Any, Any]]) -> list[Any] | None:
     if not keys or {*map(type, itertools.chain.from_iterable(rows))} != {str} or {*map(tuple, rows)} != {keys}:
         return None
     return [keys, *zip(*map(dict.values, rows), strict=True)]
-
-
-def _is_only_its_dict(kind: Any, instance: Any) -> bool:
-    is_plain = is_plain_user_class(kind) and shows_all_its_state(instance) and kind not in copyreg.dispatch_table
-    others = (base for base in kind.__mro__[:-1] if is_library_module(base.__module__) or "__slots__" in vars(base))
-    return is_plain and not any(others) and not any(hasattr(kind, name) for name in _NEW_ARGUMENTS)
 
 
 def _text_of(dtype: np.dtype[Any]) -> str:
