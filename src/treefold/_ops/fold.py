@@ -26,6 +26,7 @@ from treefold._ops.initial import (
     numeric_parts,
     promote,
 )
+from treefold._ops.item_checks import ItemChecks
 from treefold._ops.mixed_types import may_mix_types, refuse_mixed_types, refuse_widening
 from treefold._ops.plan import OpPlan
 from treefold._ops.telling_apart import TellingApart
@@ -83,6 +84,7 @@ class Folder:
         """`initial` is only read, for its types and for the trial of `op`. It may be a sketch."""
         self.position = told = position or new_position()
         self.fn = bad_items.guard(fn, lambda: told[0] - 1) if bad_items else fn
+        self._unchecked_fn, self._checks = self.fn, ItemChecks()
         self.op, self._bad_items = op, bad_items
         self.plan = OpPlan(op)
         self.ownership = Ownership(op)
@@ -103,6 +105,9 @@ class Folder:
         if initial is not NO_INITIAL and (self.plan.is_a_sum or any(op is each for each in PRODUCTS)):
             leafwise = self.plan.is_leafwise_add
             self._promote = functools.partial(promote, initial, op=self.plan.listed or op, leafwise=leafwise)
+
+    def check_items(self, checks: ItemChecks) -> None:
+        self.fn, self._checks = checks.around(self.fn), checks
 
     def fold(self, items: Iterable[Any], start: int, observers: Observers | None = None) -> Any:
         """The value of the span that begins at `start`. `items` is not empty."""
@@ -416,14 +421,20 @@ class Folder:
 
     def _fold_numbers(self, items: Iterator[Any], stack: list[Any], start: int, done: int, told: memoryview) -> int:
         """The same steps a block at a time, for as long as `fn` returns numbers, which are small and never change."""
-        fn, numbers, tiny, widen, position = self.fn, _NUMBERS, SMALLEST, self._promote, self.position
+        fn, numbers, tiny, widen, position = self._unchecked_fn, _NUMBERS, SMALLEST, self._promote, self.position
+        checks, (one, other), end_if = self._checks, self._checks.begin_if, self._checks.end_if
         while not (told[1] or (self._check_op and start + done < trial_stop(start + done))):
             values: list[Any] = []
             for position[0], item in enumerate(itertools.islice(items, _BLOCK_ITEMS), start + done + 1):
                 if told[1]:  # This follows the move of the position, or the node could count on a stop that was missed.
                     break
                 try:
+                    if one or other:  # As `checks.around` does. That call would add two fifths to this loop.
+                        checks.begin()
+                    checks.item_id = id(item)
                     value = fn(item)
+                    if end_if:
+                        checks.end()
                     if 1.0 + tiny != 1.0 - tiny or not tiny + tiny:
                         reset_float_state()
                     if widen and type(value) not in self._never_promoted:

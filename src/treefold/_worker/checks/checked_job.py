@@ -11,7 +11,6 @@ from treefold._core.tree import Span
 from treefold._ops.fold import Hold, Observers
 from treefold._python.contexts import around_users_code
 from treefold._values.compare import digest
-from treefold._worker.checks import generators
 from treefold._worker.checks.background_work import waiting_for_background_work
 from treefold._worker.checks.item_writes import ItemWrites
 from treefold._worker.checks.left_variables import LeftVariables
@@ -32,8 +31,9 @@ class CheckedJob:
         is_listed = any(each is os.environ for each in job.roots["scratch"])
         self._variables = LeftVariables(is_checked=job.manifest.check_fn and not is_listed)
         if job.manifest.check_fn:
-            written = () if is_listed else reads.replaced
-            job.folder.fn = generators.watching(job.folder.fn, written, self._variables.refuse_writes)
+            checks = self.purity.item_checks
+            checks.end, checks.end_if = self._variables.refuse_writes, () if is_listed else reads.replaced
+            job.folder.check_items(checks)
 
     def may_run(self, span: Span | None) -> bool:
         """An item is never mapped twice on one copy of the state."""

@@ -6,14 +6,14 @@ import functools
 import pickle
 import random
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
 from treefold._libraries.numba_generators import NumbasGenerators
 from treefold._libraries.row import GlobalGenerator
-from treefold._python.last_use import FOLDS
+from treefold._ops.item_checks import ItemChecks
 
 GLOBAL = "the global generator of "
 _MERSENNE_TWISTER_BYTES = 625 * 4
@@ -89,7 +89,6 @@ compiled: dict[str, NumbasGenerators] = {}
 moving_fills: set[str] = set()
 """The caches whose filling has moved a seeded generator in this task."""
 _counting = threading.local()
-_item_id = 0
 
 
 def install() -> None:
@@ -103,24 +102,9 @@ def add(generators: Mapping[str, GlobalGenerator]) -> None:
         _generators[f"`{name}`"] = _Generator(each)
 
 
-def watching(fn: Callable[[Any], Any], findings: Sized, judge: Callable[[], None]) -> Callable[[Any], Any]:
-    """An item's seed does not serve the next. It calls `judge` after an item that leaves another check's `findings`.
-
-    A second wrapper for that would cost as much as the fold of a number does.
-    """
-
-    def watched(item: Any) -> Any:
-        global _item_id
-        if _seeded or compiled:
-            _begin_item()
-        _item_id = id(item)
-        value = fn(item)
-        if findings:
-            judge()
-        return value
-
-    FOLDS.add(watched.__code__)
-    return watched
+def item_checks() -> ItemChecks:
+    """An item's seed does not serve the next."""
+    return ItemChecks(_begin_item, (_seeded, compiled))
 
 
 def _begin_item() -> None:
@@ -135,10 +119,10 @@ def is_counting() -> bool:
     return getattr(_counting, "is_on", False)
 
 
-def begin_task(*, are_distinct: bool = False) -> None:
+def begin_task(checks: ItemChecks, *, are_distinct: bool = False) -> None:
     """`are_distinct` says that no two of the job's items are equal."""
-    global _item_id
-    _counting.is_on, _item_id, _counting.are_distinct = True, 0, are_distinct
+    checks.item_id = 0
+    _counting.is_on, _counting.checks, _counting.are_distinct = True, checks, are_distinct
     _counting.is_in_a_sole_entry = False
     moving_fills.clear()
     _seeded.clear()
@@ -201,7 +185,7 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[None]:
     An entry for the item itself may use the item's seed. Seeds do serve across an entry that no other item can ask
     for, and one that a cache with no arguments has seeded.
     """
-    is_the_items = is_counting() and _item_id in map(id, arguments)
+    is_the_items = is_counting() and _counting.checks.item_id in map(id, arguments)
     if not is_counting() or (is_the_items and _counting.are_distinct) or (_counting.is_in_a_sole_entry and _seeded):
         yield
         return
@@ -215,7 +199,7 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[None]:
     was_in_a_sole_entry = _counting.is_in_a_sole_entry
     try:
         with contextlib.ExitStack() as stack:
-            is_watched = _item_id != 0  # If not, nothing would refuse the draws that `apart` alters.
+            is_watched = _counting.checks.item_id != 0  # If not, nothing would refuse the draws that `apart` alters.
             for own in compiled.values() if is_watched and not (is_the_items or _counting.is_in_a_sole_entry) else ():
                 stack.enter_context(own.apart(lambda: moving_fills.add(cache)))
             _counting.is_in_a_sole_entry = not arguments

@@ -29,6 +29,7 @@ _WALK_S_AN_ENTRY = 2e-6
 class Purity:
     def __init__(self, job: LoadedJob, items: ItemWrites) -> None:
         self._job, self._watch, self._check_s = job, Watch(job, items), 0.0
+        self.item_checks = generators.item_checks()
 
     @around_users_code
     def checking(self, task: CheckedTask, repeats: Callable[[CheckedTask], bool]) -> Iterator[None]:
@@ -45,7 +46,7 @@ class Purity:
     def before_first_item(self, task: CheckedTask) -> None:
         """Loading the items may have drawn numbers."""
         self._watch.before_first_item()
-        generators.begin_task(are_distinct=type(task.items) is range)
+        generators.begin_task(self.item_checks, are_distinct=type(task.items) is range)
 
     def take_fills(self) -> tuple[bytes, ...]:
         return self._watch.cached.fills.take_news()
