@@ -189,10 +189,10 @@ class Node(NodeState):
         )
         if task.into is not None:
             self.values[task.into] = bits
-        elif (on_disk := self.scheduler.place_fetched(task.job, task.id, spec.partial_bytes)) is None:
+        elif (on_disk := self.scheduler.place_fetched(task.job, task.id, spec.stored_bytes)) is None:
             return
         else:
-            self.memory.set(task.id, 0 if on_disk else spec.partial_bytes)
+            self.memory.set(task.id, 0 if on_disk else spec.stored_bytes)
         seconds = spec.merge_s * (len(task.operands) - 1) * self.machine.cpu_slowdown
 
         def done() -> None:

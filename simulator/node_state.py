@@ -78,8 +78,8 @@ class NodeState(Host, ABC):
         self, task: Task, worker: WorkerId | None, bits: int, seconds: float, stand_ins: StandIns | None = None
     ) -> bool:
         spec = self.world.specs[task.job]
-        size = spec.partial_bytes
-        form = Form(size) if spec.kind == "whole" else Form(size, b"array", size, spec.kind == "sparse")
+        size = spec.stored_bytes
+        form = Form(size) if spec.kind == "whole" else Form(size, b"array", spec.partial_bytes, spec.kind == "sparse")
         if spec.kind != "whole" and task.kind == "map" and size >= LEAST_ARRAY_BYTES:
             form = msgspec.structs.replace(form, leaf_bytes=size)
         if spec.kind == "gathered":  # but a few merges are for workers

@@ -109,6 +109,12 @@ class JobSpec:
     lines: Literal["along", "backwards", "scattered"] = "along"
     had_waves: bool = False
     """Whether the last call of its code was one that waves suit."""
+    has_windows: bool = False
+
+    @property
+    def stored_bytes(self) -> int:
+        """Of one partial. Windows take less than their image, though a round here carries all of that."""
+        return self.partial_bytes // 8 if self.has_windows else self.partial_bytes
 
     @property
     def streamed(self) -> list[int]:
@@ -334,6 +340,10 @@ def _draw_stream(random: Random, job: JobSpec) -> JobSpec:
     job = replace(job, buffer_sizes=sizes)
     if random.random() < 0.7:
         job = replace(job, partial_bytes=min(job.partial_bytes, 30 * KB), page_bytes=min(job.page_bytes, 2 * KB))
+    elif random.random() < 0.7:
+        nbytes, longer = sizes[-1] // 2, max(_between(random, 5, 30) / job.elapsed_s[-1], 1)
+        job = replace(job, kind="sparse", has_windows=True, partial_bytes=nbytes, scratch_bytes=nbytes)
+        job = replace(job, elapsed_s=[longer * s for s in job.elapsed_s], page_bytes=min(job.page_bytes, 2 * KB))
     lines = random.choice(["along", "backwards", "scattered"])
     job = replace(job, had_waves=random.random() < 0.6)
     return replace(job, aperture=random.choice([0, 0.01, 0.1, 0.1, 0.2, 0.2, 0.5, 1]), lines=lines)

@@ -95,10 +95,10 @@ class Transfers(NodeJob):
         if command.source.id == DRIVER:
             route.source.serve(self.id)
             bits = self.node.world.sections[self.id].operand(command.span)
-            yield from self._fetch(route, command.value, bits, self.spec.partial_bytes)
+            yield from self._fetch(route, command.value, bits, self.spec.stored_bytes)
             return
         bits, sender, makers = yield from await_piece(route, self.id, command.span)
-        nbytes = self.spec.partial_bytes
+        nbytes = self.spec.stored_bytes
         if not command.round and (job := route.source.scheduler.jobs.get(self.id)):  # a joined piece is larger
             if not (piece := job.folding.shelf.pieces.get(command.span)):
                 raise ConnectionResetError

@@ -313,10 +313,10 @@ class Workers:
     def place(self, worker: Worker) -> None:
         node, task, (spec, bits, seconds) = self._node, worker.task, worker.result
         node.decide_soon()
-        if spec.partial_bytes > INLINE_BYTES and not task.doubted:
-            if (on_disk := self._scheduler.place_result(worker.id, spec.partial_bytes)) is None:
+        if spec.stored_bytes > INLINE_BYTES and not task.doubted:
+            if (on_disk := self._scheduler.place_result(worker.id, spec.stored_bytes)) is None:
                 return
-            node.memory.set(task.id, 0 if on_disk else spec.partial_bytes)
+            node.memory.set(task.id, 0 if on_disk else spec.stored_bytes)
             node.after(STORE_S * node.world.random.random(), self._stored, worker, task, bits, seconds)
         else:
             self._stored(worker, task, bits, seconds)

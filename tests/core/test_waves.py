@@ -44,6 +44,12 @@ def test_a_job_that_waves_do_not_suit_has_one_piece_a_node_and_loses_nothing(cha
     assert overhead < play(streamed_job(**changes | {"aperture": 0}))[0] + 0.02
 
 
+@pytest.mark.parametrize(("changes", "rounds"), [({}, 4), ({"lines": "scattered"}, 1), ({"rebalance": False}, 1)])
+def test_windows_that_sweep_the_image_are_delivered_in_ever_shorter_sections(changes, rounds):
+    _, world = play(streamed_job(kind="sparse", has_windows=True, partial_bytes=40 * MB, **changes))
+    assert coordinator_of(world).reduction.rounds == rounds
+
+
 def test_a_wait_is_no_stall_and_no_cost():
     _, world = play(replace(streamed_job(2, 1, waves=1, aperture=0.45, rebalance=False), link_rate=LINK_RATE / 50))
     works = [member.heard.work for member in coordinator_of(world).members.values()]

@@ -95,6 +95,34 @@ def test_a_node_that_joins_meanwhile_can_finish_the_job(stage):
     stage.finish()
 
 
+def test_a_node_is_lost_once_a_part_of_the_image_has_been_delivered(stage):
+    def run(cluster, trace):
+        model = treefold.stream(StreamedJob().model())
+
+        def window(row):
+            patch = np.sqrt(read_rows(model, row)[:, :8000] + np.float32(row))
+            return treefold.Window(patch, (row, 0), (ROWS, 8000))
+
+        def fn(row):
+            time.sleep(0.1)
+            wait_until(lambda: row < ROWS - 8 or trace.has("gate"))
+            return window(row)
+
+        image = cluster.map_reduce(fn, operator.add, range(ROWS))
+        return image.tobytes() == treefold.serial_map_reduce(window, operator.add, range(ROWS)).tobytes()
+
+    stage.start(StreamedJob(1, item_s=0))  # The caller learns the links' rate.
+    stage.finish()
+    before, stage.call = (
+        stage.received()[DRIVER],
+        stage.cluster.submit(run, trace := Trace(stage.trace.folder / "other job")),
+    )
+    stage.wait_for(lambda: stage.received()[DRIVER] - before > 1_000_000)  # half of the image
+    stage.kill(stage.hosts[1])
+    trace.note("gate")
+    assert stage.call.result()
+
+
 def test_items_do_not_wait_at_a_link_that_crawls(stage):
     stage.bed.set_rate(slow := catch_mapping_early(stage, StreamedJob()), 1)  # the model would take minutes
     stage.finish()

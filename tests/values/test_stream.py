@@ -18,6 +18,13 @@ from treefold._worker.loading.gate import Flags
 ARRAY = np.arange(1.0, 121).reshape(6, 5, 4)
 
 
+@pytest.fixture(autouse=True, scope="module")
+def any_gap_counts():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("treefold._values.stream._LEAST_GAP_BYTES", 1)
+        yield
+
+
 class Arriving:
     """A stream whose bytes are zeros until it has waited for them."""
 
@@ -25,10 +32,11 @@ class Arriving:
         self._memory, self.waited_bytes = np.zeros_like(ARRAY), 0
         self._view = view
 
-    def __call__(self, start, stop):
-        part = slice(max(start - self._memory.ctypes.data, 0), max(stop - self._memory.ctypes.data, 0))
-        self._memory.ravel().view(np.uint8)[part] = ARRAY.ravel().view(np.uint8)[part]
-        self.waited_bytes += stop - start
+    def __call__(self, stretches):
+        for start, stop in stretches:
+            part = slice(max(start - self._memory.ctypes.data, 0), max(stop - self._memory.ctypes.data, 0))
+            self._memory.ravel().view(np.uint8)[part] = ARRAY.ravel().view(np.uint8)[part]
+            self.waited_bytes += stop - start
 
     def __enter__(self):
         gates.add(self)
@@ -67,7 +75,9 @@ def test_any_index_gives_what_the_array_does_and_reads_only_what_has_come(key, v
             assert type(value) is type(right) and np.array_equal(value, right)
 
 
-@pytest.mark.parametrize("key", [2, np.s_[2:3, 1:], [2], ([-4], ..., 0), np.arange(6) == 2, ARRAY == 50, (None, 2, 1)])
+@pytest.mark.parametrize(
+    "key", [2, np.s_[2:3, 1:], np.s_[::-2, 3], [2], ([-4], ..., 0), np.arange(6) == 2, ARRAY == 50, (None, 2, 1)]
+)
 def test_an_index_waits_only_for_its_part(key):
     with Arriving() as arriving:
         arriving.model[key]

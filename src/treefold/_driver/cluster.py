@@ -371,6 +371,8 @@ class Cluster:
         admit.kind = hash(kind_of_call(fn, None, 0))
         if admit.streamed:
             policy = dataclasses.replace(policy, stream_use=self._stream_use(admit.kind))
+            if policy.stream_use.is_dense is None and "Window" in packed.inputs.shipment.reach.names:
+                policy.stream_use.is_dense = False  # a guess, since the first value may come after all of the model
         admit.name, admit.priority, need.items = need.name, need.priority, packed.count
         job.id, job.name = admit.job, admit.name
         tally.item_times = ItemTimes(packed.count)

@@ -11,8 +11,9 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from treefold._values.arrays import Array
 from treefold._values.forms import extent_of
 
-gates: set[Callable[[int, int], None]] = set()
-"""In a worker, one for each job whose inputs are arriving. It returns once the bytes between two addresses are here."""
+gates: set[Callable[[list[tuple[int, int]]], None]] = set()
+"""In a worker, one for each job whose inputs are arriving. It returns once those ranges of addresses are here."""
+_LEAST_GAP_BYTES, _MOST_SLICES = 256 << 10, 128  # A smaller gap holds no whole block.
 _held = weakref.WeakValueDictionary[int, Array]()
 
 
@@ -92,7 +93,18 @@ def stream(array: Array | Stream) -> Stream:
 
 def await_bytes(array: Array) -> None:
     for gate in tuple(gates) if gates and array.size else ():
-        gate(*extent_of(array)[:2])
+        gate(_stretches_of(array))
+
+
+def _stretches_of(array: Array) -> list[tuple[int, int]]:
+    """One, or one for each slice of its slowest axis if those lie far apart, as in `model[:, box]`."""
+    start, stop, _ = extent_of(array)
+    axes = ((abs(step), count) for step, count in zip(array.strides, array.shape, strict=True) if count > 1)
+    step, count = max(axes, default=(0, 1))
+    nbytes = stop - start - (count - 1) * step
+    if step - nbytes < _LEAST_GAP_BYTES or count > _MOST_SLICES:
+        return [(start, stop)]
+    return [(at, at + nbytes) for at in range(start, stop, step)]
 
 
 def unread(model: Stream) -> Array:

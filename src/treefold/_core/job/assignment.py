@@ -20,6 +20,7 @@ from .attempts import Attempts
 from .balancing import Balancer
 from .costs import Costs
 from .dealing import Dealer
+from .last_section import cut_a_short_last_section
 from .layout import one_span_each, spread
 from .member import Member
 from .outlook import PIECE_S, Outlook, piece_s
@@ -99,6 +100,8 @@ class Assignment:
             self._sections.take_back([])  # so that the shares are of what is left
             self._had_dealt_all = True
             self._lay_out(live)
+        if self._waves.take_news_of_a_sweep():
+            cut_a_short_last_section(self._goals, self._sections, live, self.link_rate)
         if has_changed := self._roster.changed or self._roster.has_loose_items:
             self.cover_orphans(live, now)
         if self._laid_out:

@@ -60,7 +60,7 @@ class Dealer:
 
     def _in_waves(self, live: list[Member], hungry: dict[Member, None]) -> Iterator[tuple[Member, Span]]:
         """When one node needs more, all get more. Otherwise it would take several waves' items, far ahead of theirs."""
-        able = [member for member in live if member.role == "relay" and not (member.is_stuck or member.is_doubted)]
+        able = [m for m in live if (m.role == "relay" or m.heard.has_inputs) and not (m.is_stuck or m.is_doubted)]
         able.sort(key=attrgetter("order_key"))
         while needy := [m for m in able if m in hungry and self._queued(m) < self._reserve(m)]:
             most_each = BACKLOG_TIMES * max(self._reserve(member) / member.cores for member in needy)

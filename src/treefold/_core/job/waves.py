@@ -3,9 +3,10 @@
 Each wave leaves every node a further piece. So waves are only for items that read a part, and whose values are small.
 """
 
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 from math import ceil, inf
 
+from .. import ranges
 from ..blocks import all_block_sizes
 from ..messages import Admit, Traffic
 from ..tree import ceil_power_of_two, floor_power_of_two
@@ -32,7 +33,8 @@ class Waves:
         self._nbytes = sum(admit.buffer_sizes[number] for number in admit.streamed)
         self._sizes = all_block_sizes(admit.buffer_sizes) if admit.streamed else []
         self.are_over = not (is_allowed and admit.streamed)
-        self._is_probing = True
+        self._is_probing, self._is_a_sweep = True, False
+        self._asked: ranges.Ranges = []
         self._dealt_to: set[Member] = set()
         self._travel_s, self._cores = 0.0, 1.0
 
@@ -44,18 +46,28 @@ class Waves:
         if not (self._nbytes and (status := member.heard.status)):
             return
         if self._seen.reads_most is None and status.asked_blocks:
-            asked = sum(sum(self._sizes[start:stop]) for start, stop in status.asked_blocks)
-            self._use.reads_most = self._seen.reads_most = 3 * asked > 2 * self._nbytes
-        if self._seen.is_dense is None and status.work.items:
+            self._use.reads_most = self._seen.reads_most = self._are_most(status.asked_blocks)
+        if self._seen.is_dense is not None:
+            return
+        self._asked = ranges.union(self._asked, status.asked_blocks)
+        if status.work.items:
             large = max(status.work.dense_bytes / 2, SMALL_VALUE_SHARE * self._nbytes)
             self._use.is_dense = self._seen.is_dense = status.work.partial_bytes > large
+            self._is_a_sweep = 2 * status.work.partial_bytes < status.work.dense_bytes and not self._are_most(
+                self._asked
+            )
+
+    def take_news_of_a_sweep(self) -> bool:
+        """True once, if the first wave has read a part of the streams and written a part of the result."""
+        is_news, self._is_a_sweep = self._is_a_sweep and not self.are_over, False
+        return is_news
 
     def advance(self, live: list[Member], link_rate: float) -> bool:
         """True if more may be dealt than before."""
         if self.are_over:
             return False
         self._travel_s, self._cores = self._nbytes / link_rate, sum(member.cores for member in live)
-        was_probing, self._is_probing = self._is_probing, self._use.is_dense is None
+        was_probing, self._is_probing = self._is_probing, self._seen.is_dense is None and None in astuple(self._use)
         have_come = 2 * sum(member.cores for member in live if member.heard.has_inputs) > self._cores
         are_useless = self._use.reads_most or self._use.is_dense or self._travel_s < LEAST_TRAVEL_S or len(live) == 1
         self.are_over = have_come or are_useless or (self._is_probing and any(map(self._has_half, live)))
@@ -69,6 +81,9 @@ class Waves:
         times_s = (member.heard.status.item_s for member in takers if member.heard.status and member.heard.work.items)
         each = min(self._travel_s / (max(times_s, default=0) or inf), self._count / self._cores) / MOST_WAVES
         return [(member, ceil_power_of_two(ceil(member.cores)) * floor_power_of_two(2 * each)) for member in takers]
+
+    def _are_most(self, blocks: ranges.Ranges) -> bool:
+        return 3 * sum(sum(self._sizes[start:stop]) for start, stop in blocks) > 2 * self._nbytes
 
     def _has_half(self, member: Member) -> bool:
         traffic = member.heard.status.traffic if member.heard.status else Traffic()

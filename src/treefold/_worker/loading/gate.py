@@ -1,7 +1,7 @@
 """Keeps a worker's threads and forks from a streamed block until its node has checked the block's hash."""
 
-import bisect
 import time
+from bisect import bisect, bisect_left
 from typing import NamedTuple
 
 from treefold._core.position import WAITED, WAITED_UNTIL
@@ -25,11 +25,12 @@ class Flags(NamedTuple):
         count = len(shared) // 2
         return cls(shared[first:count], shared[count + first :], position[:])
 
-    def wait_for(self, blocks: slice) -> None:
+    def wait_for(self, *parts: slice) -> None:
         """It polls, since a fork has no connection to the node."""
-        self.asked[blocks] = b"\1" * len(self.asked[blocks])
+        for blocks in parts:
+            self.asked[blocks] = b"\1" * len(self.asked[blocks])
         began = last = time.monotonic_ns()
-        while COMING in (states := bytes(self.states[blocks])):
+        while COMING in (states := b"".join([self.states[blocks] for blocks in parts])):
             time.sleep(min(max(POLL_SHARE * (last - began) / 1e9, POLL_S), LONGEST_POLL_S))
             now, counted = time.monotonic_ns(), max(last, self.position[WAITED_UNTIL])  # Threads may wait together.
             self.position[WAITED] += max(now - counted, 0)
@@ -43,9 +44,11 @@ class Gate:
         """The blocks lie at the addresses `starts`, and end at `stop`."""
         self._flags, self._starts, self._stop = flags, starts, stop
 
-    def __call__(self, start: int, stop: int) -> None:
-        if start < self._stop and self._starts[0] < stop:
-            first = max(bisect.bisect(self._starts, start) - 1, 0)
-            self._flags.wait_for(slice(first, bisect.bisect_left(self._starts, stop)))
+    def __call__(self, stretches: list[tuple[int, int]]) -> None:
+        starts = self._starts
+        if own := [
+            (max(start, starts[0]), stop) for start, stop in stretches if start < self._stop and starts[0] < stop
+        ]:
+            self._flags.wait_for(*(slice(bisect(starts, start) - 1, bisect_left(starts, stop)) for start, stop in own))
             if COMING not in (states := bytes(self._flags.states)) and ABANDONED not in states:
                 gates.discard(self)
