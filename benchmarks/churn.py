@@ -15,6 +15,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import asdict, dataclass, fields, replace
@@ -72,7 +73,7 @@ def _call(cluster: treefold.Cluster, setup: Setup, folder: Path) -> tuple[str, t
     def shot(item: int) -> np.ndarray:
         time.sleep(setup.item_s * bool(model))
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as counter:  # a checkpoint would watch a file
-            counter.sendto(b"%d" % item, f"{folder}/attempts")
+            counter.sendto(f"{item} {socket.gethostname()}".encode(), f"{folder}/attempts")
         return np.resize(_pattern(item), cells)
 
     options = {"checkpoint": folder / "saved"} if setup.checkpoint else {}
@@ -86,10 +87,11 @@ def _call(cluster: treefold.Cluster, setup: Setup, folder: Path) -> tuple[str, t
 
 class Trial:
     def __init__(self, setup: Setup, bed: Testbed, folder: Path, counter: socket.socket) -> None:
-        self.setup, self.bed, self.losses = setup, bed, 0
+        self.setup, self.bed, self.lost = setup, bed, list[int]()
         self.live, self._unused = list(range(1, setup.nodes + 1)), list(range(setup.nodes + 1, bed.hosts))
         self.nodes = BedCluster(bed, folder, workers=setup.workers, memory="4GB", hosts=self.live)
-        self.attempts: list[int] = []
+        self.attempts: list[list[str]] = []
+        """The item and the host of each."""
         self.evictions = ThreadPoolExecutor(bed.hosts)
         threading.Thread(target=self._count, args=[counter], daemon=True).start()
         self.nodes.run(_call, replace(setup, ideal_s=0.1, item_s=0.1, checkpoint=0), folder)
@@ -97,8 +99,8 @@ class Trial:
         self.call = self.nodes.submit(_call, setup, folder)
 
     def _count(self, counter: socket.socket) -> None:
-        while item := counter.recv(64):
-            self.attempts.append(int(item))
+        while attempt := counter.recv(64):
+            self.attempts.append(attempt.decode().split())
 
     def goes_on_for(self, seconds: float) -> bool:
         return bool(wait([self.call], max(seconds, 0)).not_done)
@@ -117,7 +119,7 @@ class Trial:
             self.bed.kill(host)
 
         self.live.remove(host)
-        self.losses += 1
+        self.lost.append(host)
         self.evictions.submit(give_notice_and_power_off)
 
     def lose_one(self) -> None:
@@ -171,12 +173,14 @@ def measure(setup: Setup) -> tuple[dict[str, object], treefold.Report]:
         with trial.evictions:
             FAULTS[setup.fault](trial)
             outcome, report = trial.call.result()
+    wasted = Counter(host for _, host in trial.attempts) - Counter(dict(trial.attempts).values())
     figures = {
         "outcome": outcome,
         "wall_s": round(report.wall_s, 1),
-        "losses": trial.losses,
+        "losses": len(trial.lost),
         "items": setup.items,
-        "mapped_again": len(trial.attempts) - len(set(trial.attempts)),
+        "mapped_again": wasted.total(),
+        "redone_s": [wasted[bed.hostname(host)] * setup.item_s / setup.workers for host in trial.lost],
         "load": round(os.getloadavg()[0], 1),
     }
     return {name: value for name, value in asdict(setup).items() if value != getattr(Setup, name)} | figures, report
