@@ -37,6 +37,15 @@ def test_a_job_ends_on_nodes_that_each_live_for_half_of_it(kind):
     assert figures["wall_s"] < 2 * figures["ideal_s"]
 
 
+@pytest.mark.parametrize(
+    "losses",
+    [{"life": 80}, {"life": 60, "notice": 30, "items": 480, "item_s": 2}, {"life": 40, "lasting": 4, "checkpoint": 1}],
+)
+def test_a_job_ends_if_a_node_goes_in_every_three_transfers_of_its_result(losses):
+    figures = churn.play(Trial(gbit=0.025, partial_mb=10, model_mb=0.5, limit_s=250, **losses))
+    assert figures["outcome"] == "right"
+
+
 def test_a_further_loss_costs_little_of_what_was_mapped_before_the_first():
     figures = churn.play(replace(LIGHT, life=240, items=800, item_s=2))
     assert figures["outcome"] == "right" and figures["losses"] == 3

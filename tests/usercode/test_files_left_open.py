@@ -858,11 +858,11 @@ def test_a_node_that_refuses_a_dial_at_the_jobs_end_has_lost_nothing(tmp_path, f
         wait_until(lambda: sum(bool(each.unfinished) for each in [*links._outputs.values()]) == 2)
         link, dial, wait, has_ended = links.connected()[-1], links._dial, links.wait_for_open_files, []
 
-        async def refuse(address):
+        async def refuse(*given):
             if not has_ended or links._outputs[links.connected()[0].facts.node].calls:
                 raise ConnectionRefusedError
             await asyncio.sleep(0.5)
-            return await dial(address)
+            return await dial(*given)
 
         monkeypatch.setattr(links, "_dial", refuse)
         monkeypatch.setattr(links, "wait_for_open_files", lambda *given: (has_ended.append(True), wait(*given)))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import getpass
 import itertools
@@ -164,6 +165,11 @@ class Links:
 
     def all(self) -> dict[NodeId, Link]:
         return self.by_node | self.heads
+
+    def is_offline(self) -> bool:
+        """Whether this machine has no route to any node, so that their silence says nothing of them."""
+        numbers = (getattr(error, "errno", None) for error in self.errors.values())
+        return bool(self.errors) and all(number in (errno.ENETUNREACH, socket.EAI_AGAIN) for number in numbers)
 
     def has_head(self) -> bool:
         """Whether one answers, so that nodes may yet join. For any thread."""

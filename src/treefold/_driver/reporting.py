@@ -78,6 +78,7 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
     partials = Counter(makers.get(span, holder) for span, holder in plan.holders.items())
     if pieces <= 1:
         reason = "one node held the whole result" if pieces else "the job ended before the map did"
+        reason = f"it came in {sections} sections" if (sections := coordinator.sections_delivered) > 1 else reason
         reason = "the job needed no node" if coordinator.goals.are_met and not pieces else reason
     else:
         reason = plan.why_whole or "op is elementwise and the partials are arrays of one shape and type"

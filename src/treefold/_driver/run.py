@@ -457,6 +457,7 @@ class Run:
             self.coordinator.safekeeping.drivers_memory = memory_bytes()
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
         self.coordinator.expects_nodes = self._links.has_head()
+        self.coordinator.is_offline = self._links.is_offline()
         if self._crew and self._crews.falls_short(self.coordinator.members.values(), now):
             self._call_in_the_others()
         for command in self.coordinator.decide(now):

@@ -87,6 +87,8 @@ class Coordinator:
         """A head answers. The job then waits for nodes until its deadline."""
         self.due_in_s = TICK_S
         """How soon after the last decision the next is due."""
+        self.is_offline = False
+        """The driver's own machine has no network. The job then waits too."""
         self._deadline = deadline
         self._somebody_at = self._answered_at = now
         self._commands: list[Command] = []
@@ -115,7 +117,7 @@ class Coordinator:
         self._retries = policy.retries
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster, pieces)
-        self._slow_links = SlowLinks(roster, self.reduction)
+        self._slow_links = SlowLinks(roster, pieces, self.reduction)
         self._losses = Losses(roster, now)
         self.safekeeping = Safekeeping(roster, self._losses, pieces, sections, self.reduction)
         self._likely_peers = LikelyPeers(admit.count, roster)
@@ -422,7 +424,7 @@ class Coordinator:
             return None
         awake_now = now - self._health.paused_s
         answering = (member for member in self.members.values() if member.answers and member.outcome != "sat out")
-        if self._roster.live or self.expects_nodes or any(answering):
+        if self._roster.live or self.expects_nodes or self.is_offline or any(answering):
             self._answered_at = awake_now
         elif awake_now - self._answered_at >= UNREACHED_S:
             silent = ", ".join([each.address for each in self.members.values() if Cause.SILENT in each.causes][-10:])

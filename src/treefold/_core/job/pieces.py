@@ -50,8 +50,7 @@ class Pieces:
         """Whose copy of a piece a round should use."""
         self.failures: dict[Member, Counter[Member]] = defaultdict(Counter)
         """How often copies have broken, by their source and their target."""
-        self.copies_s = deque[float](maxlen=64)
-        """How long the latest copies have taken."""
+        self._copies_s = deque[float](maxlen=64)
         self._inbound: dict[Member, list[Transfer]] = {}
         self._serials, self._now = count(1), 0.0
 
@@ -75,7 +74,7 @@ class Pieces:
         return changed
 
     def release(self, goal: Span, now: float) -> None:
-        for transfer in self._transfers():
+        for transfer in self.transfers():
             if ranges.contains([goal], transfer.copy.span):
                 self.end(transfer, "void", now)
         for span, members in self._of.pop(goal, _OfGoal()).holders.items():
@@ -137,6 +136,11 @@ class Pieces:
 
     # Copies
 
+    @property
+    def copy_s(self) -> float:
+        """What one takes, or 0 if that is not known. A lone one may have met a slow link."""
+        return min(self._copies_s) if len(self._copies_s) > 1 else 0.0
+
     def copy(
         self,
         span: Span,
@@ -167,15 +171,15 @@ class Pieces:
 
     def review(self, now: float) -> None:
         self._now = now
-        for transfer in self._transfers():
+        for transfer in self.transfers():
             copy, source, target = transfer.copy, transfer.source, transfer.target
             if target.live and ranges.contains(target.heard.done, copy.span):
-                self.copies_s.append(now - transfer.began_at)
+                self._copies_s.append(now - transfer.began_at)
                 self.end(transfer, "arrived", now)
             elif not (source.holds and target.live and source.heard.pieces.get(copy.span) == copy.form):
                 self.end(transfer, "void", now)
 
-    def _transfers(self) -> list[Transfer]:
+    def transfers(self) -> list[Transfer]:
         return [each for transfers in self._inbound.values() for each in transfers]
 
     def _order(self, target: Member, transfers: list[Transfer]) -> None:

@@ -46,8 +46,7 @@ class Safekeeping:
         self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
         item_s = busy_s / max(sum(member.heard.work.items for member in members), 1)
         nbytes = max(member.heard.work.partial_bytes for member in members)
-        copies_s = self._pieces.copies_s  # a lone one may have met a slow link
-        transfer_s = min(copies_s) if len(copies_s) > 1 else nbytes / link_rate
+        transfer_s = self._pieces.copy_s or nbytes / link_rate
         cores = min(member.cores for member in self._roster.live)
         self._sections.least_items = floor_power_of_two(GRAIN_TRANSFERS * transfer_s * cores / item_s)
         if not reduction.is_tiled:

@@ -5,13 +5,16 @@ frame take long to arrive once it has begun to.
 """
 
 from collections import Counter
+from collections.abc import Callable
+from operator import attrgetter
 from typing import NamedTuple
 
 from ..._sizes import format_size
 from .. import ranges
-from ..messages import DRIVER, Flow, NodeId
+from ..messages import DRIVER, Flow, NodeId, Traffic
 from ..timings import CRAWL_S, SLOW_LINK_S
 from .member import Member
+from .pieces import Pieces
 from .reduction import Reduction
 from .roster import Roster
 from .standing import Cause
@@ -32,12 +35,13 @@ class _Moved(NamedTuple):
 
 
 class SlowLinks:
-    def __init__(self, roster: Roster, reduction: Reduction) -> None:
-        self._roster, self._reduction = roster, reduction
+    def __init__(self, roster: Roster, pieces: Pieces, reduction: Reduction) -> None:
+        self._roster, self._pieces, self._reduction = roster, pieces, reduction
         self._round: int | None = None
         self._looked_at = 0.0
         self._moved: dict[_Ends, _Moved] = {}
         """In this round, until the last look."""
+        self._traffic: dict[NodeId, Traffic] = {}
         self._suspects: list[NodeId] = []
         self._busy_rounds: dict[NodeId, set[int | None]] = {}
         self._set_aside_at: dict[Member, float] = {}
@@ -59,11 +63,23 @@ class SlowLinks:
             lately[ends] = _Moved(nbytes - earlier.nbytes, seconds - earlier.seconds)
         busy = [ends for ends, moved in lately.items() if moved.seconds >= BUSY_SHARE * window_s]
         suspected, self._suspects = self._suspects, self._explain(busy)
-        for node in self._suspects:
-            if node in suspected:
-                nbytes = max(sum(moved.nbytes for ends, moved in lately.items() if ends[end] == node) for end in (0, 1))
-                peers = {peer for ends in busy if node in ends for peer in ends} - {node}
-                self._judge(self._roster.members[node], nbytes / window_s, self._usual_rate(peers, link_rate), now)
+        for node in (node for node in self._suspects if node in suspected):
+            nbytes = max(sum(moved.nbytes for ends, moved in lately.items() if ends[end] == node) for end in (0, 1))
+            peers = {peer for ends in busy if node in ends for peer in ends} - {node}
+            nbytes = max(nbytes, *map(self._other_bytes, {node, *peers} if len(peers) == 1 else {node}))
+            self._judge(self._roster.members[node], nbytes / window_s, self._usual_rate(peers, link_rate), now)
+        self._traffic = {m.id: m.heard.status.traffic for m in self._roster.holding if m.heard.status}
+
+    def _other_bytes(self, node: NodeId) -> int:
+        """At most what its link has carried since the last look, where copies or inputs compete with the round."""
+
+        def news(node: NodeId, count: Callable[[Traffic], int]) -> int:
+            status = self._roster.members[node].heard.status if node in self._traffic else None
+            return count(status.traffic) - count(self._traffic[node]) if status else 0
+
+        sources = {each.source.id for each in self._pieces.transfers() if node in (each.source.id, each.target.id)}
+        copied = sum(news(source, attrgetter("partials_sent")) for source in sources)
+        return copied + news(node, lambda traffic: traffic.model_sent + traffic.model_received)
 
     def _all_moved(self) -> dict[_Ends, _Moved]:
         arrivals = {DRIVER: self._reduction.arrivals.copy()}
@@ -101,11 +117,15 @@ class SlowLinks:
         """Or 0. If only the driver waits, it has to have shown that its own link is not the slow one."""
         others = {ends: moved for ends, moved in self._moved.items() if {*ends}.isdisjoint(self._suspects)}
         rate = _rate([moved for ends, moved in others.items() if DRIVER in ends or peers != {DRIVER}])
-        return min(filter(None, (rate, link_rate)), default=0.0)
+        nbytes, copy_s = max(form.nbytes for form in self._reduction.forms.values()), self._pieces.copy_s
+        rate = min(filter(None, (rate, link_rate)), default=0.0)
+        return min(rate, nbytes / copy_s) if copy_s else rate
 
     def _judge(self, member: Member, rate: float, usual_rate: float, now: float) -> None:
         roster = self._roster
         if not (member.holds and 0 < rate < SLOW_SHARE * usual_rate):
+            return
+        if len(self._set_aside_at) > len(roster.live) // 4 + 1:  # a link that lets bursts through only seems quick
             return
         member.role, member.crawl_rate = "slow", rate
         elsewhere = ranges.union(*(other.heard.done for other in roster.live if other is not member))
