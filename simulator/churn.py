@@ -12,7 +12,7 @@ from treefold._core import ranges
 from treefold._core.job.sections import SAVES
 
 from . import node as node_module
-from . import stripes
+from . import quiet, stripes
 from .run import Run
 from .scenario import Churn, JobSpec, NodeSpec, Scenario, SectionsSpec
 from .survey import Timed, draw_costs
@@ -104,11 +104,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m simulator.churn", description=__doc__)
     parser.add_argument("--seeds", type=int, default=1, help="how many, from --seed on")
     parser.add_argument("--processes", type=int, default=2)
+    parser.add_argument("--quiet", action="store_true", help="simulate no heartbeats")
     for each in fields(Trial):
         parser.add_argument("--" + each.name.replace("_", "-"), type=each.type, default=each.default)
     options = vars(parser.parse_args())
     seeds, processes, first = (options.pop(name) for name in ("seeds", "processes", "seed"))
     node_module.BUSY_TICK_S = 0.3
+    if options.pop("quiet"):
+        quiet.silence()
     stripes.BATCHES = 24  # with few, filling the pipeline would take most of the round
     gc.set_threshold(100_000, 50, 1000)  # or the driver would be charged for the whole world
     with multiprocessing.get_context("fork").Pool(processes) as pool:
