@@ -173,6 +173,10 @@ class Testbed:
     def kill(self, i: int) -> None:
         """SIGKILL everything on host i. Its kernel still resets their connections, so for a
         loss of power call isolate(i) first."""
+        network = keeper.network_of(self._holder(i))
+        for child in self._children:  # at once, since a search of all processes takes long on a busy machine
+            if keeper.network_of(child.pid) == network:
+                child.kill()
         keeper.kill_beside([self._holder(i)])
 
     def pause(self, i: int) -> None:
