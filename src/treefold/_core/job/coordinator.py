@@ -388,10 +388,12 @@ class Coordinator:
             self._assignment.help_the_late(live, now)
             self.due_in_s = 0.0 if self._assignment.is_searching else TICK_S
         self.safekeeping.plan(self._assignment.link_rate, now)
-        if self.safekeeping.is_on or self.reduction.rounds or not self.goals.is_plain:
+        if self.reduction.rounds or not self.goals.is_plain:
             return
         link_rate = self.link_rate or ASSUMED_LINK_RATE
-        if self._may_send_ahead:
+        if self.safekeeping.is_on:
+            self._sending_ahead.stop(now)
+        elif self._may_send_ahead:
             self._sending_ahead.plan(live, link_rate, now)
         if dial := self._likely_peers.plan(live, link_rate, now):
             self._commands.append(dial)

@@ -54,6 +54,12 @@ class Losses:
             )
 
     @property
+    def recur(self) -> bool:
+        """Nodes that go together, as a rack does, show nothing of how long the others will last."""
+        times = [member.heard.at if Cause.SILENT in member.causes else at for member, at in self._lost_at.items()]
+        return bool(times) and max(times) - min(times) > 2 * LOOK_S
+
+    @property
     def have_all_had_notice(self) -> bool:
         return all(Cause.LEAVING in member.causes for member in self._lost_at)
 

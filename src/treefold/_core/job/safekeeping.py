@@ -34,24 +34,25 @@ class Safekeeping:
         self._has_one_result = not roster.goals.has_sections
         self._look_at = -inf
         self.drivers_memory: float = inf
-
-    @property
-    def is_on(self) -> bool:
-        return self._losses.life_s < inf
+        self.is_on = False
 
     def plan(self, link_rate: float, now: float) -> None:
         losses, reduction, members = self._losses, self._reduction, self._roster.members.values()
-        if not self.is_on or now < self._look_at or not (busy_s := sum(m.heard.work.busy_s for m in members)):
+        if losses.life_s == inf or now < self._look_at or not (busy_s := sum(m.heard.work.busy_s for m in members)):
             return
         self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
         item_s = busy_s / max(sum(member.heard.work.items for member in members), 1)
         nbytes = max(member.heard.work.partial_bytes for member in members)
         transfer_s = self._pieces.copy_s or nbytes / link_rate
+        period_s = losses.period_s(transfer_s)
+        if not self.is_on:  # after a lone loss, a short job has nothing to gain
+            worked_s = max(member.heard.work.busy_s / member.slots for member in members)
+            self.is_on = losses.recur or worked_s > 2 * max(period_s, MOST_AT_RISK_S)
+            return
         cores = min(member.cores for member in self._roster.live)
         self._sections.least_items = floor_power_of_two(GRAIN_TRANSFERS * transfer_s * cores / item_s)
         if not reduction.is_tiled:
             self._deliver_early(max(nbytes, *(m.heard.work.dense_bytes for m in members)), transfer_s)
-        period_s = losses.period_s(transfer_s)
         is_dear = LEAST_TRANSFERS * transfer_s > MOST_AT_RISK_S
         if losses.life_s < (SHORT_LIFE if is_dear and losses.have_all_had_notice else SHORTEST_LIFE) * transfer_s:
             period_s = inf
@@ -61,10 +62,10 @@ class Safekeeping:
             self._spares.copy(period_s / 3 / item_s, in_round if not reduction.restarts else set())
 
     def _deliver_early(self, result_bytes: int, transfer_s: float) -> None:
-        goals = self._goals
+        goals, is_short_lived = self._goals, self._losses.recur and self._losses.life_s < SHORT_LIFE * transfer_s
         if self._sections.cadence:
             least_items = self._sections.length / MOST_PARTS_OF_A_SECTION
             self._early.plan(goals.touching(self._losses.lost_items), least_items, inf)
-        elif self._has_one_result and (self._losses.life_s < SHORT_LIFE * transfer_s or self._reduction.restarts > 1):
+        elif self._has_one_result and (is_short_lived or self._reduction.restarts > 1):
             most_values = DRIVERS_SHARE * self.drivers_memory / max(result_bytes, 1)
             self._early.plan([*goals.open], goals.count / MOST_PARTS, most_values)
