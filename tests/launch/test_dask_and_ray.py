@@ -314,7 +314,7 @@ def grow_from_no_workers(folder):
     import distributed
 
     def meet(item):
-        (folder / str(os.getppid())).touch()
+        (folder / str(os.getpid())).touch()
         time.sleep(0.06)
         wait_until(lambda: len(os.listdir(folder)) == 3)
         return item
@@ -323,9 +323,10 @@ def grow_from_no_workers(folder):
         pool.adapt(minimum=0, maximum=3, interval="200ms")
         with distributed.Client(pool) as client:
             with treefold.Cluster.from_dask(client) as cluster:
-                total, nodes = cluster.map_reduce(meet, operator.add, range(32)), len(cluster.status())
+                total = cluster.map_reduce(meet, operator.add, range(32))
+                workers = sum(node["workers"] for node in cluster.status())  # Those that arrive together share a node.
             wait_until(lambda: not client.nthreads())
-    return total, nodes
+    return total, workers
 
 
 def test_an_adaptive_dask_cluster_grows_while_items_wait_and_shrinks_afterwards(tmp_path):
