@@ -78,3 +78,32 @@ A job that reads its shots still stopped, since a worker asked the driver after 
 A value over 4 MB is dropped once it is saved, and read back, with its checksum, for each merge. The sum so far is made from the right, two operands at a time, so the caller holds three images and the one that is arriving, where it held
 one for each doubling of the job. The price is reading every part for each save. The file stays open, so removing the folder costs nothing. If it is damaged, its items are mapped again.
 A test of this found that `decode`'s inner functions form a cycle, which kept each value until the collector ran.
+
+## Adding large sections in place
+
+Without a checkpoint nobody needs a section's value after its merge. Four sections of Windows in a 400 MB image, in seconds of the merging thread's CPU, over three runs at a load of 55:
+
+| Option | Verdict |
+|---|---|
+| Copy both operands and apply `op`, as for a checkpoint | 0.48 to 2.8 |
+| Add only the boxes | Not built. The caller cannot tell a Window's zeros from others, and -0.0 + 0.0 is 0.0. Along the right edge the boxes make up the whole image anyway. |
+| **The nodes' fused pass, written over an operand** | Built. 0.09 to 0.10 |
+
+## Workers between calls
+
+A checkpoint must see each file that `fn` reads, so each call had new workers, which imported Devito and built its operators again.
+
+| Option | Verdict |
+|---|---|
+| Fork from a template that has run no user code | Not built. It would save the imports, but not what a library caches while `fn` runs. |
+| **Keep a worker that has used no data file, for the next call with the same code** | Built. It gains nothing if `fn` reads or writes data files. |
+
+## Results
+
+The machine was shared, with a load of 25 to 75. Real nodes, in seconds:
+
+| | No checkpoint | Sections | Stages |
+|---|---|---|---|
+| A healthy heavy job | 68.6, 68.5, 68.8 | 70.1, 70.2, 69.9 | 84 |
+| Devito, 16 shots on 4 workers, the calls after the first | 2.4, 1.9, 2.3 | 2.0, 2.0, 1.9 | 4.1, 4.0, 4.7 |
+| The same a minute earlier, under more load | 3.8, 3.8, 3.6 | 4.2, 4.1, 3.3 | |

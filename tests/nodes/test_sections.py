@@ -10,6 +10,7 @@ import pytest
 
 import treefold
 from tests.nodes.test_leaving import COUNT, KINDS, check_result, site, wait_until  # noqa: F401
+from treefold._call.dense_sections import DenseSection
 from treefold._core.job.goals import Agenda, Goal
 from treefold._core.job.policy import Policy
 from treefold._core.job.sections import Cadence
@@ -150,3 +151,21 @@ def test_initial_and_the_stand_ins_of_all_sections_count(cluster, use_agenda):
         text = cluster.map_reduce(name, operator.add, range(20), initial=">", on_error=stand_in, timeout=90)
     assert text == ">" + "".join(name(item) if item % 7 else "?" for item in range(20))
     assert [*cluster.last_report.bad_items] == [0, 7, 14]
+
+
+@pytest.mark.parametrize("count", [32, 27])
+@pytest.mark.parametrize("odd_item", [None, 10])
+def test_large_sections_are_added_in_place(cluster, use_agenda, monkeypatch, count, odd_item):
+    def shot(i):
+        image = np.random.default_rng(i).standard_normal(300_000).astype("d" if i == odd_item else "f")
+        image[:10] = -0.0
+        return 0.1 * i, image
+
+    expected = cluster.map_reduce(shot, treefold.add, range(count))
+    plus, sums = DenseSection.plus, []
+    monkeypatch.setattr(DenseSection, "plus", lambda *pair: sums.append(None) or plus(*pair))
+    use_agenda([Goal(span) for span in cover(0, count, count, 8)])
+    misfit, image = cluster.map_reduce(shot, treefold.add, range(count))
+    assert (misfit, image.tobytes()) == (expected[0], expected[1].tobytes())
+    assert image.flags.writeable
+    assert sums

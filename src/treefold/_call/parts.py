@@ -25,12 +25,13 @@ class Held:
 
 Holder = TypeVar("Holder", bound=Held)
 Merge = Callable[[dict[Span, Held], Span], list[Any]]
-"""Gives a span's value from those that make it up, in a list, which is empty if it declines. It changes none."""
+"""Gives a span's value from those that make it up, in a list, which is empty if it declines. Then none has changed."""
 
 
 class Parts(Generic[Holder]):
-    def __init__(self, count: int, hold: Callable[[Any], Holder]) -> None:
-        self._count, self._hold = count, hold
+    def __init__(self, count: int, hold: Callable[[Any], Holder], *, keeps_the_edge: bool = True) -> None:
+        """A checkpoint keeps the tree's right edge in parts, since a longer job has other spans there."""
+        self._count, self._hold, self._keeps_the_edge = count, hold, keeps_the_edge
         self._parts: dict[Span, Holder] = {}
         self._total: dict[Span, Holder] = {}
         """The latest value of the items from the first on."""
@@ -53,7 +54,7 @@ class Parts(Generic[Holder]):
         self._parts[span], self.processor = self._hold(value), processor
 
     def merge_siblings(self, merge: Merge) -> bool:
-        """False if `merge` declines. The tree's right edge stays in parts, since a longer job has other spans there."""
+        """False if `merge` declines."""
         while whole := next(filter(None, map(self._full_parent, self._parts)), None):
             if not (merged := merge({half: self._parts[half] for half in children(whole)}, whole)):
                 return False
@@ -82,4 +83,6 @@ class Parts(Generic[Holder]):
 
     def _full_parent(self, span: Span) -> Span | None:
         whole = parent(span, self._count)
-        return whole if whole and length(whole).bit_count() == 1 and {*children(whole)} <= self._parts.keys() else None
+        if not whole or (self._keeps_the_edge and length(whole).bit_count() > 1):
+            return None
+        return whole if {*children(whole)} <= self._parts.keys() else None

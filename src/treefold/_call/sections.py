@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from treefold._call.delivery import Delivery
+from treefold._call.dense_sections import DenseSection, signature_of
 from treefold._call.inputs import PackedInputs
 from treefold._call.parts import Held
 from treefold._core.tree import Span, children, length
@@ -38,6 +39,11 @@ class SectionValues:
         if type(value) is WithTrials:
             self._first_values |= value.first_values
         return value.value if type(value) is WithTrials else value
+
+    def to_use_up(self, stored: memoryview, span: Span) -> Any:
+        """The value, or a `DenseSection` that stands for it."""
+        signature = signature_of(stored)
+        return DenseSection(stored, span, signature, self.decode) if signature else self.decode(stored, span)
 
     def encode(self, held: Held, span: Span) -> memoryview:
         """As an operand for a worker."""
@@ -72,6 +78,15 @@ class SectionValues:
         is_first_of_a_trial = length(span) == 2 and span[1] <= trial_stop(span[0])
         if (is_first_of_a_trial and self._delivery.initial is not NO_INITIAL) or self._awaiting_a_trial(span):
             return []
+        left, right = map(pair.get, children(span))
+        if (
+            isinstance(left, DenseSection)
+            and isinstance(right, DenseSection)
+            and left.signature == right.signature
+            and nodes_processor.startswith(processor())
+        ):
+            with default_float_state():
+                return [left.plus(right)]
         plan, kinds = OpPlan(op := self._delivery.frozen_op()), {type(held.look()) for held in pair.values()}
         if kinds in ({list}, {tuple}, {dict}) and only_gathers(plan.gathering, pair[min(pair)].look()):
             return [joins.merge({half: copy.copy(held.look()) for half, held in pair.items()}, span, op)]

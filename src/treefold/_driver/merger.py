@@ -111,14 +111,15 @@ class Merger:
 
     def _add_news(self, job: RunningJob) -> int:
         """It says how many were sections."""
-        news, self._news = self._news, []
+        news, self._news, values = self._news, [], self._packed.sections
+        value_of = values.to_use_up if self.destination is Destination.CALLER else values.decode
         for each in news:
             if isinstance(each, OtherKind):
                 self._start_again(each.processor)
                 job.go_on_with(self.agenda())
             elif isinstance(each, Delivered):
                 self._packed.delivery.note_bad_items(each.span, each.bad_items)
-                self._parts.add(each.span, self._packed.sections.decode(each.stored, each.span), each.processor)
+                self._parts.add(each.span, value_of(each.stored, each.span), each.processor)
         return sum(isinstance(each, Delivered) for each in news)
 
     def _start_again(self, processor: str) -> None:

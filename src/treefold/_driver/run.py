@@ -10,8 +10,9 @@ from collections.abc import Callable
 from concurrent.futures import CancelledError, Executor, InvalidStateError
 from typing import Any
 
+from .._call.dense_sections import hold
 from .._call.packed_job import PackedJob
-from .._call.parts import Held, Parts
+from .._call.parts import Parts
 from .._core import ranges
 from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send, StartAgain
@@ -337,7 +338,9 @@ class Run:
             self._receiver_for(packed).take(plan.goal.span, value, makers)
 
     def _receiver_for(self, packed: PackedJob) -> Receiver:
-        return self._receiver or self._receive_with(Merger(packed, Parts(packed.count, Held)), packed)
+        return self._receiver or self._receive_with(
+            Merger(packed, Parts(packed.count, hold, keeps_the_edge=False)), packed
+        )
 
     def _receive_with(self, merger: Merger, packed: PackedJob) -> Receiver:
         job, is_submitted = self.job, packed.is_submitted
