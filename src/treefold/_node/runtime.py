@@ -236,8 +236,8 @@ class Runtime:
     def _tick_s(self) -> float:
         if not self.scheduler.jobs:
             return IDLE_TICK_S
-        latest_s = max(self.scheduler.steady_s(time.monotonic()), BUSY_TICK_S)
-        return min(self.scheduler.budget.measure_in_s(), latest_s)
+        latest_s = max(self.scheduler.steady_s(now := time.monotonic()), BUSY_TICK_S)
+        return min(self.scheduler.budget.measure_in_s(), self.scheduler.held_s(now), latest_s)
 
     def _tick(self) -> None:
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)  # The decision brings it forward.

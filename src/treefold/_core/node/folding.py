@@ -250,6 +250,8 @@ class Folding:
         partials = 1 if self.work.dense_bytes else 3  # A worker's merge must find room too.
         if not self.backlog.queue or self.peak.must_wait_for_merges(partials * self.sizing.mapped_bytes):
             return None
+        if self.slots > self.sizing.lightness.workers <= len(self.running):
+            return None
         if opinion := self.doubts.unanswered().get(span := self.backlog.queue[0]):
             step = Step("map", span, opinion=opinion)
         else:
@@ -276,6 +278,7 @@ class Folding:
     def start(self, step: Step, now: float) -> Task:
         operands = tuple(operand.value for operand in step.operands)
         if step.kind == "map":
+            self.sizing.lightness.begin(ranges.size(self.backlog.unstarted), now)
             self.backlog.begin(step.span)
             operands = self.pages.operands(step.span)
         elif not step.for_round:

@@ -218,7 +218,7 @@ class NodeJob:
         work.for_memory_s += memory * seconds
         work.for_items_s += items * seconds
         work.for_other_jobs_s += cores * seconds
-        idle = folding.slots - running
+        idle = folding.sizing.lightness.workers - running
         idle = min(idle, ranges.size(folding.backlog.queue[:idle])) if idle > 0 else 0
         cores = min(idle, -(-other_cores // self.cores))
         self.waiting_slots = (0, idle - cores, cores) if idle and folding.awaits_items() else (idle - cores, 0, cores)

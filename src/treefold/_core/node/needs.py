@@ -1,6 +1,7 @@
 """The memory that a job's tasks need: what the caller declared, what the last such call showed, and what is seen."""
 
 from dataclasses import dataclass
+from math import inf
 
 from ..messages import Admit, DriverId
 from .ledger import WORKER_BYTES
@@ -37,17 +38,19 @@ class MemoryNeed:
 
 class KnownNeeds:
     def __init__(self) -> None:
-        self._bytes: dict[DriverId, dict[int, int]] = {}
+        self._known: dict[DriverId, dict[int, tuple[int, float]]] = {}
 
-    def recall(self, driver: DriverId, admit: Admit) -> MemoryNeed:
-        return MemoryNeed(self._bytes.get(driver, {}).get(admit.kind, 0))
+    def recall(self, driver: DriverId, admit: Admit) -> tuple[MemoryNeed, float]:
+        """And `Lightness.item_s`."""
+        nbytes, item_s = self._known.get(driver, {}).get(admit.kind, (0, inf))
+        return MemoryNeed(nbytes), item_s
 
-    def remember(self, driver: DriverId, admit: Admit, need: MemoryNeed) -> None:
-        known = self._bytes.setdefault(driver, {})
+    def remember(self, driver: DriverId, admit: Admit, need: MemoryNeed, item_s: float) -> None:
+        known = self._known.setdefault(driver, {})
         known.pop(admit.kind, None)
-        known[admit.kind] = max(need.grown_bytes, min(need.recalled_bytes, need.largest_bytes))
+        known[admit.kind] = max(need.grown_bytes, min(need.recalled_bytes, need.largest_bytes)), item_s
         if len(known) > MOST_KINDS:
             del known[next(iter(known))]
 
     def forget(self, driver: DriverId) -> None:
-        self._bytes.pop(driver, None)
+        self._known.pop(driver, None)

@@ -342,6 +342,8 @@ class Scheduler:
         for driver in [driver for driver, at in self._forget_at.items() if at <= now]:
             self._forget(driver, now)
         self.ledger.stop_awaiting(now)
+        for job in self.jobs.values():
+            job.folding.sizing.lightness.note_time(now)
         if hopeless := self.budget.stop_overflow(now):
             self.job_failed(hopeless[0].id, Failure("memory", hopeless[1]))
         self._dispatch.place_results(now)
@@ -389,6 +391,10 @@ class Scheduler:
         self._commands.clear()
         return commands
 
+    def held_s(self, now: float) -> float:
+        """Until a job that was taken for light may use all workers."""
+        return min((job.folding.sizing.lightness.held_until for job in self.jobs.values()), default=inf) - now
+
     def steady_s(self, now: float) -> float:
         """How long nothing needs a decision but events and memory. That is so while one job keeps every core busy."""
         jobs = [job for job in self.jobs.values() if job.state != "waiting"]
@@ -435,7 +441,7 @@ class Scheduler:
             folding.pages.series = series * (series in streamed)
             self._streamed[driver] = [*streamed[-_RECENT_JOBS:], series]
         job = NodeJob(driver, admit, all_block_sizes(admit.buffer_sizes), cores, folding, 0, now, now)
-        job.need = self._needs.recall(driver, admit)
+        job.need, folding.sizing.lightness.recalled_item_s = self._needs.recall(driver, admit)
         job.worker_bytes = job.need.expected_bytes(admit)
         self.jobs[admit.job] = job
         if why := self.budget.lacks_room_for_python(job):
@@ -493,7 +499,7 @@ class Scheduler:
 
     def _end(self, job: NodeJob, outcome: str, now: float, *, reports: bool = True) -> None:
         if job.admitted and job.folding.work.items:
-            self._needs.remember(job.driver, job.admit, job.need)
+            self._needs.remember(job.driver, job.admit, job.need, job.folding.sizing.lightness.item_s)
         self._vacate(job, inf if outcome in ("succeeded", "ended") else CLOSING_S)
         work, here = (
             job.folding.work,

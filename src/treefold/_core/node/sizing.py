@@ -7,6 +7,7 @@ from ..messages import Admit, Work
 from ..tree import Span, floor_power_of_two, length
 from .commands import Task
 from .ledger import DAEMON_BYTES, WORKER_BYTES
+from .light_jobs import Lightness
 
 TASK_S = 0.25  # long enough to hide most of the cost of a task and of its merge, short enough to move work
 LONG_TASK_S = 2.0  # hides the rest of that cost, and is still little to lose in a crash
@@ -30,6 +31,7 @@ class Sizing:
     def __init__(self, admit: Admit, slots: int, spare_bytes: int, work: Work) -> None:
         self._admit, self._slots, self._spare_bytes, self._work = admit, slots, spare_bytes, work
         self.item_s = self._look_s = 0.0
+        self.lightness = Lightness(slots)
         self.mapped_bytes = 0
         """What the result of a map has lately taken."""
         self.leaf_bytes = 0
@@ -40,6 +42,7 @@ class Sizing:
 
     def measure(self, span: Span, form: Form, seconds: float, checking: Checking) -> None:
         item_s, self._look_s = max((seconds - checking.seconds) / length(span), 1e-9), checking.look_s
+        self.lightness.measure(length(span), item_s)
         weight = min(1.0, max(0.3, length(span) / (self._longest_span or 1) - 1)) if self.item_s else 1.0
         self.item_s += weight * (item_s - self.item_s)
         self._longest_span = max(self._longest_span, length(span))
@@ -124,4 +127,4 @@ class Sizing:
         if self._admit.page_items >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page unpickles all of it
             seconds = max(seconds, LEAST_LONG_PAGE_TASK_S)
         # A few items tell little of the others.
-        return min(seconds / self.item_s, self._admit.count / self._slots)
+        return min(seconds / self.item_s, self._admit.count / self.lightness.workers)
