@@ -1,6 +1,7 @@
 """What /proc says of a process: its own memory, and whether it is working. Most reads take microseconds at any size."""
 
 import glob
+import mmap
 import os
 import re
 import sys
@@ -10,11 +11,14 @@ from collections.abc import Iterable
 from .._supervision.orphans import UNMARKED, worker_of
 
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
+_TABLES = re.compile(rb"\nVmPTE:\s+(\d+) kB")
 _RESIDENT = re.compile(rb"^VmRSS:\s+(\d+) kB", re.MULTILINE)
 _OF_FILES = re.compile(rb"^RssFile:\s+(\d+) kB", re.MULTILINE)
 _COPIED = re.compile(rb"^(?:Private_Dirty|Anonymous):\s+(\d+) kB", re.MULTILINE)
 _PF_FORKNOEXEC = 0x40
 _WALK_SHARE = 0.02  # of the node's time, for each process
+_TABLES_S, _TABLES_PAGES = 2.0, 256
+"""A worker's page tables are read again after so long, or once it has gained or lost so many pages."""
 _walks: dict[tuple[int | None, ...], tuple[float, int]] = {}
 """By a parent and its forks: when their pages are next to be counted, and the last count."""
 _counts_shared_pages = False
@@ -51,6 +55,39 @@ def family_bytes(pid: int, inherited_bytes: int) -> int:
     copiers = [fork for fork in forks if _file_pages(fork) not in ([], _file_pages(pid))]
     of_forks = max(sum(family_bytes(fork, own) for fork in forks), _copied_bytes(pid, copiers))
     return max(own - inherited_bytes, 0) + of_programs + of_forks
+
+
+class Gauge:
+    """`family_bytes` for one that is asked often. With no children, two files that stay open tell it far sooner."""
+
+    def __init__(self, pid: int, inherited_bytes: int) -> None:
+        self._pid, self._inherited_bytes = pid, inherited_bytes
+        self._fds: list[int] = []
+        self._tables_bytes, self._tables_pages, self._tables_due = 0, 0, 0.0
+
+    def family_bytes(self, now: float) -> int:
+        try:
+            for name in ("statm", f"task/{self._pid}/children")[len(self._fds) :]:
+                self._fds.append(os.open(f"/proc/{self._pid}/{name}", os.O_RDONLY))
+            if not os.pread(self._fds[1], 1, 0):
+                return self._own_bytes(now)
+        except OSError:  # it has ended, or no descriptor is left
+            self.close()
+        return family_bytes(self._pid, self._inherited_bytes)
+
+    def close(self) -> None:
+        """It may be used again."""
+        while self._fds:
+            os.close(self._fds.pop())
+
+    def _own_bytes(self, now: float) -> int:
+        resident, shared = map(int, os.pread(self._fds[0], 256, 0).split()[1:3])
+        if _counts_shared_pages or not resident:
+            return resident * mmap.PAGESIZE
+        if now >= self._tables_due or abs(resident - self._tables_pages) > _TABLES_PAGES:
+            self._tables_bytes = 1024 * sum(map(int, _TABLES.findall(_read(f"/proc/{self._pid}/status"))))
+            self._tables_pages, self._tables_due = resident, now + _TABLES_S
+        return max((resident - shared) * mmap.PAGESIZE + self._tables_bytes - self._inherited_bytes, 0)
 
 
 def orphans_bytes(pids: Iterable[int]) -> int:

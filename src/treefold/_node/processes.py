@@ -42,7 +42,7 @@ from .._system.libc import memfd_create
 from .._wire.protocol import Logged, Output
 from .arena import Segment
 from .client import Client
-from .footprint import family_bytes, orphans_bytes
+from .footprint import Gauge, orphans_bytes
 
 LONGEST_LINE = 64 << 10
 TAIL_BYTES = 2000
@@ -76,6 +76,7 @@ class WorkerProcess:
         self._measure_at = self.began_at = 0.0
         self._peak: tuple[JobId, int] = "", 0
         self._messages_since_peak = 0
+        self._gauge: Gauge | None = None
         self.orphans: list[int] = []
         """Its descendants that the zygote has adopted."""
         self.task: Task | None = None
@@ -148,9 +149,12 @@ class WorkerProcess:
         """The pages that a fork has copied look like those it shares, so they are allowed for and not measured."""
         now = time.monotonic()
         if self.pid and (self.task or self.preparing or now >= self._measure_at):
-            self._private_bytes = (
-                WORKER_BYTES + family_bytes(self.pid, self.inherited_bytes) + orphans_bytes(self.orphans)
-            )
+            self._gauge = self._gauge or Gauge(self.pid, self.inherited_bytes)
+            self._private_bytes = WORKER_BYTES + self._gauge.family_bytes(now)
+            if self.orphans:
+                self._private_bytes += orphans_bytes(self.orphans)
+            if not self.task:  # there may be eight idle ones for each core
+                self._gauge.close()
             self._measure_at = now + IDLE_MEASURE_S
             if self.task and (self.task.job != self._peak[0] or self._private_bytes > self._peak[1] + NOISE_BYTES):
                 self._peak, self._messages_since_peak = (self.task.job, self._private_bytes), 0
@@ -205,6 +209,8 @@ class WorkerProcess:
     def close(self, code: int) -> str:
         """Says how it ended."""
         self.flush_output()
+        if self._gauge:
+            self._gauge.close()
         self._loop.remove_writer(self._socket)
         for fd in (self._socket.detach(), self._logs.detach(), *self._pipes.values()):
             self._loop.remove_reader(fd)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import secrets
 import threading
 import time
@@ -38,6 +39,7 @@ from .values import Values
 
 BUSY_TICK_S, IDLE_TICK_S = 0.05, 0.5
 TRIM_S = 5.0
+_PROCESSORS = os.cpu_count() or inf  # not only the node's own, since fn may take others
 _log = logging.getLogger("treefold.node")
 
 
@@ -65,7 +67,7 @@ class Runtime:
         )
         # A log that nobody reads must not block the loop.
         self._logger = Threads(1, "treefold-log") if _log.isEnabledFor(logging.INFO) else None
-        self._trim_at, self._on_left = 0.0, on_left
+        self._trim_at, self._decide_at, self._on_left = 0.0, 0.0, on_left
         self._buffer_bytes = 0
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)
 
@@ -229,20 +231,28 @@ class Runtime:
             pooled += client.trim(spare - pooled, is_budgeted=budget < inf)
         for_blocks = min(free // 2, free) if jobs else free
         self._store.trim(for_blocks - pooled + self.scheduler.budget.unnamed_bytes())
-        if self._timer.when() > (due := self._loop.time() + self._tick_s()):
+        self._decide_at = self._loop.time() + self._undecided_s()
+        self._tick_in_time()
+
+    def _tick_in_time(self) -> None:
+        measure_in_s = self.scheduler.budget.measure_in_s(_PROCESSORS) if self.scheduler.jobs else inf
+        if self._timer.when() > (due := min(self._decide_at, self._loop.time() + measure_in_s)):
             self._timer.cancel()
             self._timer = self._loop.call_at(due, self._tick)
 
-    def _tick_s(self) -> float:
+    def _undecided_s(self) -> float:
         if not self.scheduler.jobs:
             return IDLE_TICK_S
         latest_s = max(self.scheduler.steady_s(now := time.monotonic()), BUSY_TICK_S)
-        return min(self.scheduler.budget.measure_in_s(), self.scheduler.held_s(now), latest_s)
+        return min(self.scheduler.held_s(now), latest_s)
 
     def _tick(self) -> None:
-        self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)  # The decision brings it forward.
+        self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)  # It is brought forward below.
         self._tasks.measure()
-        self._decide()
+        if self._loop.time() >= self._decide_at or not self.scheduler.budget.is_far_from_full():
+            self._decide()
+        else:
+            self._tick_in_time()
         if self._loop.time() >= self._trim_at:
             self._trim_at = self._loop.time() + TRIM_S
             self.chores.submit(return_freed_memory)

@@ -166,12 +166,15 @@ class Tasks:
     def measure(self) -> None:
         scheduler, now = self._scheduler, time.monotonic()
         self._launcher.find_orphans()
+        has_streams = any(job.admit.streamed for job in self._jobs.values())
         for process in self._processes.values():
+            worker = scheduler.workers.all[process.id]
             scheduler.measured(process.id, process.private_bytes())
-            self._note_waits(process)
-            if reached := process.cut():
+            if has_streams:
+                self._note_waits(process)
+            if worker.is_to_stop and (reached := process.cut()):
                 process.task = scheduler.task_stopped(process.id, reached)
-            if process.is_ending and process.task and scheduler.workers.all[process.id].is_out_of_time:
+            if process.is_ending and process.task and worker.is_out_of_time:
                 process.is_ending = False
                 self._launcher.kill(process.id)
         if now >= self._sample_at:
@@ -258,7 +261,10 @@ class Tasks:
                 elif isinstance(message, Need):
                     if not message.output_is_taken:
                         process.output = None
+                    is_foreseen = self._scheduler.is_foreseen(process.id, message.nbytes)
                     self.place_result(process.id, task, message.nbytes)
+                    if is_foreseen:
+                        return
                 elif isinstance(message, Written):
                     self._owners.start(task.job, self._seal_result, process, task, process.result)
                 else:

@@ -6,6 +6,7 @@ that wait for slow items to disk, and last leaves a core idle.
 
 from collections.abc import Iterable
 from math import inf
+from operator import attrgetter
 
 from ..._sizes import format_size
 from ..messages import JobId
@@ -21,6 +22,7 @@ MOST_STOPPING_BYTES = 128 << 20
 LONGEST_PAUSE_S = 1.0  # a worker may never die, as on a hung disk
 NOISE_BYTES = 1 << 20
 SHORT_SHARE = 0.25
+_PRIVATE_BYTES = attrgetter("private_bytes")
 
 
 def _growth(worker: WorkerState) -> int:
@@ -38,12 +40,12 @@ class MemoryBudget:
         self._is_spilling_inputs = self._has_paused = False
 
     def used_bytes(self) -> int:
-        in_workers = sum(worker.private_bytes for worker in self._workers.all.values())
+        in_workers: int = sum(map(_PRIVATE_BYTES, self._workers.all.values()))
         return self._ledger.used_bytes + self._interpreters.used_bytes + in_workers
 
     def free_bytes(self) -> int:
         """What is neither used nor promised."""
-        in_workers = sum(worker.expected_bytes for worker in self._workers.all.values())
+        in_workers = sum([worker.expected_bytes for worker in self._workers.all.values()])
         promised = self._spilling_bytes + self.unnamed_bytes() + self.buffer_bytes() + in_workers
         return self._usable - self._ledger.used_bytes - self._interpreters.used_bytes - promised
 
@@ -93,7 +95,7 @@ class MemoryBudget:
         is_adding = any(step.kind == "add" for step in steps)
         return is_adding or any(w.ending or (w.task and not w.unplaced_bytes) for w in workers)
 
-    def measure_in_s(self) -> float:
+    def measure_in_s(self, processors: float = inf) -> float:
         """Soon enough to see the workers coming before they could fill the memory.
 
         Several that grow are stopped early. One that grows alone is not, so the headroom has to last until it is seen.
@@ -104,7 +106,7 @@ class MemoryBudget:
             rises = [worker.rise_bytes for worker in busy if not worker.ending]
             if any(rises) and sum(rise > NOISE_BYTES for rise in rises) <= 1:
                 return max(for_one_s, SOONEST_FOR_ONE_S)
-        return max(for_one_s / max(len(busy), 1), SOONEST_S)
+        return max(for_one_s / max(min(len(busy), processors), 1), SOONEST_S)
 
     def make(self, nbytes: int, job: NodeJob, silent: list[NodeJob], warm: WorkerState | None = None) -> bool:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
@@ -191,9 +193,13 @@ class MemoryBudget:
         for worker in self._workers.idle():
             self._workers.end(worker)
 
+    def is_far_from_full(self) -> bool:
+        most_bytes = self.used_bytes() + len(self._workers.busy) * MOST_STOPPING_BYTES
+        return not self._has_paused and most_bytes <= self._usable
+
     def stop_overflow(self, now: float) -> tuple[NodeJob, str] | None:
         """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
-        if not self._has_paused and self.used_bytes() + len(self._workers.busy) * MOST_STOPPING_BYTES <= self._usable:
+        if self.is_far_from_full():
             return None
         self._interpreters.reclaim(self.used_bytes() + self._stopping_bytes() - self._usable)
         if self.used_bytes() > self._usable:

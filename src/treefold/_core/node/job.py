@@ -188,7 +188,7 @@ class NodeJob:
 
     def bytes_for(self, kind: str) -> int:
         """What a worker is expected to reach in a task."""
-        return max(self.worker_bytes, self.merge_bytes if kind == "merge" else 0)
+        return max(self.worker_bytes, self.merge_bytes) if kind == "merge" else self.worker_bytes
 
     def succeeded(self, task: Task) -> None:
         """A worker's task has. That ends a spell of refusals, and a guess at what a stopped task would need."""

@@ -26,7 +26,7 @@ from ..ranges import Ranges
 from ..stand_ins import Makers, StandIns
 from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, NO_NODES_S, RECONNECT_S, UNAIDED_S, YIELD_S
 from .admission import Admission
-from .budget import MemoryBudget
+from .budget import NOISE_BYTES, MemoryBudget
 from .commands import (
     AddBlocks,
     Close,
@@ -235,7 +235,7 @@ class Scheduler:
         job, task = worker.job, worker.task
         if worker.ending or job is None or task is None:
             return None
-        if sum(job.admit.buffer_sizes) + 2 * nbytes > self.usable:
+        if self._is_too_large(job, nbytes):
             if task.is_divisible:
                 self.workers.end(worker)  # its halves may fit
             else:
@@ -246,6 +246,16 @@ class Scheduler:
             worker.unplaced_bytes = nbytes
             return None
         return self._place(task.id, nbytes)
+
+    def is_foreseen(self, worker_id: WorkerId, nbytes: int) -> bool:
+        """Whether a worker and its result take what was expected, so that placing that calls for no decision."""
+        worker = self.workers.all[worker_id]
+        if worker.job is None or worker.task is None or worker.growth_bytes > NOISE_BYTES:
+            return False
+        return nbytes <= self.ledger.in_memory(worker.task.id) and not self._is_too_large(worker.job, nbytes)
+
+    def _is_too_large(self, job: NodeJob, result_bytes: int) -> bool:
+        return sum(job.admit.buffer_sizes) + 2 * result_bytes > self.usable
 
     def used_its_output(self, worker_id: WorkerId, nbytes: int) -> None:
         """A result is in the place that came with its task, which is within what was reserved for it."""

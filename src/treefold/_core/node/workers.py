@@ -107,7 +107,8 @@ class WorkerState:
     def expected_bytes(self) -> int:
         if self.ending or not (self.job and self.task):
             return self.private_bytes
-        return max(self.private_bytes, self.job.bytes_for(self.task.kind))
+        usual = self.job.bytes_for(self.task.kind)
+        return usual if usual > self.private_bytes else self.private_bytes  # every decision sums these, and max is slow
 
 
 class WorkerTable:
