@@ -96,7 +96,7 @@ class Assignment:
     def plan(self, live: list[Member], now: float) -> None:
         self._sections.link_rate = self.link_rate
         self._settle_offers()
-        if self._waves.advance(live, self.link_rate) and self._laid_out:
+        if self._waves.advance(live, self.link_rate, self._goals.undealt) and self._laid_out:
             self._sections.take_back([])  # so that the shares are of what is left
             self._had_dealt_all = True
             self._lay_out(live)

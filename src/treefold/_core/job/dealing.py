@@ -22,6 +22,10 @@ COUNT_CORES_S = 1.0
 BACKLOG_TIMES = 2  # its reserve; a node with more is left out of a wave
 
 
+def _takes_waves(member: Member) -> bool:
+    return (member.role == "relay" or member.heard.has_inputs) and not (member.is_stuck or member.is_doubted)
+
+
 class Dealer:
     def __init__(self, roster: Roster, sections: Sections, waves: Waves, beat_s: float) -> None:
         self._goals, self._sections, self._waves = roster.goals, sections, waves
@@ -41,8 +45,8 @@ class Dealer:
         hungry, self._hungry, self._now = self._hungry, {}, now
         if looks_at_all or now >= self._counted_at + COUNT_CORES_S:
             self._cores, self._counted_at = sum(member.cores for member in live), now
-        if not self._waves.are_over:
-            yield from self._in_waves(live, hungry)
+        if not self._waves.are_over and (able := sorted(filter(_takes_waves, live), key=attrgetter("order_key"))):
+            yield from self._in_waves(able, hungry)
             return
         best = next((each for each in map(self._drawbacks, live) if not any(each)), None)
         best = best or min(map(self._drawbacks, live))
@@ -58,10 +62,8 @@ class Dealer:
             else:
                 self._hungry[taker] = None
 
-    def _in_waves(self, live: list[Member], hungry: dict[Member, None]) -> Iterator[tuple[Member, Span]]:
+    def _in_waves(self, able: list[Member], hungry: dict[Member, None]) -> Iterator[tuple[Member, Span]]:
         """When one node needs more, all get more. Otherwise it would take several waves' items, far ahead of theirs."""
-        able = [m for m in live if (m.role == "relay" or m.heard.has_inputs) and not (m.is_stuck or m.is_doubted)]
-        able.sort(key=attrgetter("order_key"))
         while needy := [m for m in able if m in hungry and self._queued(m) < self._reserve(m)]:
             most_each = BACKLOG_TIMES * max(self._reserve(member) / member.cores for member in needy)
             wave = self._waves.next_wave([m for m in able if self._queued(m) <= most_each * m.cores])

@@ -13,7 +13,7 @@ from .sections import Sections
 LEAST_TRANSFER_S = 0.1  # of the image; a round takes a good part of that whatever it carries
 LEAST_MAP, MOST_MAP = 3, 200
 """In transfers. The rounds would not fit into a shorter map, and would shorten a longer one by too little to see."""
-MERGE_RATE = 1e9  # bytes of the image a second, for each section that the caller adds after the last round
+MERGE_RATE = 1e10  # bytes of the image a second, for each section that the caller adds after the last round
 LEAST_SHARE = 1 / 8  # of the items; the Windows of a shorter section would cover little less
 
 

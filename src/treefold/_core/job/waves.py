@@ -3,17 +3,19 @@
 Each wave leaves every node a further piece. So waves are only for items that read a part, and whose values are small.
 """
 
+from collections.abc import Iterable
 from dataclasses import astuple, dataclass
 from math import ceil, inf
 
 from .. import ranges
 from ..blocks import all_block_sizes
 from ..messages import Admit, Traffic
-from ..tree import ceil_power_of_two, floor_power_of_two
+from ..tree import Span, ceil_power_of_two, floor_power_of_two, length
 from .member import Member
 
 LEAST_TRAVEL_S = 0.05  # a shorter broadcast would not pay for the pieces
 MOST_WAVES = 16  # in the time that the streams take, or in the whole job if that is shorter
+LAST_WAVES = 4  # so few are dealt as waves to the end, since a node that got one too many would end that much later
 SMALL_VALUE_SHARE = 1 / 64  # of the streams; even dense values are then cheap to send for each wave
 
 
@@ -62,13 +64,14 @@ class Waves:
         is_news, self._is_a_sweep = self._is_a_sweep and not self.are_over, False
         return is_news
 
-    def advance(self, live: list[Member], link_rate: float) -> bool:
+    def advance(self, live: list[Member], link_rate: float, undealt: Iterable[Span]) -> bool:
         """True if more may be dealt than before."""
         if self.are_over:
             return False
         self._travel_s, self._cores = self._nbytes / link_rate, sum(member.cores for member in live)
         was_probing, self._is_probing = self._is_probing, self._seen.is_dense is None and None in astuple(self._use)
         have_come = 2 * sum(member.cores for member in live if member.heard.has_inputs) > self._cores
+        have_come &= not (self.have_begun and 0 < sum(map(length, undealt)) <= LAST_WAVES * self._cores)
         are_useless = self._use.reads_most or self._use.is_dense or self._travel_s < LEAST_TRAVEL_S or len(live) == 1
         self.are_over = have_come or are_useless or (self._is_probing and any(map(self._has_half, live)))
         return self.are_over or was_probing != self._is_probing

@@ -383,6 +383,7 @@ class Scheduler:
         self._dispatch.share_cores(may_map, silent, self.jobs.values(), now)
         if not first:
             self._dispatch.prepare_workers(list(self.jobs.values()), now)
+        ready = [job for job in ready if job.may_map]
         self._dispatch.stop_maps(ready, now)
         self._dispatch.end_waits_for(silent, self.jobs.values(), now)
         self.budget.leave_room_for_reuse()
