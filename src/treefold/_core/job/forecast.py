@@ -15,7 +15,6 @@ LEAST_WAVES = 4
 S_PER_BLOCK = 0.5e-6  # between two forecasts, which keeps them to about a tenth of a core at most
 LEAST_SPREAD = 0.3  # of the mean; a smaller one may be that of the nodes' speeds, which their paces tell better
 SAMPLED_PAIRS = 8192
-LEAST_GAPS = 16  # with fewer, their ends may be alike by chance
 
 
 class Forecast:
@@ -39,7 +38,10 @@ class Forecast:
         seconds, costs = self.times.seconds, self.times.costs
         at = np.arange(0, len(seconds) - 1, len(seconds) // SAMPLED_PAIRS | 1)
         at = at[(seconds[at] > 0) & (seconds[at + 1] > 0)]
-        return len(at) > NEIGHBOURS and _are_alike(seconds[at] / costs[at], seconds[at + 1] / costs[at + 1])
+        left, right = seconds[at] / costs[at], seconds[at + 1] / costs[at + 1]
+        return bool(
+            len(at) > NEIGHBOURS and left.std() > LEAST_SPREAD * left.mean() and (left - right).var() < left.var()
+        )
 
     def _ages(self, nodes: Iterable[Heard]) -> Floats:
         """For each block that is being mapped, what a unit of its cost is known to have taken so far."""
@@ -67,22 +69,9 @@ class Forecast:
         unit_s += 2 * np.maximum(oldest_s - unit_s, 0)  # what has overrun is likely to go on for as long again
         seconds[is_running] = hint[is_running] * unit_s.repeat(stops - starts)
         is_waiting = ~(is_timed | is_running)
-        seconds[is_waiting] = hint[is_waiting] * self._across(seconds, hint, is_waiting, usual_unit_s)
+        seconds[is_waiting] = hint[is_waiting] * usual_unit_s
         seconds[is_waiting] = hint[is_waiting] * self._between(_sums(seconds), _sums(hint), is_waiting)
         return seconds / hint
-
-    def _across(self, seconds: Floats, costs: Floats, is_waiting: NDArray[np.bool_], usual_unit_s: float) -> Floats:
-        """If what lies before a gap tends to be like what follows it, costly regions are wider than the gaps."""
-        (starts, stops), begun, reach = runs(is_waiting), costs * ~is_waiting, NEIGHBOURS * self._neighbours
-        left = _mean(seconds, begun, starts - reach, starts, usual_unit_s)
-        right = _mean(seconds, begun, stops, stops + reach, usual_unit_s)
-        lengths = stops - starts
-        is_wide = lengths > reach
-        if is_wide.sum() >= LEAST_GAPS and _are_alike(left[is_wide], right[is_wide]):
-            along = (np.flatnonzero(is_waiting) - starts.repeat(lengths) + 0.5) / lengths.repeat(lengths)
-            units_s: Floats = left.repeat(lengths) + along * (right - left).repeat(lengths)
-            return units_s
-        return np.full(lengths.sum(), usual_unit_s)
 
     def _between(self, seconds: Floats, costs: Floats, is_waiting: NDArray[np.bool_]) -> Floats:
         """A block 2n beyond the last one begun is thought to be like the last n. The nearer side weighs more."""
@@ -96,11 +85,6 @@ class Forecast:
             total += (seconds[far] - seconds[edge]) / np.where(is_any, costs[far] - costs[edge], 1) / reach
             weights += is_any / reach
         return total / weights
-
-
-def _are_alike(left: NDArray[np.floating], right: NDArray[np.floating]) -> bool:
-    """Whether they vary widely, and mostly together."""
-    return bool(left.std() > LEAST_SPREAD * left.mean() and (left - right).var() < left.var())
 
 
 def _sums(each: Floats) -> Floats:
