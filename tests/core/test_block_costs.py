@@ -33,3 +33,13 @@ def test_a_job_of_a_billion_items_has_a_forecast_and_its_costs_are_kept():
     times.add(timings)
     for costs in (forecast.costs, Costs(count, times.filled())):
         assert costs.of(timings[1][:2]) == pytest.approx(10 * costs.of(timings[-3][:2]), rel=0.01)
+
+
+@pytest.mark.parametrize("is_clustered", [True, False])
+def test_each_nodes_first_block_shows_a_costly_region_and_noise_does_not(is_clustered):
+    forecast, random = Forecast(Costs(1 << 23)), np.random.default_rng(0)
+    for node in range(2048):
+        seconds = [10.0 if node < 100 else 1.0] * 64 if is_clustered else random.lognormal(0, 1, 64)
+        forecast.times.add([(item, item + 1, each) for item, each in enumerate(seconds, node << 12)])
+    forecast.update([], 1, 0.0)
+    assert forecast.costs.is_known == is_clustered

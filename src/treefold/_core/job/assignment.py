@@ -36,7 +36,7 @@ ROBBED_S = 1.0
 """It doubles for a node that can start nothing, or several such would pass one item round and round."""
 LOOK_S_PER_NODE = 500e-6  # looking for late nodes costs time for each, so on a large cluster it is done less often
 SMALL_MODEL_BYTES = 1 << 20  # a larger one takes longer to hash and send than nodes take to answer
-SEARCH_STEPS = 300  # in one decision, each a node or a move
+SEARCH_STEPS = 200  # in one decision, each a node or a move
 LATER_PLAN_SLACK = 0.1  # of the time that is left
 SHARED_PIECES = 16  # work that takes as long as so many further pieces
 

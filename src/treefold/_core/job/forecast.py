@@ -11,6 +11,8 @@ from .heard import Heard
 MOST_BLOCKS = 1 << 16
 NEIGHBOURS = 8
 """The fewest items that another is judged by."""
+MANY_NEIGHBOURS = 32
+"""The mean of so many stands out only if they are alike, so their block needs no other to agree with it."""
 LEAST_WAVES = 4
 S_PER_BLOCK = 0.5e-6  # between two forecasts, which keeps them to about a tenth of a core at most
 LEAST_SPREAD = 0.3  # of the mean; a smaller one may be that of the nodes' speeds, which their paces tell better
@@ -37,10 +39,11 @@ class Forecast:
     def _are_neighbours_alike(self) -> bool:
         seconds, costs = self.times.seconds, self.times.costs
         at = np.arange(0, len(seconds) - 1, len(seconds) // SAMPLED_PAIRS | 1)
-        at = at[(seconds[at] > 0) & (seconds[at + 1] > 0)]
-        left, right = seconds[at] / costs[at], seconds[at + 1] / costs[at + 1]
+        beside = at + (costs[at] < MANY_NEIGHBOURS * self._hint.mean if self.times.shift else 1)
+        is_timed = (seconds[at] > 0) & (seconds[beside] > 0)
+        left, right = (seconds[each[is_timed]] / costs[each[is_timed]] for each in (at, beside))
         return bool(
-            len(at) > NEIGHBOURS and left.std() > LEAST_SPREAD * left.mean() and (left - right).var() < left.var()
+            len(left) > NEIGHBOURS and left.std() > LEAST_SPREAD * left.mean() and (left - right).var() < left.var()
         )
 
     def _ages(self, nodes: Iterable[Heard]) -> Floats:
