@@ -20,7 +20,6 @@ from .roster import Roster
 from .rounds import weight
 
 LEAST_TRANSFER_S = 0.02  # a smaller result's round is short with any number of pieces
-LEAST_WEIGHT = 0.7  # so that even two small pieces are too many for one node
 MOST_LOAD = 1.25  # in results; the driver's link carries one in any case
 LOOK_S_PER_NODE = 2e-3
 
@@ -111,10 +110,10 @@ class SendingAhead:
         if known and known.pieces is member.heard.pieces and known.wanted is member.ordered.wanted:
             return known.parts
         pieces = ((span, form) for span, form in member.heard.pieces.items() if span not in self._gone[member])
-        parts = [_Subtree(span, member, max(weight(form), LEAST_WEIGHT), form.signature) for span, form in pieces]
+        parts = [_Subtree(span, member, weight(form), form.signature) for span, form in pieces]
         coming = [sending.span for sending in self._sendings.values() if sending.target is member]
         unfinished = (span for items in member.unfinished for span in spans_of(items, self._count))
-        usual_weight = min(max(member.heard.work.partial_bytes / dense_bytes, LEAST_WEIGHT), 1.0)
+        usual_weight = min(member.heard.work.partial_bytes / dense_bytes, 1.0)
         parts += (_Subtree(span, member, usual_weight, b"") for span in (*unfinished, *coming))
         stack: list[_Subtree] = []
         for part in sorted(parts, key=lambda part: (part.span[0], -part.span[1])):
