@@ -105,12 +105,13 @@ def compare_clocks(cluster, workers):
 
 
 def tiny_calls(cluster, count, repeats):
-    walls, cpus = [], []
+    walls, cpus, reports = [], [], []
     for _ in range(repeats + 1):
         total, began, ended, cpu_s = timed(cluster, abs, operator.add, count)
         check(total == count * (count - 1) // 2, f"a call of {count} items")
         walls.append(1e3 * (ended - began))
         cpus.append(1e3 * cpu_s)
+        reports.append(cluster.last_report)
     first, *walls = walls
     return {
         "items": count,
@@ -118,6 +119,9 @@ def tiny_calls(cluster, count, repeats):
         "median_ms": np.median(walls),
         "worst_ms": max(walls),
         "driver_cpu_ms": np.median(cpus),
+        **{f"{name}_ms": 1e3 * np.median([each.phases_s[name] for each in reports]) for name in reports[0].phases_s},
+        "nodes_a_call": np.median([len(each.nodes) for each in reports]),
+        "nodes_that_mapped": len({node.address for each in reports for node in each.nodes if node.items_mapped}),
     }
 
 
