@@ -33,17 +33,22 @@ class JobQueue:
         self.waiting[job_id] = job, begin
         heapq.heappush(self._turns, (-priority, next(self._serials), job_id))
 
-    def advance(self, most: int) -> None:
+    def advance(self, most: int, is_held_up: Callable[[JobId], bool] = lambda _: False) -> None:
         """A job does not wait for those of a lower priority, until twice the usual number are running."""
+        passed_over = []
         while self._turns:
             priority, job_id = -self._turns[0][0], self._turns[0][2]
             is_full = len(self._running) >= 2 * most or sum(each >= priority for each in self._running.values()) >= most
             if job_id in self.waiting and is_full:
                 break
-            heapq.heappop(self._turns)
-            if job_id in self.waiting:
+            turn = heapq.heappop(self._turns)
+            if job_id in self.waiting and is_held_up(job_id):
+                passed_over.append(turn)
+            elif job_id in self.waiting:
                 self._running[job_id] = priority
                 self.waiting.pop(job_id)[1]()
+        for turn in passed_over:
+            heapq.heappush(self._turns, turn)
 
     def leave(self, job_id: JobId) -> None:
         """One that was waiting is started all the same, so that it ends, and reports, as any other does."""

@@ -110,6 +110,10 @@ class Run:
         return self._yet_to_end is not None
 
     @property
+    def is_broadcasting(self) -> bool:
+        return not (self.ended or any(member.heard.has_inputs for member in self.coordinator.members.values()))
+
+    @property
     def has_a_checkpoint(self) -> bool:
         return self._receiver is not None and isinstance(self._receiver.merger, Saver)
 

@@ -10,7 +10,9 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
+from .._core.job.coordinator import ASSUMED_LINK_RATE
 from .._core.job.crews import Crews
+from .._core.job.uplink import Uplink
 from .._core.messages import Admit, Beat, JobId, Names, NodeId, Peer, Ping, Status
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, IDLE_PING_S, PEER_UNUSED_S, PING_S, QUESTION_S
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
@@ -57,6 +59,7 @@ from .run import DriversRequest, Run
 from .witnesses import Witnesses
 
 MOST_ENCODERS = 64
+UPLINK_POLL_S = 0.01
 MOST_REDIALS = 4  # for one request; after that, the node asks again
 
 
@@ -68,6 +71,8 @@ class Session:
         self.runs: dict[JobId, Run] = {}
         self._submitted, self._awaited = JobQueue(), JobQueue()
         self._welcome_jobs = 0
+        self._uplink, self._queued = Uplink(), dict[JobId, Admit]()
+        self._uplink_poll: asyncio.TimerHandle | None = None
         self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate: float | None = None
         self.links = Links(seeds, keys, self)
@@ -117,6 +122,8 @@ class Session:
             if timer:
                 timer.cancel()
             early_names = self._early_names.pop(job_id)
+            del self._queued[job_id]
+            self._uplink.note_start(admit, self.link_rate or ASSUMED_LINK_RATE, self._loop.time())
             try:
                 self.runs[job_id] = make_run()
             except Exception as error:
@@ -129,7 +136,7 @@ class Session:
             fail(job, JobTimeout("the job timed out before it began, waiting for this caller's earlier jobs"))
 
         timer = None if deadline is None else self._loop.call_at(deadline, time_out)
-        self._early_names[job_id] = []
+        self._early_names[job_id], self._queued[job_id] = [], admit
         (self._submitted if is_submitted else self._awaited).add(job_id, job, begin, admit.priority)
         if job.done():  # its end was posted first
             self.end(job_id)
@@ -156,11 +163,27 @@ class Session:
         self._advance()
 
     def _advance(self) -> None:
+        for job in list(self._uplink.senders):
+            if (run := self.runs.get(job)) and run.is_broadcasting:
+                self._uplink.note_sent(job, run.tally.model_sent, self._loop.time())
+            else:
+                self._uplink.release(job)
         for job_queue in (self._awaited, self._submitted):
             if job_queue.waiting:
                 links = self.links.by_node.values()
                 workers = sum(link.facts.workers for link in links)
-                job_queue.advance(most_at_once(len(links), workers, self._welcome_jobs))
+                job_queue.advance(most_at_once(len(links), workers, self._welcome_jobs), self._waits_for_the_uplink)
+
+    def _waits_for_the_uplink(self, job: JobId) -> bool:
+        """If so, it is asked again soon."""
+
+        def poll() -> None:
+            self._uplink_poll = None
+            self._advance()
+
+        if waits := job in self._submitted.waiting and self._uplink.holds_up(self._queued[job], self._loop.time()):
+            self._uplink_poll = self._uplink_poll or self._loop.call_later(UPLINK_POLL_S, poll)
+        return waits
 
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]
