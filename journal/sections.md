@@ -107,3 +107,16 @@ The machine was shared, with a load of 25 to 75. Real nodes, in seconds:
 | A healthy heavy job | 68.6, 68.5, 68.8 | 70.1, 70.2, 69.9 | 84 |
 | Devito, 16 shots on 4 workers, the calls after the first | 2.4, 1.9, 2.3 | 2.0, 2.0, 1.9 | 4.1, 4.0, 4.7 |
 | The same a minute earlier, under more load | 3.8, 3.8, 3.6 | 4.2, 4.1, 3.3 | |
+
+A heavy job that loses a node every 10 s ended after 113 s, in one run. It went at most 17 s without a save, and at most 26 s of finished work was unsaved at any of the looks, which were 10 s apart.
+Sections alone, before spare copies, took 225 s and had more than a minute's work unsaved.
+
+## One model at a time
+
+| How a submitted job waits for the one before | Verdict |
+|---|---|
+| Its nodes are given no source | Not built. They would reserve memory for it, and the checks of a broadcast's progress would need an exception. |
+| **It stays in the caller's queue** | Built. Timeouts, cancelling and priorities work there already. It waits only while the other's bytes flow, and until one node has them all. |
+
+`benchmarks.across_calls` took 0.49 floors a job (0.47 to 0.54), and 0.87 (0.81 to 0.91) with all models at once. That misses the aim of 0.35, which came from a run where all at once took 0.55.
+Here 32 workers shared four cores at a load of 55, and the jobs had equal priorities where that run's were falling. We did not separate the two. The simulator has no such queue, so it does not cover this.
