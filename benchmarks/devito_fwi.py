@@ -17,6 +17,7 @@ import treefold
 parser = argparse.ArgumentParser(description=__doc__)
 for option, default in {"cells": 321, "shots": 64, "iterations": 5, "workers": 8}.items():
     parser.add_argument(f"--{option}", type=int, default=default)
+parser.add_argument("--build-first", action="store_true", help="run one shot here first, so that its operators travel")
 args = parser.parse_args()
 configuration["log-level"] = "WARNING"
 
@@ -50,6 +51,8 @@ def fwi_gradient(map_reduce, shots):
     return *map_reduce(shot, treefold.add, range(shots), scratch=work_space), time.perf_counter() - began
 
 
+if args.build_first:
+    fwi_gradient(treefold.serial_map_reduce, 1)
 calls_s = []
 with treefold.Cluster.local(workers=args.workers) as cluster:
     for _ in range(args.iterations):

@@ -25,6 +25,7 @@ LOCAL = [
     "items --count 100 --stream-gb 0.002",
     "last_round --nodes 2 --pieces 5 --mb 1 --runs 1",
     "memory --toy",
+    "node_cost --workers 2 --memory 2GB --waves 4 --item-s 0.01 --repeats 1",
     "shot_cost --shots 20 --seconds 0.001",
 ]
 ON_THE_TEST_BED = [
