@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from simulator.values import op, reference
 from treefold._core.form import Form
-from treefold._core.job.rounds import plan_round, why_whole
+from treefold._core.job.rounds import buffer_bytes, plan_round, stripe_bytes, why_whole
 from treefold._core.messages import DRIVER, Peer, Round
 from treefold._core.tree import children, length
 
@@ -122,6 +122,14 @@ def test_a_node_whose_piece_is_absent_takes_no_part():
     parts = plan(4, {(item, item + 1): f"node{item}" for item in range(4)}, period=4, absent=[(1, 2)])
     assert parts.keys() == {DRIVER, "node0", "node2", "node3"}
     assert all(part.absent == [(1, 2)] for part in parts.values() if (0, 4) in part.merges)
+
+
+def test_only_a_shallow_tree_with_room_for_their_buffers_gets_large_chunks():
+    assert [stripe_bytes(400_000_000, pieces, 1 << 37) >> 20 for pieces in (3, 7, 16, 300)] == [4, 2, 1, 1]
+    assert [stripe_bytes(400_000_000, 3, gib << 30) >> 20 for gib in (2, 4, 8)] == [1, 2, 4]
+    part = plan(3, {(item, item + 1): f"node{item}" for item in range(3)}, period=4)["node0"]
+    part.chunk_bytes = 4 << 20
+    assert buffer_bytes(part, 400_000_000, 8 << 30) == 64 * part.chunk_bytes
 
 
 def test_only_partials_of_one_signature_are_striped():

@@ -52,7 +52,7 @@ class LikelyPeers:
             held |= {span: (member, form) for span, form in member.heard.pieces.items() if form.signature}
         if not (tiling := tile(held, self._count)):
             return {}
-        chunk_bytes = stripe_bytes(dense_bytes)
+        chunk_bytes = stripe_bytes(dense_bytes, len(tiling), min(member.memory for member in live))
         period = stripe_period(len(tiling), dense_bytes // chunk_bytes)
         return plan_round(
             (0, self._count),

@@ -14,7 +14,8 @@ from ..tree import Span, ceil_power_of_two, children, floor_power_of_two
 LEAST_PERIOD, MOST_PERIOD = 4, 32
 LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES, LEAST_CHUNKS = 64 << 10, 1 << 20, 16
 MOST_LANES, LANE_BYTES = 4, 8 << 20  # one connection is slower than a fast link
-MOST_BUFFER_BYTES, BUFFER_SHARE = 64 << 20, 1 / 32  # of a node's memory
+LARGE_CHUNK_BYTES, LEAST_PERIODS_OF_LARGE = 4 << 20, 16  # for a shallow tree, which even those fill soon
+BUFFER_CHUNKS, BUFFER_SHARE = 64, 1 / 32  # of a node's memory
 LEAST_WEIGHT = 1 / 64  # each chunk costs something, however few of its bytes travel
 PIECES_LIKE_A_RESULT = 8  # so many small ones take a node as much processor time as one that is dense
 LIGHT_OPERAND, LIGHT_LOAD = 1 / 16, 1 / 2
@@ -36,8 +37,12 @@ def why_whole(forms: Collection[Form]) -> str:
     return ""
 
 
-def stripe_bytes(dense_bytes: int) -> int:
+def stripe_bytes(dense_bytes: int, pieces: int, least_memory: int) -> int:
     """Enough chunks that filling the pipeline takes a small share of the time."""
+    chunks = LEAST_PERIODS_OF_LARGE * stripe_period(pieces, dense_bytes)
+    large = min(dense_bytes / chunks, least_memory * BUFFER_SHARE / BUFFER_CHUNKS, LARGE_CHUNK_BYTES)
+    if large >= 2 * MOST_CHUNK_BYTES:
+        return floor_power_of_two(large)
     return min(max(floor_power_of_two(dense_bytes / 256), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
 
 
@@ -52,7 +57,8 @@ def weight(form: Form) -> float:
 
 def buffer_bytes(part: Round, dense_bytes: int, memory: int) -> int:
     phases = sum(flow.phases.bit_count() for flow in (*part.inbound, *part.outbound))
-    return min(2 * dense_bytes * phases // part.period, MOST_BUFFER_BYTES, int(memory * BUFFER_SHARE))
+    most = BUFFER_CHUNKS * max(part.chunk_bytes, MOST_CHUNK_BYTES)
+    return min(2 * dense_bytes * phases // part.period, most, int(memory * BUFFER_SHARE))
 
 
 def plan_gathering(
