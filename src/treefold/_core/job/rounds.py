@@ -17,7 +17,7 @@ MOST_LANES, LANE_BYTES = 4, 8 << 20  # one connection is slower than a fast link
 LARGE_CHUNK_BYTES, LEAST_PERIODS_OF_LARGE = 4 << 20, 16  # for a shallow tree, which even those fill soon
 BUFFER_CHUNKS, BUFFER_SHARE = 64, 1 / 32  # of a node's memory
 LEAST_WEIGHT = 1 / 64  # each chunk costs something, however few of its bytes travel
-PIECES_LIKE_A_RESULT = 8  # so many small ones take a node as much processor time as one that is dense
+MANY_LIGHT, CHUNK_BYTES_FOR_MANY = 128, 256 << 10  # a round of so many light pieces waits for processors, not links
 LIGHT_OPERAND, LIGHT_LOAD = 1 / 16, 1 / 2
 """In results. A merge is shared out only beyond either, since that doubles the peers of every merge above it."""
 LIGHT_TIMES_MEAN = 2
@@ -172,11 +172,12 @@ class _Planner:
         """Each chunk of each flow costs processor time. Where a link has several results to carry, the pipeline need
         not fill as soon: that link is the bottleneck, and it is busy from the start."""
         chunk_bytes = self.parts[DRIVER].chunk_bytes
-        pieces = len(self._forms) / len(self._to_send)
-        results = max(*self._received.values(), *self._to_send.values(), pieces / PIECES_LIKE_A_RESULT)
+        results = max(*self._received.values(), *self._to_send.values())
         most = min(self._dense_bytes / max(self._period, LEAST_CHUNKS), MOST_CHUNK_BYTES)
+        are_many = sum(each <= LIGHT_OPERAND for each in self._weights.values()) >= MANY_LIGHT
+        wanted = max(chunk_bytes * results**2, CHUNK_BYTES_FOR_MANY * are_many)
         for part in self.parts.values():
-            part.chunk_bytes = chunk_bytes and max(floor_power_of_two(min(chunk_bytes * results**2, most)), chunk_bytes)
+            part.chunk_bytes = chunk_bytes and max(floor_power_of_two(min(wanted, most)), chunk_bytes)
 
     def _rightwards(
         self, shared: int, left: _Value, left_node: NodeId, right: _Value, right_node: NodeId, holder: NodeId | None
