@@ -47,9 +47,11 @@ def test_calls_that_run_together_spread_but_share_one_broadcast_of_a_large_model
     assert crews.choose(call("large", 1, 1 << 30), NODES, 0.0) == []
 
 
-def play(*faults):
+def play(*faults, partial_bytes=8):
     scenario = healthy_job(16, 2, 2, 1.0, "even")
-    world = World(replace(scenario, jobs=[replace(scenario.jobs[0], partial_bytes=8)], faults=[*faults], heal_at=600))
+    world = World(
+        replace(scenario, jobs=[replace(scenario.jobs[0], partial_bytes=partial_bytes)], faults=[*faults], heal_at=600)
+    )
     world.run_jobs()
     members, addresses = world.ended["job0"].coordinator.members.values(), [each.address for each in world.machines]
     return world.clock.now, {addresses.index(member.address): member.heard.work.returned for member in members}
@@ -62,3 +64,10 @@ def test_it_ends_on_the_only_survivor(kind, phase):
     survivor = (crew + 5) % 16
     wall_s, mapped = play(Fault(kind, phase, 0.0, None, tuple({*range(16)} - {survivor}), 0))
     assert mapped[survivor] == 2 and wall_s < 6
+
+
+@pytest.mark.parametrize("kind", ["gray_in", "gray_out", "crash_always", "raise_always"])
+def test_it_gets_away_from_a_node_that_answers_but_is_sick(kind):
+    (crew,) = play()[1]
+    wall_s, mapped = play(Fault(kind, "start", 0.0, None, (crew,), 0), partial_bytes=1 << 20)
+    assert sum(items for node, items in mapped.items() if node != crew) >= 2 and wall_s < 20

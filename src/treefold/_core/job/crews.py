@@ -98,6 +98,8 @@ def _copes(member: Member, now: float) -> bool:
     heard, status = member.heard, member.heard.status
     if member.past_causes or member.is_doubted or member.role == "slow":
         return False
+    if member.ordered.round and member.ordered.round.id > 1:  # only the driver may have seen the first one fail
+        return False
     if not status:
         return now < member.joined_at + CREW_PATIENCE_S
     if status.failed or status.doubts or status.broken or now > member.quiet_since + LAPSE_S:
