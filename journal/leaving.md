@@ -20,7 +20,7 @@ Spot machines and short allocations behave so, only more slowly.
 ## Pieces pile up
 
 The first version was right in every seed but one, and passed the case above. Under long churn it collapsed. Each departure cut the items further, each cut made more pieces,
-and every piece was sent again whenever its holder left. `python -m simulator.churn` has 12 nodes of 4 workers, 4,800 uneven items of 1.5 s, 400 MB partials and 30 s of notice.
+and every piece was sent again whenever its holder left. `python -m simulator.churn` then had 12 nodes of 4 workers, 4,800 uneven items of 1.5 s, 400 MB partials and 30 s of notice.
 With no fault it takes 158 s. These rows have `--life 40`, so a node leaves every 3.3 s. Each adds to the one above, on one seed:
 
 | | Striped | Whole |

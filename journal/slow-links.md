@@ -1,0 +1,33 @@
+# A slow link in a round
+
+## Problem
+
+With one of 8 links at 5 Mbit/s, a job of 10 s took 86 s, and up to 186 s at 2 Mbit/s. With that node dead it took 15 s. The broadcast finds slow links, but only those that are slow while it runs, and it only stopped them from relaying.
+
+## Finding it
+
+Bytes sent do not tell: every flow of a striped round waits for the slowest, so all move at one rate. A probe would need a further kind of transfer, and would compete with the round.
+
+A sender has a whole frame before it sends any of it. So the time from a frame's header to its last byte is the link's alone, and no wait for an operand is in it. Each receiver adds that up by peer.
+A flow is *busy* if it is in mid-frame for a third of the time. A node is slow if, twice in a row over 2 s, it and at most a few others have an end of every busy flow, and it moves under an eighth of the other links' rate.
+If the driver has those ends, or most nodes do, nobody is blamed.
+
+It sits out if its remaining bytes would take twice as long as mapping its items again and a new round. The old round goes on meanwhile, and counts if it ends first. Otherwise it is only named.
+
+## Figures
+
+8 nodes of 2 workers at 1 Gbit/s, 8 s of items and a 40 MB image, on real processes at a load of 76 to 130 on 32 cores. One run each. The report named the node every time.
+
+| Link | Seconds |
+|---|---|
+| 1, 2 and 20 Mbit/s from the middle of the map | 16.3, 16.5 and 15.9 |
+| 50 Mbit/s, which is waited for | 16.0 |
+| 5 Mbit/s from the start | 16.3 |
+| 2 Mbit/s from the start, with the model still to send | 13.2 |
+| 2 Mbit/s, merged whole | 18.0 |
+| Two links at 10 Mbit/s | 17.3 |
+
+## A false alarm
+
+With all links at 25 Mbit/s and nodes failing, a sound node was set aside. Spare copies shared its link, and a shaper lets a short burst through at once, so the other links seemed far quicker than they were.
+A node's copies and inputs now count towards its rate, the usual rate is at most what the broadcast or the copies have sustained, and only about a quarter of the nodes can sit out for this.
