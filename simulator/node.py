@@ -10,6 +10,7 @@ from treefold._core.node import commands as do
 from treefold._core.node.commands import Task
 from treefold._core.node.ledger import DAEMON_BYTES
 from treefold._core.node.workers import SAMPLE_S
+from treefold._core.tree import first_span
 
 from .broadcast import Block
 from .common import Common
@@ -55,6 +56,11 @@ class Node(NodeState):
 
     def blocks_arrived(self) -> None:
         self.workers.end_waits()
+
+    def task_done(self, task: Task, *outcome, **more) -> bool:
+        if (job := self.jobs.get(task.job)) and task.id in job.spans:  # a map that was stopped has a shorter span now
+            job.spans[task.id] = first_span(*task.span, job.admit.count, job.admit.count)
+        return super().task_done(task, *outcome, **more)
 
     def exit(self) -> None:
         self.kill()
