@@ -65,12 +65,12 @@ The period is Young's, the root of twice a transfer times a node's life. It is k
 | | The first loss | Further losses |
 |---|---|---|
 | Light | 48 s | 5.5, 3 and 4 s |
-| Heavy | 48 s | 9, 9.5, 10 and 5.5 s |
+| Heavy, in two runs | 48 s | 9, 9.5, 10 and 5.5 s; 9, 9.5, 11 and 0 s |
 
 It is missed where nodes live for under about 100 transfers: in the simulator the worst loss then costs 31 to 61 s, against ten transfers of 33 s.
 A list is published in at most 32 pieces a node, since nodes cannot merge those, so there a loss may cost a 32nd of the node's share. A running item is always lost.
 
-FOUR_HOURS
+**Four hours on 1,000 x 64, losing a tenth of the nodes an hour, end within 2% of the ideal.** Not yet measured.
 
 ## Giving up
 

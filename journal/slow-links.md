@@ -31,3 +31,9 @@ It sits out if its remaining bytes would take twice as long as mapping its items
 
 With all links at 25 Mbit/s and nodes failing, a sound node was set aside. Spare copies shared its link, and a shaper lets a short burst through at once, so the other links seemed far quicker than they were.
 A node's copies and inputs now count towards its rate, the usual rate is at most what the broadcast or the copies have sustained, and only about a quarter of the nodes can sit out for this.
+
+## What the seeds found
+
+- Seed 425000209: the one node that was left of the first had a crawling link, and all newcomers fetched the inputs from it. With every flow equally slow, none stood out. After 30 s of that, the driver now feeds one of the two trees.
+- In the same seed every spare copy had come from the slow node, so its rate passed for the usual one. A suspect's own copies no longer count.
+- Seed 400001312 is open. The job's only other node has been set aside for a failed merge, so the slow one has nothing to be compared with, and the job crawls on at its pace.

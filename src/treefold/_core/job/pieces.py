@@ -4,14 +4,14 @@ Policies such as `handover` and `sending_ahead` choose what to copy. This orders
 """
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from itertools import count
 from typing import Literal
 
 from .. import ranges
 from ..form import Form
-from ..messages import Broken, Copy, Peer
+from ..messages import Broken, Copy, NodeId, Peer
 from ..tree import Span, length, tile
 from .member import Member
 from .roster import Roster
@@ -50,7 +50,7 @@ class Pieces:
         """Whose copy of a piece a round should use."""
         self.failures: dict[Member, Counter[Member]] = defaultdict(Counter)
         """How often copies have broken, by their source and their target."""
-        self._copies_s = deque[float](maxlen=64)
+        self._copies_s = deque[tuple[float, set[NodeId]]](maxlen=64)
         self._inbound: dict[Member, list[Transfer]] = {}
         self._serials, self._now = count(1), 0.0
 
@@ -136,10 +136,10 @@ class Pieces:
 
     # Copies
 
-    @property
-    def copy_s(self) -> float:
+    def copy_s(self, without: Collection[NodeId] = ()) -> float:
         """What one takes, or 0 if that is not known. A lone one may have met a slow link."""
-        return min(self._copies_s) if len(self._copies_s) > 1 else 0.0
+        times = [seconds for seconds, ends in self._copies_s if ends.isdisjoint(without)]
+        return min(times) if len(times) > 1 else 0.0
 
     def copy(
         self,
@@ -174,7 +174,7 @@ class Pieces:
         for transfer in self.transfers():
             copy, source, target = transfer.copy, transfer.source, transfer.target
             if target.live and ranges.contains(target.heard.done, copy.span):
-                self._copies_s.append(now - transfer.began_at)
+                self._copies_s.append((now - transfer.began_at, {source.id, target.id}))
                 self.end(transfer, "arrived", now)
             elif not (source.holds and target.live and source.heard.pieces.get(copy.span) == copy.form):
                 self.end(transfer, "void", now)

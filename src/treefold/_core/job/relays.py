@@ -3,6 +3,7 @@
 from operator import attrgetter
 
 from ..messages import DRIVER, Admit, NodeId, Peer, Status
+from ..timings import MOST_PATIENCE_S
 from .fanout import Node, choose_sources
 from .link_watch import LinkWatch
 from .member import Member
@@ -15,6 +16,7 @@ class Relays:
         self._watch = LinkWatch(admit.chunk_bytes)
         self.outdated = False
         self._supplied: set[NodeId] = set()
+        self._lone_source: NodeId | None = None
 
     @property
     def link_rate(self) -> float:
@@ -37,6 +39,7 @@ class Relays:
             # The first to have them relieves the driver of late nodes, and one that has forgotten the job cannot.
             self.outdated |= not before <= self._supplied or bool(self._supplied and not before)
             self._find_slow_links(live)
+            self._find_a_lone_source(live)
             if self.outdated:
                 self._route(live)
         else:
@@ -51,6 +54,14 @@ class Relays:
             if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
                 member.role, member.crawl_rate, self.outdated = "slow", self._watch.crawl_rate(node), True
 
+    def _find_a_lone_source(self, live: list[Member]) -> None:
+        """If all have long waited for one node, no flow shows whether its link is slow. So the driver feeds a tree."""
+        ahead = [member.id for member in live if member.role != "late" or member.heard.has_inputs]
+        waited_s = max((member.heard.at - member.joined_at for member in live if member.id not in ahead[:1]), default=0)
+        lone = ahead[0] if len(ahead) == 1 and waited_s > MOST_PATIENCE_S else None
+        self.outdated |= lone != self._lone_source
+        self._lone_source = lone
+
     def _route(self, live: list[Member]) -> None:
         if not self._supplied and all(member.role != "relay" for member in live):
             for member in (member for member in live if member.role == "late"):  # nobody is ahead of it
@@ -61,6 +72,8 @@ class Relays:
             # The driver feeds only the relays. A late node with no earlier source waits until one of them has all.
             must_wait = member.role == "late" and not (self._supplied or member.cut_from)
             first, second = (None if must_wait and each == DRIVER else self._peer(each) for each in chosen[member.id])
+            if self._lone_source not in (None, member.id) and chosen[member.id][0] in (self._lone_source, DRIVER):
+                first = Peer(DRIVER)
             sources = (first, second)
             if not member.heard.has_inputs and sources != member.ordered.sources:
                 member.ordered.sources = sources

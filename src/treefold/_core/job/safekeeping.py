@@ -43,7 +43,7 @@ class Safekeeping:
         self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
         item_s = busy_s / max(sum(member.heard.work.items for member in members), 1)
         nbytes = max(member.heard.work.partial_bytes for member in members)
-        transfer_s = self._pieces.copy_s or nbytes / link_rate
+        transfer_s = self._pieces.copy_s() or nbytes / link_rate
         period_s = losses.period_s(transfer_s)
         if not self.is_on:  # after a lone loss, a short job has nothing to gain
             worked_s = max(member.heard.work.busy_s / member.slots for member in members)

@@ -117,7 +117,8 @@ class SlowLinks:
         """Or 0. If only the driver waits, it has to have shown that its own link is not the slow one."""
         others = {ends: moved for ends, moved in self._moved.items() if {*ends}.isdisjoint(self._suspects)}
         rate = _rate([moved for ends, moved in others.items() if DRIVER in ends or peers != {DRIVER}])
-        nbytes, copy_s = max(form.nbytes for form in self._reduction.forms.values()), self._pieces.copy_s
+        nbytes = max(form.nbytes for form in self._reduction.forms.values())
+        copy_s = self._pieces.copy_s(without=self._suspects)
         rate = min(filter(None, (rate, link_rate)), default=0.0)
         return min(rate, nbytes / copy_s) if copy_s else rate
 
