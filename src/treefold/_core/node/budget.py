@@ -62,10 +62,10 @@ class MemoryBudget:
 
     def unnamed_bytes(self) -> int:
         """What is promised to blocks whose names have yet to come."""
-        return sum(job.promised_bytes for job in self._jobs.values())
+        return sum(job.promised_bytes for job in self._jobs.values() if job.state == "admitted")
 
     def buffer_bytes(self) -> int:
-        return sum(job.buffer_bytes for job in self._jobs.values())
+        return sum(job.buffer_bytes for job in self._jobs.values() if job.state == "admitted")
 
     def is_short(self) -> bool:
         return self.free_bytes() + self._ledger.cached_bytes < SHORT_SHARE * self._usable

@@ -226,6 +226,8 @@ class NodeJob:
     def news(self) -> object:
         """Changes when the driver should hear at once, and not with the next heartbeat."""
         folding = self.folding
+        if self.state == "waiting":  # as most are on a crowded cluster
+            return folding.backlog.is_closed, self.padding, self.orders and self.orders.serial
         return (
             self.outward_state,
             self.may_map,

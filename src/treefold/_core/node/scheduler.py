@@ -428,8 +428,11 @@ class Scheduler:
             job.folding.stream_items(job.may_map, lambda: self._room_ahead(job))
         elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:
             job.state = "waiting"
-        if job.state == "waiting" and job.orders:  # others take its place in the trees, and it is told a new one
-            job.orders.sources = None
+        if job.state == "waiting":
+            job.progress_at = job.wanted_at = now
+            if job.orders:  # others take its place in the trees, and it is told a new one
+                job.orders.sources = None
+            return
         backlog = job.folding.backlog
         has_work = job.folding.running or backlog.unstarted or backlog.queue or job.blocked_merge()
         if not has_work:
