@@ -158,6 +158,8 @@ def summarise(calls: list[Call]) -> bool:
     wrong = Counter(call.get("error", "wrong bits") for call in calls if not call["right"])
     for title, column in {"seconds": seconds, "times an equal share": seconds / fair_s}.items():
         print("{}: median {:.2f}, slowest 1% {:.2f}, worst {:.2f}".format(title, *np.percentile(column, [50, 99, 100])))
+    worst = (f"{size} items {(seconds / fair_s)[items == size].max():.2f}" for size in sorted({*items}))
+    print("the worst of each size:", ", ".join(worst))
     print(f"busy: {busy_s / workers / (until - since):.1%} of {workers:.0f} live workers")
     print(f"the last call ended {ended.max() - until:.1f} s after the last could begin")
     print(f"shots run twice: {sum(max(call['mapped'] - call['items'], 0) for call in calls)} of {items.sum()}")
