@@ -473,6 +473,8 @@ class Status(Message):
     """If there are any, the last of `running` are a sample. See `summary`."""
     unlisted_items: int = 0
     """How many of `mapping` are in fact done."""
+    crowd: float = 0.0
+    """How many users' shares it has to serve, for each of its cores."""
 
 
 class Beat(Message):

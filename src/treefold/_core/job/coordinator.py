@@ -18,7 +18,7 @@ from .likely_peers import DialAhead, LikelyPeers
 from .losses import Losses
 from .member import Member
 from .pieces import Pieces
-from .places import place_nodes
+from .places import Places
 from .policy import Policy
 from .records import Attempt
 from .reduction import CollectRoot, Reduction
@@ -100,6 +100,7 @@ class Coordinator:
         self.members, self.reassessed = roster.members, roster.reassessed
         roster.away_since |= policy.away_since
         self.kinds = Kinds(roster, now)
+        self._places = Places(admit, self._roster)
         self._health = Health(roster, admit.beat_s, now)
         self.attempts = Attempts(policy.retries, roster, replaces=policy.replaces)
         self.pieces = pieces = Pieces(roster)
@@ -295,7 +296,7 @@ class Coordinator:
             self._losses.check(self.reduction.root_bytes, now)
             self.attempts.decide(now)
             self.pieces.review(now)
-            place_nodes(roster, self.admit.caller or self.admit.job)
+            self._places.tell(self.link_rate or ASSUMED_LINK_RATE, now)
             if self.attempts.fatal and not self._may_suit_other_nodes(self.attempts.fatal, now):
                 self._blame(self.attempts.fatal)
             elif error := self._health.error or self._losses.error or self._hopeless(now):

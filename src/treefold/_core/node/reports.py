@@ -62,7 +62,9 @@ class Reports:
             job.folding.work.peak_memory = max(job.folding.work.peak_memory, used_bytes)
             in_memory = max(self._budget.unpinned_bytes() // job.task_bytes, 1)
             cores = min(shares.tasks(job), job.most_workers or job.folding.slots, in_memory)
-            self._commands.append(SendStatus(job.driver, self._status(job, cores, now)))
+            status = self._status(job, cores, now)
+            status.crowd = shares.crowd
+            self._commands.append(SendStatus(job.driver, status))
             job.padding, job.folding.timings = b"", []
             job.reported, job.reported_at = job.news(), now
             job.last_status = job.orders.serial if job.orders else 0, now

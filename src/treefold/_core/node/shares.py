@@ -5,6 +5,7 @@ hears of every job. A caller tells each node its *place* in that caller's order 
 on those whose place is below twice their share.
 """
 
+import functools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from math import exp
@@ -73,6 +74,10 @@ class CoreShares:
         wanted = self._wanted.get(job.user, {}) | {job.driver: 1 / job.nodes}
         siblings = self._jobs_of[job.driver] + (job not in self._wanting)
         return self.users_weight(job) / job.nodes / sum(wanted.values()) / siblings
+
+    @functools.cached_property
+    def crowd(self) -> float:
+        return sum(map(self.users_weight, {job.user: job for job in self._wanting}.values())) / max(self._cores, 1)
 
     def tasks(self, job: NodeJob) -> float:
         """How many the job would run at once, if it had endless items."""
