@@ -17,6 +17,7 @@ from .sizing import TASK_S
 CALLERS_A_NODE = 2  # with one, a node would be idle during each broadcast and round
 HEAD_START_SHARE = 0.75  # of the cores; with all, a large call could starve behind smaller ones
 SHORT_CALL_S = 20.0  # of a whole node; longer calls would take turns at the head start, and so get unequal shares
+BEHIND = 0.65  # of a caller's share; with all of it, short calls would leave nothing for the rest of a crowded node
 RECENT_S = 5.0
 NO_WORK_S = 1.0  # a job that has had no work here for so long leaves room for another
 
@@ -116,7 +117,7 @@ class RecentUse:
         if len({job.driver for job in jobs}) <= CALLERS_A_NODE:
             return None
         short = (job for job in jobs if _work_s(job) < SHORT_CALL_S * self._cores)
-        behind = [job for job in short if self.cores_of(job.driver) * job.nodes < self._equal_share(job)]
+        behind = [job for job in short if self.cores_of(job.driver) * job.nodes < BEHIND * self._equal_share(job)]
         return (min(behind, key=self._late_at), int(HEAD_START_SHARE * self._cores)) if behind else None
 
     def _equal_share(self, job: NodeJob) -> float:
