@@ -107,4 +107,5 @@ def test_a_node_with_another_build_sits_out_unless_the_package_is_the_users_own(
             for number, python in enumerate([ours, theirs])
         ]
         variables = key | {"TREEFOLD_CLUSTER": ",".join(addresses)}
-        run_script(Program(ON_NODES.format(nodes=nodes)), tmp_path, variables, ours)
+        elsewhere = "import sys; sys.executable += '.elsewhere'\n"  # or both nodes would start the caller's Python
+        run_script(Program(elsewhere + ON_NODES.format(nodes=nodes)), tmp_path, variables, ours)

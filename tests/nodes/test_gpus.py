@@ -225,12 +225,16 @@ def test_a_worker_that_raised_does_not_keep_its_device(start):
     assert cluster.map_reduce(lambda _: os.getpid(), max, [0], gpus_per_worker=1) != caught.value.args[0]
 
 
-def test_items_are_stopped_for_memory_only_until_their_need_is_known(start):
+def test_items_are_stopped_for_memory_only_until_their_need_is_known(start, tmp_path):
     def shot(item):
         snapshots = []
+        if must_overlap:
+            (tmp_path / f"worker {os.getpid()}").touch()
         for _ in range(30):
             snapshots.append(np.ones(1_000_000))
             time.sleep(0.01)
+        while must_overlap and all(os.path.exists(f"/proc/{each.name[7:]}") for each in tmp_path.glob("worker *")):
+            time.sleep(0.01)  # On a busy machine, one may end before the next has grown.
         return len(snapshots)
 
     def stops(**options):
@@ -239,8 +243,9 @@ def test_items_are_stopped_for_memory_only_until_their_need_is_known(start):
         assert ("stopped for memory" in str(cluster.last_report)) == (node.memory_stops > 0)
         return node.memory_stops
 
-    cluster = start("", memory="800MB")
+    cluster, must_overlap = start("", memory="800MB"), False
     assert stops(memory_per_item="260MB") == 0
-    cluster = start("", memory="800MB")
-    assert stops() > 0
+    cluster, must_overlap = start("", memory="800MB"), True
+    assert stops(timeout=90) > 0
+    must_overlap = False
     assert stops() == stops() == 0
