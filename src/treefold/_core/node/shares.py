@@ -8,7 +8,7 @@ on those whose place is below twice their share.
 import functools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
-from math import exp
+from math import ceil, exp
 
 from ..messages import DriverId
 from .job import NodeJob
@@ -16,6 +16,7 @@ from .sizing import TASK_S
 
 CALLERS_A_NODE = 2  # with one, a node would be idle during each broadcast and round
 HEAD_START_SHARE = 0.75  # of the cores; with all, a large call could starve behind smaller ones
+HEAD_START_TIMES = 1.5  # its share; each further core costs the start of a worker that is then seldom used
 SHORT_CALL_S = 20.0  # of a whole node; longer calls would take turns at the head start, and so get unequal shares
 BEHIND = 0.65  # of a caller's share; with all of it, short calls would leave nothing for the rest of a crowded node
 RECENT_S = 5.0
@@ -118,7 +119,10 @@ class RecentUse:
             return None
         short = (job for job in jobs if _work_s(job) < SHORT_CALL_S * self._cores)
         behind = [job for job in short if self.cores_of(job.driver) * job.nodes < BEHIND * self._equal_share(job)]
-        return (min(behind, key=self._late_at), int(HEAD_START_SHARE * self._cores)) if behind else None
+        if not (first := min(behind, key=self._late_at, default=None)):
+            return None
+        enough = ceil(HEAD_START_TIMES * self._equal_share(first) / first.nodes)
+        return first, min(enough, int(HEAD_START_SHARE * self._cores))
 
     def _equal_share(self, job: NodeJob) -> float:
         return self._cores * job.admit.cluster_nodes * self._shares.get(job.driver, 1 / max(len(self._shares), 1))
