@@ -62,6 +62,8 @@ class Load:
     model_mb: float = 8.0
     image_mb: float = 1.6
     items: int = 0
+    large_waves: int = 8
+    """A large job has so many items for each of the cluster's workers."""
     seed: int = 1
 
     def person(self, user: int) -> str:
@@ -76,7 +78,7 @@ class Load:
         return {
             "user": user,
             "person": self.person(user),
-            "items": self.items or (8 * workers if is_large else rng.choice(SHORT_ITEMS)),
+            "items": self.items or (self.large_waves * workers if is_large else rng.choice(SHORT_ITEMS)),
             "shot_s": self.shot_s * (3 if is_large else 1),
             "model": rng.getrandbits(48) if is_new else rng.choices(range(len(POPULARITY)), POPULARITY)[0],
         }

@@ -21,11 +21,14 @@ Only the last was built.
 The zygote could describe itself, which would save one start. But then a hundred callers who only connect would leave a hundred zygotes outside the node's budget.
 So a short-lived process describes it, two at a time at most, and the scheduler alone starts zygotes. The node then reads that Python's folders itself, as it does its own, so a later call costs no process.
 
-The question is not part of the greeting. That has 10 s, which a cold shared disk may overrun, and `treefold status` would start a Python on every node.
+The question is not part of the greeting. That has 10 s, which a cold shared disk may overrun. It follows at once, so the trial runs while the script loads its data and the call is packed.
 A caller with another installation than the node's leaves the node out of its jobs until the answer has come, and then adds it as it would a node that joins.
 
 An interpreter's key includes the caller's builds of numpy, cloudpickle and treefold. A caller that starts after an upgrade therefore gets a new zygote, and no rule is needed for replacing an old one.
 A trial that failed is repeated once ten times its length has passed, so the call after an install works, and a caller that does without pays at most a tenth.
+
+With wheels installed in Python 3.12 (numpy 1.26) and 3.13 (numpy 2.2), against a node on 3.11 (numpy 2.4), the first call took 0.75 to 0.80 s, and 0.08 s in the node's own Python.
+A second script's first call took 0.07 s, and warm calls were alike in all three. That was on four cores of a loaded machine.
 
 ## What could have gone wrong
 

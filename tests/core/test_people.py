@@ -9,6 +9,7 @@ import pytest
 from simulator.scenario import JobSpec, NodeSpec, Scenario, item_costs
 from simulator.world import World
 from tests.core.test_sharing_a_node import GB, Node
+from treefold._core.job import places
 from treefold._core.node.gpus import GPU_TURN_S
 
 
@@ -86,6 +87,14 @@ def seconds_of(*jobs, nodes=1, cores=8):
     world.job_ended = note
     world.run_jobs()
     return [seconds[number] for number in range(len(jobs))]
+
+
+def test_callers_whose_places_all_begin_at_one_node_spread_to_quieter_ones(monkeypatch):
+    crowd = {f"driver{number}" for number in range(10)}
+    monkeypatch.setattr(places, "first_place", lambda caller, nodes: 0 if caller in crowd else int(caller[6:]) % nodes)
+    early, late = (JobSpec(count, [0.25 * item for item in range(count + 1)], [1000], 8) for count in (64, 32))
+    seconds = seconds_of(*[replace(late, starts_at=0.3)] * 10, *[early] * 10, nodes=5, cores=4)
+    assert max(seconds[:10]) < 12  # An equal share takes 8 s, and a tenth of their first node 20.
 
 
 def test_six_scripts_of_one_user_leave_another_half_of_the_cluster():

@@ -128,12 +128,12 @@ def crowded_node():
     return node
 
 
-@pytest.mark.parametrize(("count", "first_wave"), [(70, 13), (500, 13), (1200, 13), (1300, 4), (5000, 4)])
+@pytest.mark.parametrize(("count", "first_wave"), [(70, 8), (500, 8), (1200, 8), (1300, 4), (5000, 4)])
 def test_on_a_crowded_node_a_short_call_has_a_head_start_that_ends_and_starves_nobody(count, first_wave):
     node, users = crowded_node(), [*"abc", "new"]
     node.submit("new", "new", count=count)
     waves = [node.settle(waves=1, alive=users) for _ in range(6)]
-    assert waves[0] == {"new": first_wave, **dict.fromkeys("abc", (16 - first_wave) // 3)}
+    assert waves[0]["new"] == first_wave and min(waves[0][user] for user in "abc") == (16 - first_wave) // 3
     assert all(wave[user] for wave in waves for user in users)
     assert waves[-1] == dict.fromkeys(users, 4)
 

@@ -27,14 +27,16 @@ def image(shot):
     return np.random.default_rng(shot).random(100_000, np.float32)
 
 def call(fn, op=operator.or_, count=4, **options):
+    global cluster
+    cluster = cluster or treefold.Cluster(sys.argv[1])
     return cluster.map_reduce(fn, op, range(count), timeout=90, **options)
 
-with treefold.Cluster(sys.argv[1]) as cluster:
-    for line in sys.stdin:
-        try:
-            print(repr(eval(line)), flush=True)
-        except treefold.JobError as error:
-            print(repr(f"{type(error).__name__}: {error}"), flush=True)
+cluster = None
+for line in sys.stdin:
+    try:
+        print(repr(eval(line)), flush=True)
+    except treefold.JobError as error:
+        print(repr(f"{type(error).__name__}: {error}"), flush=True)
 """
 
 
@@ -65,7 +67,7 @@ class Site:
             meanwhile()
             return ast.literal_eval(process.stdout.readline())
 
-        assert evaluate("True")  # it has connected
+        assert evaluate("True")  # it has started
         return evaluate
 
 

@@ -146,9 +146,7 @@ class Run:
     def connected(self, link: Link) -> None:
         if self._crew and link.facts.node not in self._crew:
             return
-        if is_undecided(link.facts):  # its answer brings it here again
-            ask_for_builds(link, self._links.folders)
-        elif self._needs_nodes and not self.ended:
+        if self._needs_nodes and not (self.ended or is_undecided(link.facts)):  # its decision brings it here again
             facts = link.facts
             self._processors[facts.node], self._known_links[facts.node] = link.processor_for(self._libraries), link
             self.coordinator.node_connected(

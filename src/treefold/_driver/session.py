@@ -45,7 +45,7 @@ from .._wire.protocol import (
     size_of,
 )
 from .._wire.streams import answer_requests, new_buffer
-from .builds import NodeBuilds, is_undecided
+from .builds import NodeBuilds, ask_for_builds, is_undecided
 from .collector import check_room_for
 from .dialling import dial_as_driver
 from .heads import Heads
@@ -236,6 +236,8 @@ class Session:
 
     def connected(self, link: Link) -> None:
         self._say_alive([link])
+        if link.facts.workers and is_undecided(link.facts):
+            ask_for_builds(link, self.links.folders)
         if link.facts.node in self._overviews:
             link.send(self._question)
         for run in self.runs.values():

@@ -18,7 +18,7 @@ CALLERS_A_NODE = 2  # with one, a node would be idle during each broadcast and r
 HEAD_START_SHARE = 0.75  # of the cores; with all, a large call could starve behind smaller ones
 HEAD_START_TIMES = 1.5  # its share; each further core costs the start of a worker that is then seldom used
 SHORT_CALL_S = 20.0  # of a whole node; longer calls would take turns at the head start, and so get unequal shares
-BEHIND = 0.65  # of a caller's share; with all of it, short calls would leave nothing for the rest of a crowded node
+BEHIND = 0.85  # of a caller's share; with all of it, short calls would leave nothing for the rest of a crowded node
 RECENT_S = 5.0
 NO_WORK_S = 1.0  # a job that has had no work here for so long leaves room for another
 
