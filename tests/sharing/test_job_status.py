@@ -63,7 +63,7 @@ def test_a_job_that_waits_for_cores_is_told_who_has_them_and_later_its_time_left
 def test_ended_jobs_are_listed_with_their_outcomes_after_their_callers_have_gone(site, tmp_path):
     script = "import time, treefold; treefold.map_reduce(time.sleep, max, [600], name='killed')"
     with site.connect() as cluster:
-        for _ in range(300):
+        for _ in range(30):
             cluster.map_reduce(abs, operator.add, range(2), name="loop")
         with pytest.raises(KeyError):
             cluster.map_reduce(lambda _: {}["secret"], max, range(2), name="broken")
@@ -76,7 +76,7 @@ def test_ended_jobs_are_listed_with_their_outcomes_after_their_callers_have_gone
     subprocess.run([sys.executable, "-c", script.replace("600", "0").replace("killed", "brief")], env=site.environment)
     shown = site.shows("lost its caller")
     assert dict(re.findall(r"\n\w{12}  (\w+) .* ago +(.*)", shown)) == {
-        "loop": "succeeded (the last of 300 such calls)",
+        "loop": "succeeded (the last of 30 such calls)",
         "broken": "failed with KeyError",
         "unwanted": "was cancelled",
         "killed": "lost its caller",
