@@ -2,6 +2,7 @@
 
 from test_sharing_a_node import GB, Node
 
+from simulator.seeds import try_seed
 from treefold._core.messages import Goodbye
 from treefold._core.node.interpreters import IDLE_S, MOST_IDLE
 
@@ -24,6 +25,10 @@ def test_only_a_few_idle_ones_are_kept_and_not_for_long():
     node.now += IDLE_S
     node.decide()
     assert interpreters.used_bytes == 0
+
+
+def test_a_callers_own_idle_one_gives_way_to_its_inputs():
+    assert try_seed(150002650) == ""
 
 
 def test_idle_ones_make_room_for_others_and_for_a_model():

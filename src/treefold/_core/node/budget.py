@@ -121,6 +121,8 @@ class MemoryBudget:
             or (other.admitted and other.folding.shelf.is_in_striped_round and other not in silent)
             for other in self._jobs.values()
         )
+        if at_rest and self._interpreters.reclaim(inf):  # its own, which was spared
+            return False
         if warm and at_rest:
             self._workers.end(warm)
             return False
