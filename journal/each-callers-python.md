@@ -47,4 +47,4 @@ Ending a zygote with its last worker would need no state. But a crash, a checkpo
 So the scheduler keeps up to four idle ones for a minute, and ends them when memory is short, after cached blocks and before idle workers.
 
 The simulator's first 300 seeds with such callers found six nodes that went over their memory: the driver had judged the job to fit, without the zygote. The node now refuses that job itself.
-One seed in 1,500 found another: a job's own idle zygote was spared even where its inputs then had no room.
+One seed in 1,500 found another: an idle node tries a task even without room, as beside a piece that is arriving. It can stop a worker in time, so now it tries only if the zygote fits.

@@ -27,7 +27,7 @@ def test_only_a_few_idle_ones_are_kept_and_not_for_long():
     assert interpreters.used_bytes == 0
 
 
-def test_a_callers_own_idle_one_gives_way_to_its_inputs():
+def test_none_is_started_while_an_arriving_piece_has_its_room():
     assert try_seed(150002650) == ""
 
 

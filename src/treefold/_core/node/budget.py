@@ -43,6 +43,9 @@ class MemoryBudget:
         in_workers: int = sum(map(_PRIVATE_BYTES, self._workers.all.values()))
         return self._ledger.used_bytes + self._interpreters.used_bytes + in_workers
 
+    def unused_bytes(self) -> int:
+        return self._usable - self.used_bytes()
+
     def free_bytes(self) -> int:
         """What is neither used nor promised."""
         in_workers = sum([worker.expected_bytes for worker in self._workers.all.values()])

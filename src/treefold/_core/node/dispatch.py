@@ -227,12 +227,14 @@ class Dispatch:
             "merge" if job.folding.unfinished.waiting_operands() else step.kind
         )  # or maps would take what that merge needs
         private = max(job.bytes_for(kind) - (warm.private_bytes if warm else 0), 0)
-        private += self._workers.interpreters.bytes_to_start(job.admit.python)
+        private += (for_python := self._workers.interpreters.bytes_to_start(job.admit.python))
         owed = sum(map(self._budget.owed_bytes, self._workers.busy.values()))
         if not self._budget.make(nbytes := owed + private + job.folding.peak.output_bytes(step), job, silent, warm):
             self._budget.spill_for_a_task(nbytes, job, now)
             if job not in silent and self._budget.is_taken_by_lower_tasks(nbytes, job):
                 self._awaited_by = max(self._awaited_by, job.admit.priority)
+            return False
+        if for_python and for_python > self._budget.unused_bytes():  # A worker may be tried and stopped, a zygote not.
             return False
         task = job.folding.start(step, now)
         job.served_at = now
