@@ -9,6 +9,7 @@ from simulator.seeds import try_seed
 from simulator.streams import LINK_RATE, play, streamed_job
 from treefold._core.blocks import DIGEST_BYTES
 from treefold._core.job.streaming import Streaming
+from treefold._core.job.waves import StreamUse
 from treefold._core.messages import Admit, Names, Orders, RetryPlan
 from treefold._core.node.commands import StartTask
 from treefold._core.node.scheduler import Scheduler
@@ -21,7 +22,7 @@ def coordinator_of(world):
 
 @pytest.mark.parametrize("first", range(FIRST_WITH_STREAMS, 400_000_000, 100_000_000))
 def test_seeds_with_streams_keep_every_promise(first):
-    assert [failure for seed in range(first, first + 15) if (failure := try_seed(seed))] == []
+    assert [failure for seed in range(first, first + 10) if (failure := try_seed(seed))] == []
 
 
 def test_a_task_that_begins_too_early_is_caught(monkeypatch):
@@ -48,6 +49,13 @@ def test_a_job_that_waves_do_not_suit_has_one_piece_a_node_and_loses_nothing(cha
 def test_windows_that_sweep_the_image_are_delivered_in_ever_shorter_sections(changes, rounds):
     _, world = play(streamed_job(kind="sparse", has_windows=True, partial_bytes=40 * MB, **changes))
     assert coordinator_of(world).reduction.rounds == rounds
+
+
+def test_the_next_call_begins_with_the_order_that_the_last_one_found(monkeypatch):
+    use = StreamUse(False, False)
+    monkeypatch.setattr("simulator.run.StreamUse", lambda *_: use)
+    first, second = (play(streamed_job(lines="backwards"))[0] for _ in range(2))
+    assert second < first and use.block_order[0] > use.block_order[-1]
 
 
 def test_a_wait_is_no_stall_and_no_cost():

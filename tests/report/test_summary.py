@@ -43,6 +43,7 @@ def test_a_healthy_job_in_six_lines():
         (report(map=60, nodes=idle("other jobs")), "idle workers", "Other jobs had the cores"),
         (report(map=60, nodes=idle("memory")), "idle workers", "waited for memory"),
         (report(map=60, nodes=idle("nodes that left")), "idle workers", "Nodes left during the job"),
+        (report(map=60, nodes=idle("streams on their way")), "idle workers", "along its slowest axis"),
         (report(map=60, nodes=idle("late inputs")), "idle workers", "long after the others"),
         (report(map=60, nodes=idle("no items left")), "idle workers", "Pass costs="),
         (report(map=60), "idle workers", "Workers were starting"),

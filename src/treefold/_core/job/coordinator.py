@@ -114,7 +114,7 @@ class Coordinator:
         self._handover = Handover(admit.count, roster, pieces, now)
         self._sending_ahead = SendingAhead(admit.count, roster, pieces)
         self._relays = Relays(admit, roster)
-        self._streaming = Streaming(admit, roster, may_move_items=policy.rebalance) if admit.streamed else None
+        self._streaming = Streaming(admit, roster, policy) if admit.streamed else None
         self._retries = policy.retries
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster, pieces)

@@ -11,6 +11,7 @@ from ..blocks import all_block_sizes, blocks_of
 from ..messages import Admit
 from ..timings import LAGGING_S
 from .member import Member
+from .policy import Policy
 from .roster import Roster
 
 DETOUR_SHARE = 1 / 16  # of the streams: so much that nobody has asked for may go before what somebody waits for
@@ -18,13 +19,14 @@ MOST_REORDERINGS = 16  # each is a message to every node
 
 
 class Streaming:
-    def __init__(self, admit: Admit, roster: Roster, *, may_move_items: bool) -> None:
-        self._roster, self._may_move_items = roster, may_move_items
+    def __init__(self, admit: Admit, roster: Roster, policy: Policy) -> None:
+        self._roster, self._use, self._may_move_items = roster, policy.stream_use, policy.rebalance
         self._sizes, self._input_bytes = all_block_sizes(admit.buffer_sizes), sum(admit.buffer_sizes)
         streams = blocks_of(admit.buffer_sizes, admit.streamed)
         self._places = {block: at / len(blocks) for blocks in streams for at, block in enumerate(blocks)}
         """How far along its stream each block lies. Shots tend to read the same part of each."""
-        self._order = sorted(self._places, key=self._places.__getitem__)
+        earlier = self._use.block_order
+        self._order = earlier if {*earlier} == {*self._places} else sorted(self._places, key=self._places.__getitem__)
         self._asked: set[int] = set()
         self._heard: ranges.Ranges = []
         self._reorderings = 0
@@ -49,21 +51,19 @@ class Streaming:
                 self._roster.touched.add(member.id)
 
     def _note_asked(self, fresh: set[int]) -> None:
+        def turn(block: int) -> float:
+            if block in self._asked or block in fresh:
+                return -2 if block in self._asked else -1
+            at = bisect(front, place := self._places[block])
+            return min(abs(place - near) for near in front[max(at - 1, 0) : at + 1])
+
+        front = sorted(self._places[block] for block in fresh)
+        self._use.block_order = better = sorted(self._order, key=turn)
         last = max(at for at, block in enumerate(self._order) if block in fresh)
-        detour = {*self._order[:last]} - self._asked - fresh
-        is_long = sum(map(self._sizes.__getitem__, detour)) > DETOUR_SHARE * self._input_bytes
-        if is_long and self._reorderings < MOST_REORDERINGS:
-            self._reorderings += 1
-            front = sorted(self._places[block] for block in fresh)
-
-            def turn(block: int) -> float:
-                if block in self._asked or block in fresh:
-                    return -2 if block in self._asked else -1
-                at = bisect(front, place := self._places[block])
-                return min(abs(place - near) for near in front[max(at - 1, 0) : at + 1])
-
-            self._order = sorted(self._order, key=turn)
         self._asked |= fresh
+        detour_bytes = sum(self._sizes[block] for block in self._order[:last] if block not in self._asked)
+        if detour_bytes > DETOUR_SHARE * self._input_bytes and self._reorderings < MOST_REORDERINGS:
+            self._order, self._reorderings = better, self._reorderings + 1
 
     def _find_the_lagging(self, now: float) -> None:
         """A wait is no stall, but an item must not wait at a crawling link while a node that has its blocks is idle."""

@@ -4,7 +4,7 @@ Each wave leaves every node a further piece. So waves are only for items that re
 """
 
 from collections.abc import Iterable
-from dataclasses import astuple, dataclass
+from dataclasses import dataclass, field
 from math import ceil, inf
 
 from .. import ranges
@@ -21,10 +21,16 @@ SMALL_VALUE_SHARE = 1 / 64  # of the streams; even dense values are then cheap t
 
 @dataclass
 class StreamUse:
-    """What the first items of a call have shown. The next call of the same code begins with it."""
+    """What the items of a call have shown. The next call of the same code begins with it."""
 
     reads_most: bool | None = None
     is_dense: bool | None = None
+    block_order: list[int] = field(default_factory=list)
+    """That in which they asked for the blocks."""
+
+    @property
+    def is_known(self) -> bool:
+        return self.reads_most is not None and self.is_dense is not None
 
 
 class Waves:
@@ -69,7 +75,7 @@ class Waves:
         if self.are_over:
             return False
         self._travel_s, self._cores = self._nbytes / link_rate, sum(member.cores for member in live)
-        was_probing, self._is_probing = self._is_probing, self._seen.is_dense is None and None in astuple(self._use)
+        was_probing, self._is_probing = self._is_probing, self._seen.is_dense is None and not self._use.is_known
         have_come = 2 * sum(member.cores for member in live if member.heard.has_inputs) > self._cores
         have_come &= not (self.have_begun and 0 < sum(map(length, undealt)) <= LAST_WAVES * self._cores)
         are_useless = self._use.reads_most or self._use.is_dense or self._travel_s < LEAST_TRAVEL_S or len(live) == 1
