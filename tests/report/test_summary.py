@@ -31,6 +31,7 @@ def test_a_healthy_job_in_six_lines():
         (report(items=8), "math", "more nodes won't help"),
         (report(prepare=60), "preparing", "pickling and hashing in the caller"),
         (report(broadcast=60), "transfer", "Keep the cluster up"),
+        (report(broadcast=60), "transfer", "treefold.stream"),
         (report(broadcast=60, nodes=nodes(model_bytes_received=0)), "transfer", "waiting for nodes"),
         (report(reduce=60), "transfer", "Make the result smaller"),
         (report(reduce=60, reduction="whole"), "transfer", "pass operator.add"),
