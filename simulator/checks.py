@@ -4,6 +4,7 @@ from collections import Counter
 
 from treefold import _errors as errors
 from treefold._core import ranges
+from treefold._core.job.in_order import RUN_BYTES
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
@@ -20,7 +21,10 @@ TRIED_WITHIN_S = 1.0
 
 
 def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> None:
-    if isinstance(outcome, Exception):
+    in_order = run.coordinator.in_order
+    if in_order and in_order.failure and in_order.failure is run.coordinator.attempts.fatal:
+        run.sections.check_error()
+    elif isinstance(outcome, Exception):
         if not _is_justified(world, run, outcome):
             raise Violation(f"needless error: {run.id} ended with {outcome!r}")
     elif run.spec.on_error is not None and (run.bad_items or run.spec.on_error):
@@ -31,6 +35,17 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
         raise Violation(f"a healthy job mapped items twice: {run.id}")
     elif not (run.spec.rebalance or run.sections) and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
         raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
+
+
+def check_the_verdict(world: Cluster, run: Run) -> None:
+    """An `imap` raises an item's error only later, when the faults that justified it may have passed."""
+    attempts = run.coordinator.attempts
+    earlier, attempts.fatal = attempts.fatal, run.coordinator.in_order.failure
+    failure = attempts.fatal.failure
+    error = UserError() if failure.is_final else OSError() if failure.kind == "raised" else errors.WorkerCrashed()
+    if not _is_justified(world, run, error):
+        raise Violation(f"needless error: {run.id} ends at {failure.span} with {error!r}")
+    attempts.fatal = earlier
 
 
 def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
@@ -81,6 +96,8 @@ def _mapped_items_twice(world: Cluster, run: Run) -> bool:
     """Racing a slow item does so on purpose. What a node mapped before it proved too small is lost."""
     members = [member for member in run.coordinator.members.values() if not is_too_small(world, run, member.id)]
     mapped = sum(member.heard.status.work.items for member in members if member.heard.status)
+    if run.coordinator.in_order and run.spec.stored_bytes > RUN_BYTES:  # a run that was too large may have been cut
+        return mapped > 2 * run.spec.count
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
 
 

@@ -12,6 +12,7 @@ from treefold._core.messages import JobId
 from treefold._core.tree import Span
 
 from .clock import Clock
+from .in_order import Loop
 from .network import Host, Network
 from .overlaps import Contacts, Overlaps
 from .saves import Saves
@@ -64,6 +65,10 @@ class Common(ABC):
         """Some job has come to this phase."""
 
     @abstractmethod
+    def item_failed(self, run: Any) -> None:
+        """An `imap` has a new end."""
+
+    @abstractmethod
     def job_ended(self, run: Any, outcome: set[int] | Exception) -> None:
         """A driver's run of a job is over."""
 
@@ -74,6 +79,8 @@ class Common(ABC):
     def _sections_of(self, job: JobId) -> Sections:
         """Saves keep their promise while nodes and drivers are lost, but not while a node holds up every round."""
         spec, scenario = self.specs[job], self.scenario
+        if spec.sections.body_s:
+            return Loop(spec, self.salt(job))
         if not spec.sections.cadence:
             return Sections(spec, self.salt(job))
         has_only_losses = all(

@@ -47,7 +47,7 @@ class Run:
         admit.item_bytes, admit.gpus = spec.memory_per_item, float(spec.gpus_per_worker)
         admit.kind = -1 - list(driver.world.specs).index(job) if spec.code is None else spec.code
         admit.user, admit.caller, admit.python = spec.user, driver.id, spec.python
-        admit.streamed = spec.streamed
+        admit.streamed, admit.in_order = spec.streamed, bool(spec.sections and spec.sections.body_s)
         admit.cluster_nodes, admit.priority = len(driver.links), spec.priority
         admit.status_s = status_s(len(driver.links))
         if driver.world.scenario.acts_large:
@@ -173,7 +173,10 @@ class Run:
         self.coordinator.reduction.collected(*self._progress, self._clock.now)
         if self._crew and self._driver.crews.falls_short(self.coordinator.members.values(), self._clock.now):
             self._call_in_the_others()
+        end = (in_order := self.coordinator.in_order) and in_order.end
         commands = self.coordinator.decide(self._clock.now)
+        if in_order and in_order.end != end:
+            self._world.item_failed(self)
         self._decide_in(self.coordinator.due_in_s)
         for command in commands:
             match command:

@@ -35,6 +35,8 @@ FIRST_WITH_CHECKPOINTS = 300_000_000
 """From here on they have a cadence instead, and a job whose driver is killed is run again."""
 FIRST_WITH_CHURN = 400_000_000
 """From here on jobs are longer, and nodes keep being replaced or have links that crawl."""
+FIRST_WITH_IMAP = 500_000_000
+"""From here on most jobs are an `imap`, and a tenth of the seeds have churn."""
 FIRST_WITH_STREAMS = 25_000_000
 """From here to the end of each fifty million, most jobs' models are streams."""
 FIRST_AS_IF_LARGE = 8_000_000
@@ -65,6 +67,8 @@ class SectionsSpec:
     merges_on_workers: bool = False
     resumes: int | None = None
     """The number of a job. This one starts once that one's driver has died, from what it has saved."""
+    body_s: list[float] = field(default_factory=list, repr=False)
+    """If the job is an `imap`: what the loop takes for each value."""
 
 
 @dataclass(frozen=True)
@@ -203,7 +207,22 @@ def item_costs(random: Random, count: int, mean_s: float, shape: str) -> list[fl
 
 
 def draw(seed: int) -> Scenario:
+    if seed >= FIRST_WITH_IMAP:
+        scenario, random = _draw(seed), Random(f"{seed} imap")
+        scenario = _with_churn(scenario, random) if random.random() < 0.1 else scenario
+        return replace(scenario, jobs=[_as_imap(random, job) for job in scenario.jobs])
     return _with_churn(_draw(seed), Random(f"{seed} churn")) if seed >= FIRST_WITH_CHURN else _draw(seed)
+
+
+def _as_imap(random: Random, job: JobSpec) -> JobSpec:
+    """Its loop may sleep at one value for minutes."""
+    if random.random() < 0.1:
+        return replace(job, sections=None)
+    body_s = [_between(random, 0.001, 8) / job.count] * job.count
+    body_s[random.randrange(job.count)] += _between(random, 0.5, 200) * (random.random() < 0.15)
+    if job.on_error is None and random.random() < 0.25:
+        job = replace(job, bad_item=(random.choice(BAD_ITEMS), random.randrange(job.count)))
+    return replace(job, sections=SectionsSpec(body_s=body_s), rebalance=True)
 
 
 def _with_churn(scenario: Scenario, random: Random) -> Scenario:
@@ -256,7 +275,7 @@ def _draw(seed: int) -> Scenario:
     if seed >= FIRST_WITH_SECTIONS:
         jobs = [replace(job, sections=_draw_sections(Random(f"{seed} goals {at}"), job)) for at, job in enumerate(jobs)]
         departures *= seed % 2
-    if seed >= FIRST_WITH_CHECKPOINTS and (seed < FIRST_WITH_CHURN or seed % 4 == 0):
+    if FIRST_WITH_CHECKPOINTS <= seed < FIRST_WITH_IMAP and (seed < FIRST_WITH_CHURN or seed % 4 == 0):
         jobs, kills = _draw_checkpoints(Random(f"{seed} checkpoints"), jobs, workers)
         departures += kills
     if seed % FIRST_WITH_DEPARTURES >= FIRST_WITH_PEOPLE:

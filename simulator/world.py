@@ -4,7 +4,7 @@ from treefold._core.messages import JobId
 from treefold._core.timings import FORGET_S
 
 from . import faults
-from .checks import check_nothing_is_left, check_outcome, is_too_small
+from .checks import check_nothing_is_left, check_outcome, check_the_verdict, is_too_small
 from .cluster import Cluster
 from .network import LAST_RETRY_S, POLL_S
 from .run import Run
@@ -55,6 +55,9 @@ class World(Cluster):
             for fault in self.scenario.faults:
                 if fault.phase == phase:
                     self.clock.after(fault.delay_s, self._strike, fault)
+
+    def item_failed(self, run: Run) -> None:
+        check_the_verdict(self, run)
 
     def job_ended(self, run: Run, outcome: set[int] | Exception) -> None:
         self.trace(run.id, "ends with", outcome)

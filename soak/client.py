@@ -138,8 +138,14 @@ class Client:
         options |= {"on_error": on_error, "checkpoint": self._saves if spec["saved"] else None}
         number = next(self._numbers)
         self._record("call", call=number, spec=spec)
+        reduce = functools.partial(self._reduce_here, number) if spec["imap"] else self._cluster.map_reduce
         if spec["blocking"] and spec["trouble"] == "cancel":
-            self._interrupt(number, spec, functools.partial(self._cluster.map_reduce, fn, op, items, **options))
+            self._interrupt(number, spec, functools.partial(reduce, fn, op, items, **options))
+            return []
+        if spec["imap"]:
+            self._record_ending(number, spec, functools.partial(reduce, fn, op, items, **options))
+            if spec["trouble"] != "too large":
+                self._record_report(number, self._cluster.last_report)
             return []
         if spec["blocking"]:
             updates: list[treefold.Progress] = []
@@ -164,6 +170,23 @@ class Client:
         waiter = threading.Thread(target=self._follow, args=(number, spec, job), daemon=True)
         waiter.start()
         return [waiter]
+
+    def _reduce_here(self, number: int, fn: Any, op: Any, items: Any, **options: Any) -> Any:
+        """The tree over what `imap` yields. A value that is missing, repeated or out of order changes it."""
+        yielded = 0
+
+        def count(value: Any) -> Any:
+            nonlocal yielded
+            yielded += 1
+            return value
+
+        initial = {"initial": options["initial"]} if "initial" in options else {}
+        own = {name: options[name] for name in ("timeout", "priority", "scratch", "on_error")}
+        try:
+            with contextlib.closing(self._cluster.imap(fn, items, **own)) as values:
+                return treefold.serial_map_reduce(count, op, values, check_op=False, **initial)
+        finally:
+            self._record("yielded", call=number, values=yielded)
 
     @contextlib.contextmanager
     def _unfinished(self, spec: jobs.Spec) -> Iterator[None]:

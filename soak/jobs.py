@@ -185,6 +185,7 @@ def draw(rng: random.Random, last_model: Spec | None, last_records: Spec | None 
         "replaced": "",
     }
     spec["blocking"] |= trouble == "cancel" and spec["seed"] % 2 == 1  # by Ctrl-C
+    spec["imap"] = spec["blocking"] and spec["seed"] % 5 < 2
     if not trouble and not spec["habit"] and count >= 8 and rng.random() < 0.1:
         return spec | {"replaced": rng.choice(["raises", "crashes"]), "bad_item": rng.randrange(count)}
     return spec
@@ -200,6 +201,7 @@ def draw_saved(rng: random.Random, last_model: Spec | None, *_last: Spec | None)
     """A job with a checkpoint, which lasts long enough for a kill of its driver to fall between saves."""
     while (spec := draw(rng, last_model))["trouble"] or spec["habit"] or spec["records"] or spec["count"] < 32:
         pass
+    spec["imap"] = False
     return spec | {"saved": True, "blocking": True, "item_s": min(15 / spec["count"], 0.2), "slow_factor": 1}
 
 
@@ -207,7 +209,7 @@ def draw_metered(rng: random.Random, *_last: Spec | None) -> Spec:
     """A job whose traffic is nearly all a new model, so that a host's byte counter shows how often that arrived."""
     model = {"seed": rng.getrandbits(48), "bytes": METERED_MODEL_BYTES, "texture": "noise", "edits": []}
     calm = {"trouble": "", "bad_item": None, "stop_after_s": None, "blocking": True, "habit": "", "records": None}
-    calm |= {"replaced": ""}
+    calm |= {"replaced": "", "imap": False}
     small = {"kind": "hash", "count": 64, "item_words": 0, "item_s": 0.1, "slow_factor": 1, "straggler": None}
     return draw(rng, None) | calm | small | {"model": model, "metered": True}
 

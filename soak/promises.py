@@ -208,6 +208,13 @@ def crash_named(history: History) -> Findings:
         yield _unless(named, call, f"item {call.spec['bad_item']} crashes, but it ended with {_ending(call)}")
 
 
+def errors_come_in_place(history: History) -> Findings:
+    for call in (*_ended_with(history, "raises"), *_ended_with(history, "crashes")):
+        if call.spec["imap"]:
+            count, due = call.later["yielded"]["values"], call.spec["bad_item"]
+            yield _unless(count == due, call, f"the error of item {due} came after {count} values")
+
+
 def only_bad_items_replaced(history: History) -> Findings:
     for call in (call for call in history.succeeded if call.report):
         listed, due = list(call.report["bad_items"]), [str(call.spec["bad_item"])] * bool(call.spec["replaced"])
@@ -312,7 +319,7 @@ def driver_link_spared(history: History) -> Findings:
                 "driver_partial_bytes_received": -(-call.report["result_bytes"] // LINE_BYTES) * LINE_BYTES,
                 "driver_bytes_relayed": 0,
             }
-            if call.spec["saved"]:  # every save comes to the driver
+            if call.spec["saved"] or call.spec["imap"]:  # every save or value comes to the driver
                 del limits["driver_partial_bytes_received"]
             yield _all_hold({f"{key} is {call.report[key]}": call.report[key] <= limits[key] for key in limits}, call)
 
@@ -322,6 +329,7 @@ def striped_if_elementwise(history: History) -> Findings:
         due = {"striped" if call.spec["kind"] in STRIPED_KINDS else "whole"}
         if call.spec["kind"] == "list":
             due.add("gathered")
+        due = {"whole", "gathered"} if call.spec["imap"] else due
         yield _unless(call.report["reduction"] in due, call, f"its reduction was {call.report['reduction']}")
 
 
@@ -358,7 +366,7 @@ def one_partial(history: History) -> Findings:
     for call in history.succeeded:
         waited = any(node["waited"] for node in call.nodes)  # so others took its items
         is_plain = not (call.spec["rebalance"] or call.spec["saved"] or call.spec["replaced"] == "crashes")
-        if is_plain and history.was_healthy(call) and not waited:
+        if is_plain and not call.spec["imap"] and history.was_healthy(call) and not waited:
             for node in call.nodes:
                 yield _unless(node["partials"] <= 1, call, f"{node['address']} gave {node['partials']} partials")
                 if call.spec["kind"] in ARRAY_KINDS:
@@ -489,6 +497,7 @@ PROMISES: list[Callable[[History], Findings]] = [
     exception_named,
     crash_named,
     crash_tried_twice,
+    errors_come_in_place,
     only_bad_items_replaced,
     saves_are_kept,
     outputs_are_there,

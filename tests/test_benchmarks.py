@@ -34,6 +34,7 @@ ON_THE_TEST_BED = [
     "churn lost --nodes 2 --ideal-s 1 --item-s 0.1 --notice 10",
     "crowd --users 2 --nodes 2 --workers 1 --seconds 3 --shot-s 0.01 --think-s 0.1 --items 4 --environments 2",
     "gateway --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
+    "imap --layout 2x1 --records 3 --values 1000 --seconds 0 --runs 1",
     "main_job --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
     "one_machine --systems treefold --workers 2 --most-items 2 --runs 1",
     "programs --systems treefold --workers 2 --most-items 8 --runs 1",

@@ -30,7 +30,7 @@ SPEC = {
     **jobs.draw(random.Random(0), None),
     **{"kind": "striped", "count": 7, "size": 1000, "item_words": 0, "item_s": 0, "initial": False},
     **{"trouble": "", "bad_item": None, "stop_after_s": None, "rebalance": False, "metered": False},
-    **{"habit": "", "hint": "", "records": None, "replaced": "", "blocking": False},
+    **{"habit": "", "hint": "", "records": None, "replaced": "", "blocking": False, "imap": False},
     "model": {"seed": 1, "bytes": MODEL_BYTES, "texture": "noise", "edits": []},
 }
 RIGHT = reference.expected(SPEC)
@@ -109,6 +109,8 @@ class SoundRecord:
         self.attempt("host2", 1.3, 1.4)
         place = "in map_item\nRaised by fn on item 3, on node 10.0.0.1:7420."
         self.raises = self.call(error("BadShot", traceback=place), trouble="raises", bad_item=3)
+        loop = self.call(error("BadShot", traceback=place), trouble="raises", bad_item=3, imap=True)
+        self.yielded = self.add("yielded", call=loop["call"]["call"], values=3)
         self.crashes = self.call(error("WorkerCrashed", "item 3: signal 9"), trouble="crashes", bad_item=3)
         self.crashed = [{"worker_crashes": 3, "address": NODE}, {"worker_crashes": 1, "address": "10.0.0.2:7420"}]
         self.add("report", call=self.crashes["call"]["call"], report={"nodes": self.crashed})
@@ -218,6 +220,7 @@ def left_fold(fn, op, items):
 
 
 PLANTED = {
+    "an error that overtakes a value": ("errors_come_in_place", lambda r: r.yielded.update(values=2)),
     "an item dropped": ("same_bits", lambda r: r.plain["end"].update(result=result_of(range(6)))),
     "an item twice": ("same_bits", lambda r: r.plain["end"].update(result=result_of([*range(7), 6]))),
     "another grouping": ("same_bits", lambda r: r.plain["end"].update(result=result_of(range(7), left_fold))),
@@ -407,7 +410,7 @@ def test_a_run_where_little_succeeded_is_refused():
     for _ in range(30):
         record.call(error("JobTimeout", "0 of 7 items"), trouble="timeout", stop_after_s=0.4)
     verdict = record.verdict()
-    assert (verdict.broken, verdict.refusals) == ({}, ["only 27 of 64 calls gave a result"])
+    assert (verdict.broken, verdict.refusals) == ({}, ["only 27 of 65 calls gave a result"])
 
 
 @pytest.mark.parametrize(("result", "status"), [(RIGHT, 0), ("wrong", 1)], ids=["right", "wrong"])

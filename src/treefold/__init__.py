@@ -25,7 +25,7 @@ from ._system import environment as _environment  # noqa: F401  # before the pro
 from ._system import platform as _platform
 
 if TYPE_CHECKING:
-    from ._api import accumulate, last_report, map_reduce
+    from ._api import accumulate, imap, last_report, map_reduce
     from ._checkpoint.reading import read_checkpoint
     from ._driver.cluster import Cluster
     from ._driver.job import Job
@@ -64,6 +64,7 @@ __all__ = [
     "accumulate",
     "add",
     "elementwise",
+    "imap",
     "last_report",
     "map_reduce",
     "read_checkpoint",
@@ -82,6 +83,7 @@ _HOMES = {
     "add": "._values.add",
     "elementwise": "._values.elementwise",
     "accumulate": "._api",
+    "imap": "._api",
     "last_report": "._api",
     "map_reduce": "._api",
     "read_checkpoint": "._checkpoint.reading",

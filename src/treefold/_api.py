@@ -1,18 +1,18 @@
-"""`treefold.map_reduce`, and the cluster that it uses when it is given none."""
+"""`treefold.map_reduce` and its like, and the cluster that they use when they are given none."""
 
 import functools
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Generator, Iterable
 from typing import Any, Unpack
 
 from . import _worker
 from ._call.iterators import as_sequence, in_blocks
 from ._driver.call import Call, last_blocking
-from ._driver.cluster import Cluster, Item, Result
+from ._driver.cluster import Cluster, Item, Result, start_imap
 from ._driver.outcome import Outcome
 from ._errors import JobTimeout
 from ._ops.accumulate import add_block, block_length, count_in_items, replace_block, with_scalars, zeros
-from ._options import CallOptions, run_serially, shows_options, with_defaults
+from ._options import NOT_FOR_IMAP, CallOptions, run_serially, shows_options, with_defaults
 from ._report.report import Report
 from ._system.waiting import seconds_until
 from ._values.add import add
@@ -50,10 +50,24 @@ def _map_reduce(
     if _worker.inside:  # the outer job has the cores already
         result: Result = run_serially(fn, op, items, with_defaults(options))
         return result
-    if not isinstance(cluster, Cluster):
-        address = cluster if isinstance(cluster, str) else ",".join(cluster or ())
-        cluster = _default_cluster(address or os.environ.get("TREEFOLD_CLUSTER", ""), call.deadline)
-    return cluster._map_reduce(call, fn, op, items, options)
+    return _chosen(cluster, call.deadline)._map_reduce(call, fn, op, items, options)
+
+
+@shows_options(NOT_FOR_IMAP, progress=False)
+def imap(
+    fn: Callable[[Item], Result],
+    items: Iterable[Item],
+    *,
+    cluster: Cluster | str | Iterable[str] | None = None,
+    **options: Unpack[CallOptions],
+) -> Generator[Result, None, None]:
+    """`map(fn, items)` in parallel, on a snapshot of the inputs. The map runs only a bounded way ahead of the loop.
+
+    An item's exception is raised after all earlier values. To close or drop the generator cancels the rest.
+
+    cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
+    """
+    return start_imap(functools.partial(_chosen, cluster), fn, items, options)
 
 
 def accumulate(
@@ -101,6 +115,13 @@ def _accumulate(
 def last_report() -> Report | None:
     """The report of this thread's last `map_reduce` or `accumulate`: where its time went, and what to change."""
     return last_blocking.get()
+
+
+def _chosen(cluster: Cluster | str | Iterable[str] | None, deadline: float | None) -> Cluster:
+    if isinstance(cluster, Cluster):
+        return cluster
+    address = cluster if isinstance(cluster, str) else ",".join(cluster or ())
+    return _default_cluster(address or os.environ.get("TREEFOLD_CLUSTER", ""), deadline)
 
 
 def _default_cluster(address: str, deadline: float | None) -> Cluster:

@@ -4,13 +4,13 @@ import inspect
 import numbers
 import os
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from types import FunctionType, MethodType
 from typing import Annotated, Any, TypedDict, TypeVar, cast, get_args
 
 from ._ops.bad_items import OnError
 from ._ops.initial import NO_INITIAL
-from ._ops.serial import serial_map_reduce
+from ._ops.serial import check_arguments, serial_map_reduce
 from ._report.model import Progress
 from ._sizes import parse_size
 
@@ -89,11 +89,27 @@ class CallOptions(TypedDict, total=False):
 
 _OPTIONS = {name: get_args(annotation) for name, annotation in inspect.get_annotations(CallOptions).items()}
 _DEFAULTS = {name: default for name, (_, default, _) in _OPTIONS.items()}
+NOT_FOR_IMAP = {
+    **dict.fromkeys(["initial", "check_op"], "it has no op"),
+    **dict.fromkeys(["rebalance", "costs"], "it deals the items in order, as cores come free"),
+    **dict.fromkeys(["checkpoint", "same_inputs"], "it keeps no values. To resume, pass the items that are left"),
+}
 
 
-def with_defaults(options: CallOptions) -> CallOptions:
+def for_imap(fn: object, options: CallOptions) -> CallOptions:
+    if refused := options.keys() & NOT_FOR_IMAP.keys():
+        raise TypeError(f"imap takes no {min(refused)}=, since {NOT_FOR_IMAP[min(refused)]}")
+    if not callable(fn):
+        raise TypeError(f"fn must be callable, not {type(fn).__name__}; the order is (fn, items)")
+    given = with_defaults(options, NOT_FOR_IMAP)
+    check_arguments(fn, fn, given["setup"], given["on_error"])
+    return given | {"check_op": False}
+
+
+def with_defaults(options: CallOptions, without: Container[str] = ()) -> CallOptions:
     if unknown := options.keys() - _DEFAULTS.keys():
-        raise TypeError(f"got an unexpected keyword argument {min(unknown)!r}; the options are {', '.join(_DEFAULTS)}")
+        names = ", ".join(name for name in _DEFAULTS if name not in without)
+        raise TypeError(f"got an unexpected keyword argument {min(unknown)!r}; the options are {names}")
     given: dict[str, Any] = _DEFAULTS | dict(options)
     if not isinstance(scratch := given["scratch"], bool | list | tuple):
         raise TypeError(f"scratch must be True or a list, as in scratch=[work], not {type(scratch).__name__}")
@@ -165,7 +181,7 @@ def run_serially(fn: Any, op: Any, items: Iterable[Any], given: CallOptions) -> 
     )
 
 
-def shows_options(**defaults: Any) -> Callable[[_Function], _Function]:
+def shows_options(without: Container[str] = (), **defaults: Any) -> Callable[[_Function], _Function]:
     """Puts the options in the place of a function's `**options`, for `help()`. `defaults` are where its own differ."""
 
     def decorate(function: _Function) -> _Function:
@@ -174,9 +190,10 @@ def shows_options(**defaults: Any) -> Callable[[_Function], _Function]:
         options = [
             inspect.Parameter(name, kind, default=defaults.get(name, default), annotation=annotation)
             for name, (annotation, default, _) in _OPTIONS.items()
+            if name not in without
         ]
         vars(function)["__signature__"] = signature.replace(parameters=[*own, *options])
-        lines = (f"{name}: {meaning}" for name, (_, _, meaning) in _OPTIONS.items())
+        lines = (f"{name}: {meaning}" for name, (_, _, meaning) in _OPTIONS.items() if name not in without)
         function.__doc__ = "\n".join([inspect.cleandoc(function.__doc__ or ""), "", *lines])
         return function
 

@@ -25,14 +25,14 @@ def join_siblings(left: Form, right: Form) -> Form | None:
     return _if_lean(_join(left, right)) if max(left.nbytes, right.nbytes) >= LEAST_BYTES else None
 
 
-def join_pieces(pieces: dict[Span, Form], goal: Span) -> Form | None:
+def join_pieces(pieces: dict[Span, Form], goal: Span, *, however_small: bool = False) -> Form | None:
     """Likewise for pieces that tile a goal."""
 
     def form_of(span: Span) -> Form | None:
         return pieces[span] if span in pieces else _join(*map(form_of, children(span)))
 
     root = _if_lean(form_of(goal)) if len(pieces) > 1 else None
-    return root if root and root.nbytes >= LEAST_BYTES else None
+    return root if root and (however_small or root.nbytes >= LEAST_BYTES) else None
 
 
 def priority(leaf: tuple[int, int]) -> float:

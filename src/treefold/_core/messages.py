@@ -86,6 +86,8 @@ class Admit(Message):
     """How many a summary lists of those that are in no way special."""
     status_s: float = 0.0
     """For so long after a status, a node with no news and plenty to do may send a `Beat` instead."""
+    in_order: bool = False
+    """It is an `imap`, so an item's exception does not end the map of earlier items."""
 
 
 class Names(Message):
@@ -383,6 +385,8 @@ class FailedAttempt(Struct, frozen=True, array_like=True):
     exception: bytes = b""
     is_outside_fn: bool = False
     """As in `setup` or an import, so it earns no stand-in."""
+    is_final: bool = False
+    """No further attempt would be spared it. Only a job that is `in_order` outlives such a failure."""
 
 
 class Broken(Struct, frozen=True, array_like=True):

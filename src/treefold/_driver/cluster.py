@@ -3,11 +3,12 @@
 import contextlib
 import dataclasses
 import functools
+import operator
 import os
 import secrets
 import time
 import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import InvalidStateError
 from typing import Any, NoReturn, Self, TypeVar, Unpack
 
@@ -32,9 +33,20 @@ from .._launch.hosted import checked_request
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
 from .._ops.initial import empty_result
-from .._options import CallOptions, ProgressOption, name_of_job, run_serially, shows_options, with_defaults
+from .._ops.listing import in_a_list
+from .._options import (
+    NOT_FOR_IMAP,
+    CallOptions,
+    ProgressOption,
+    for_imap,
+    name_of_job,
+    run_serially,
+    shows_options,
+    with_defaults,
+)
 from .._pack.packages import added_folders
 from .._pack.settings import note_inheritance
+from .._python.frames import without_our_frames
 from .._report.notebook import text_html
 from .._report.progress import Sink, progress_sink
 from .._report.report import Report
@@ -47,7 +59,7 @@ from .._wire.handshake import credentials
 from .._wire.protocol import CallsNeed
 from .admission import admit_for
 from .batch import ReportFiles, save_before_signals
-from .call import Call, LastReport
+from .call import Call, LastReport, last_blocking
 from .ending import Ending
 from .job import Job, UsersThreads
 from .known_costs import MOST_KEPT, KnownCosts, checked_costs, kind_of_call
@@ -60,6 +72,7 @@ from .run import Run
 from .saver import Saver
 from .session import Session
 from .updates import Updates
+from .yielder import Yielder, values_in_a_worker
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -91,6 +104,7 @@ class Cluster:
         self.address = ",".join(seeds)
         self._pid = os.getpid()
         self._jobs: set[Job[Any]] = set()
+        self._imaps = weakref.WeakSet[Job[Any]]()
         self._late_globals = functools.lru_cache(lambda kind: LateGlobals())
         self._hashers = Hashers()
         self._copies = InputCopies(self._hashers)
@@ -122,6 +136,7 @@ class Cluster:
             started = stack.enter_context(contextlib.closing(LocalNodes(nodes, workers, memory, key)))
             cluster = cls(started.address, min_nodes=nodes, key=key)
             cluster._resources.push(stack.pop_all())
+        cluster._resources.callback(_cancel_all, cluster._jobs)  # or they would see their nodes go
         return cluster
 
     @classmethod
@@ -227,6 +242,31 @@ class Cluster:
 
         return Call(options.get("timeout"), job).run(start)
 
+    @shows_options(NOT_FOR_IMAP, progress=False)
+    def imap(
+        self, fn: Callable[[Item], Result], items: Iterable[Item], **options: Unpack[CallOptions]
+    ) -> Generator[Result, None, None]:
+        """`map(fn, items)` in parallel, in order and in bounded memory. See `treefold.imap`."""
+        return start_imap(lambda deadline: self, fn, items, options)
+
+    def _imap(self, call: Call, fn: Any, items: Iterable[Any], given: CallOptions) -> Generator[Any, None, None]:
+        """Its first step starts the job and gives None. From then on, to drop it cancels the job."""
+        job, yielder = call.job, Yielder(call.job)
+        self._imaps.add(job)
+        updates = None if given["progress"] is False else Updates()
+        try:
+            self._start(call, fn, operator.add, items, given, updates, yielder=yielder)
+            yield None
+            yield from yielder.values()
+        except BaseException as error:
+            without_our_frames(error)
+            raise
+        finally:
+            if self._pid == os.getpid():
+                job.cancel()
+                for each in (self._last_report, last_blocking):  # until now, the loop's body would wait for it for ever
+                    each.end(job._reporter)
+
     @property
     def last_report(self) -> Report | None:
         """The report of this thread's last call or, if it has made none, of the call that was started last."""
@@ -251,10 +291,11 @@ class Cluster:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        """Like an executor, it lets submitted jobs finish, unless the block raised."""
+        """Like an executor, it lets submitted jobs finish, unless the block raised. An `imap` is cancelled."""
         is_patient = not (kind and issubclass(kind, IMPATIENT))
         try:
             while kind is None and self._pid == os.getpid():
+                _cancel_all({job for job in list(self._jobs) if job in self._imaps})
                 self._threads.wait()  # a callback may submit the next job
                 if not (unfinished := [job for job in list(self._jobs) if not job.done()]):
                     self._threads.wait()
@@ -302,6 +343,7 @@ class Cluster:
         given: CallOptions,
         updates: Updates | None,
         sink: Sink | None = None,
+        yielder: Yielder | None = None,
     ) -> None:
         job, tally, is_submitted, threads = call.job, call.tally, call.is_submitted, given["threads_per_worker"]
         policy = Policy(given["rebalance"], given["speculate"], given["retries"], checked_costs(given["costs"]))
@@ -329,8 +371,10 @@ class Cluster:
             return self._await(self._session.stamps(answering, path))
 
         states_on_nodes = functools.partial(self._states_on_nodes, preflight.tick)
+        if yielder and (on_error := given["on_error"]) is not None:
+            given = given | {"on_error": functools.partial(in_a_list, on_error)}
         packed = (functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes) if folder else PackedJob)(
-            fn,
+            functools.partial(in_a_list, fn) if yielder else fn,
             op,
             items,
             given,
@@ -348,7 +392,7 @@ class Cluster:
         if policy.costs is not None and len(policy.costs) != packed.count:
             raise ValueError(f"costs has {len(policy.costs)} numbers, for {packed.count} items")
         if not packed.count:
-            _finish_here(call, empty_result(given["initial"]), updates)
+            _finish_here(call, None if yielder else empty_result(given["initial"]), updates)
             return
         folders = self._session.links.folders = added_folders()  # packing may have found more
         is_in_doubt = self._session.builds.are_in_doubt(links, needed := packed.requirements)
@@ -401,7 +445,9 @@ class Cluster:
             save_before_signals(self._session, job)
             policy = dataclasses.replace(policy, agenda=saver.agenda(), cadence=SAVES)
             admit.items_resumed = tally.items_resumed = saver.items_resumed
-        self._launch(call, packed, admit, policy, updates, saver)
+        if yielder:
+            admit.in_order, policy = True, dataclasses.replace(policy, agenda=yielder.begin(packed))
+        self._launch(call, packed, admit, policy, updates, saver or yielder)
         if is_submitted:
             if updates:
                 show = functools.partial(_show_progress, job, given["progress"], updates)
@@ -411,7 +457,13 @@ class Cluster:
                 call.report_file = None
 
     def _launch(
-        self, call: Call, packed: PackedJob, admit: Admit, policy: Policy, updates: Updates | None, saver: Saver | None
+        self,
+        call: Call,
+        packed: PackedJob,
+        admit: Admit,
+        policy: Policy,
+        updates: Updates | None,
+        merger: Saver | Yielder | None,
     ) -> None:
         session, loop, jobs, blocks = self._session, self._loop, self._jobs, packed.blocks
         job, tally, deadline, is_submitted = call.job, call.tally, call.deadline, call.is_submitted
@@ -432,7 +484,7 @@ class Cluster:
                 on_closed=session.run_closed,
                 news=session.news,
                 crews=session.crews,
-                saver=saver,
+                merger=merger,
             )
 
         def start() -> None:
@@ -455,6 +507,21 @@ class Cluster:
         with contextlib.closing(name_blocks(admit.job, blocks, self._hashers, job.done)) as instalments:
             for names in instalments:
                 loop.post(session.named, names)
+
+
+def start_imap(
+    cluster_by: Callable[[float | None], Cluster], fn: Any, items: Iterable[Any], options: CallOptions
+) -> Generator[Any, None, None]:
+    """`cluster_by` takes the call's deadline."""
+    given = for_imap(fn, {"progress": False, **options})
+    if _worker.inside:
+        return values_in_a_worker(fn, items, given)
+
+    def start(call: Call) -> Generator[Any, None, None]:
+        next(values := cluster_by(call.deadline)._imap(call, fn, items, given))
+        return values
+
+    return Call(given["timeout"], Job()).run(start)
 
 
 def _finish_here(call: Call, result: Any, updates: Updates | None) -> None:

@@ -1,4 +1,4 @@
-"""Joins a job in sections to the thread that merges or saves them."""
+"""Joins a job in sections to the thread that merges, saves or yields them."""
 
 import asyncio
 import contextlib
@@ -28,6 +28,7 @@ from .._wire.streams import pull_value, saying_later, send_value
 from .collector import new_root
 from .merger import Delivered, Merger, OtherKind
 from .saver import Saver
+from .yielder import Yielder
 
 LAST_SAVE_S = 2.0  # a failed job's error waits so long for the sections that had come
 MOST_WAITING_BYTES = 256 << 20  # if two or more sections that take so much wait for the thread, no round begins
@@ -46,7 +47,7 @@ class Receiver:
 
     def __init__(
         self,
-        merger: Merger,
+        merger: Merger | Yielder,
         packed: PackedJob,
         coordinator: Coordinator,
         post: Callable[[Callable[[], None]], None],
@@ -194,6 +195,10 @@ class Receiver:
             self.tell_the_waiting(is_final=has_failed)
 
         self._post(note)
+
+    def note_yielded(self, items: int) -> None:
+        """In the thread that loops over `imap`."""
+        self._post(functools.partial(setattr, self._coordinator.in_order, "taken", items))
 
     def go_on_with(self, agenda: Agenda) -> None:
         def go_on() -> None:

@@ -47,6 +47,7 @@ from .news import NodeNews
 from .printing import Printing
 from .receiver import Receiver
 from .saver import Saver
+from .yielder import Yielder
 
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
 PROGRESS_S, PROGRESS_S_PER_NODE = 0.1, 1e-3
@@ -74,7 +75,7 @@ class Run:
         on_closed: Callable[["Run"], None],
         news: NodeNews,
         crews: Crews,
-        saver: Saver | None = None,
+        merger: Saver | Yielder | None = None,
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
@@ -99,11 +100,11 @@ class Run:
         self._yet_to_end: set[NodeId] | None = None
         tally.admitted_at = time.monotonic()
         self._crews, self._needs_nodes = crews, False
-        self._crew = [] if saver else self._choose_crew()
+        self._crew = [] if merger else self._choose_crew()
         """Empty if the job goes to all nodes."""
         self._connect_if_needed()
-        if saver:
-            self._receive_with(saver, packed)
+        if merger:
+            self._receive_with(merger, packed)
 
     @property
     def ended(self) -> bool:
@@ -344,7 +345,7 @@ class Run:
             Merger(packed, Parts(packed.count, hold, keeps_the_edge=False)), packed
         )
 
-    def _receive_with(self, merger: Merger, packed: PackedJob) -> Receiver:
+    def _receive_with(self, merger: Merger | Yielder, packed: PackedJob) -> Receiver:
         job, is_submitted = self.job, packed.is_submitted
 
         def last_step(value: Any) -> Any:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import queue
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -70,6 +71,8 @@ class Session:
         self._loop.set_exception_handler(self._fail_on_bug)
         self.runs: dict[JobId, Run] = {}
         self._submitted, self._awaited = JobQueue(), JobQueue()
+        self._imaps = JobQueue()
+        """It has no limit, since a loop over one may be waiting for any other call."""
         self._welcome_jobs = 0
         self._uplink, self._queued = Uplink(), dict[JobId, Admit]()
         self._uplink_poll: asyncio.TimerHandle | None = None
@@ -137,7 +140,8 @@ class Session:
 
         timer = None if deadline is None else self._loop.call_at(deadline, time_out)
         self._early_names[job_id], self._queued[job_id] = [], admit
-        (self._submitted if is_submitted else self._awaited).add(job_id, job, begin, admit.priority)
+        job_queue = self._imaps if admit.in_order else self._submitted if is_submitted else self._awaited
+        job_queue.add(job_id, job, begin, admit.priority)
         if job.done():  # its end was posted first
             self.end(job_id)
         self._advance()
@@ -150,7 +154,7 @@ class Session:
                 run.named(names)
 
     def _leave(self, job: JobId) -> None:
-        for job_queue in (self._submitted, self._awaited):
+        for job_queue in (self._submitted, self._awaited, self._imaps):
             job_queue.leave(job)
 
     def end(self, job: JobId) -> None:
@@ -168,6 +172,7 @@ class Session:
                 self._uplink.note_sent(job, run.tally.model_sent, self._loop.time())
             else:
                 self._uplink.release(job)
+        self._imaps.advance(sys.maxsize)
         for job_queue in (self._awaited, self._submitted):
             if job_queue.waiting:
                 links = self.links.by_node.values()

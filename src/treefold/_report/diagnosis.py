@@ -147,6 +147,11 @@ def _idle_advice(report: ReportData, cause: str) -> str:
         return f"Split the work further: {count(report.items, 'item')} can't occupy {count(workers, 'worker')}."
     if report.longest_item_s > map_s / 2:
         return f"Split the longest items: one took {duration(report.longest_item_s)} of the map's {duration(map_s)}."
+    if report.is_imap:
+        return (
+            "The map runs only so far ahead of the loop. Make the loop's body faster, the values smaller, or the "
+            "longest items shorter."
+        )
     if cause == _UNEXPLAINED:
         return (
             "Workers were starting, or waiting for their node between tasks. A second call finds them warm; "
@@ -175,7 +180,7 @@ def _reduce_advice(report: ReportData) -> str:
         return (
             "Let the nodes reach each other: their partials went through the caller. Check --advertise and firewalls."
         )
-    if report.reduction == "whole":
+    if report.reduction == "whole" and not report.is_imap:
         return (
             "Partials were merged whole, one transfer a level. If op sums arrays, pass operator.add or treefold.add, "
             "which use every link at once. If not, make op faster or the partials smaller."

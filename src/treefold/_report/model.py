@@ -102,3 +102,4 @@ class ReportData:
     """Why it started afresh, and any file that was damaged or save that failed."""
     bad_items: dict[int, str] = field(default_factory=dict)
     """The errors of the items whose values `on_error` gave, by index."""
+    is_imap: bool = False

@@ -48,6 +48,8 @@ class Attempts:
         self._last_chances: Counter[tuple[Member, int]] = Counter()
         """By the doubted node, and by how many items were done then."""
         self.fatal: Attempt | None = None
+        self.final: list[Attempt] = []
+        """They need no verdict. The coordinator takes them."""
         self._census = Census(roster, self._records, retries)
         self._suspects = Suspects(self._census, self._items)
         self._second_opinions = SecondOpinions(self._census, self._blame_node)
@@ -108,7 +110,11 @@ class Attempts:
         for failure in status.failed:
             if failure.serial > self._records[member].acknowledged:
                 self._records[member].acknowledged = failure.serial
-                self._enter(member, failure, now)
+                if failure.is_final:
+                    self._is_due = True
+                    self.final.append(Attempt(member, failure, now, is_first=True))
+                else:
+                    self._enter(member, failure, now)
 
     def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> Attempt:
         self._is_due, record, span = True, self._records[member], failure.span

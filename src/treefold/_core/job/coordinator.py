@@ -13,6 +13,7 @@ from .costs import Costs
 from .goals import Agenda, Goals
 from .handover import Handover
 from .health import Health
+from .in_order import InOrder
 from .kinds import Kind, Kinds
 from .likely_peers import DialAhead, LikelyPeers
 from .losses import Losses
@@ -118,6 +119,7 @@ class Coordinator:
         self._retries = policy.retries
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster, pieces)
+        self.in_order = InOrder(roster, pieces, sections, self.reduction) if admit.in_order else None
         self._slow_links = SlowLinks(roster, pieces, self.reduction)
         self._losses = Losses(roster, now)
         self.safekeeping = Safekeeping(roster, self._losses, pieces, sections, self.reduction)
@@ -297,8 +299,10 @@ class Coordinator:
             self.attempts.decide(now)
             self.pieces.review(now)
             self._places.tell(self.link_rate or ASSUMED_LINK_RATE, now)
-            if self.attempts.fatal and not self._may_suit_other_nodes(self.attempts.fatal, now):
-                self._blame(self.attempts.fatal)
+            fatal = self.attempts.fatal
+            fatal = None if fatal and self._may_suit_other_nodes(fatal, now) else fatal
+            if fatal := self._keep_order(self.in_order, fatal, now) if self.in_order else fatal:
+                self._blame(fatal)
             elif error := self._health.error or self._losses.error or self._hopeless(now):
                 self._fail(Fail(error))
             elif self.kinds.decide(now) and roster.live:
@@ -322,10 +326,23 @@ class Coordinator:
         # The collector's threads would hold up the orders, and it has nothing to collect until those have arrived.
         return sorted(commands, key=lambda command: isinstance(command, CollectRoot))
 
+    def _keep_order(self, in_order: InOrder, fatal: Attempt | None, now: float) -> Attempt | None:
+        """Gives the failure that ends the job now, if any."""
+        failures, self.attempts.final = self.attempts.final, []
+        if fatal:
+            failures, self.attempts.fatal = [*failures, fatal], None
+        for attempt in failures:
+            if attempt.failure.work in ("merge", "probe"):
+                return attempt
+            in_order.end_at(attempt, now)
+        in_order.plan()
+        return in_order.failure if in_order.taken == in_order.end else None
+
     def _keep_to_one_kind(self, now: float) -> None:
+        """The values of `imap` are never merged, so each stands by itself."""
         earlier, self._kind = self._kind, self.kinds.chosen
         is_another = self._kind != earlier if earlier else self._first_processor not in ("", self.processor)
-        if is_another and self.goals.has_sections:
+        if is_another and self.goals.has_sections and not self.in_order:
             self.start_again(Agenda(), now)
             self._commands.append(StartAgain(self.processor))
 
@@ -369,7 +386,8 @@ class Coordinator:
 
     def items_done(self) -> int:
         unlisted = sum(member.heard.status.unlisted_items for member in self._roster.holding if member.heard.status)
-        return min(ranges.size(self._roster.done()) + unlisted, self.admit.count)
+        dropped = self.admit.count - self.in_order.end if self.in_order else 0
+        return min(ranges.size(self._roster.done()) + unlisted, self.admit.count) - dropped
 
     def _plan(self, live: list[Member], now: float) -> None:
         roster = self._roster
@@ -388,7 +406,8 @@ class Coordinator:
         if not self.reduction.is_final:
             self._assignment.help_the_late(live, now)
             self.due_in_s = 0.0 if self._assignment.is_searching else TICK_S
-        self.safekeeping.plan(self._assignment.link_rate, now)
+        if not self.in_order:  # its nodes hold only a few waves of work
+            self.safekeeping.plan(self._assignment.link_rate, now)
         if self.reduction.rounds or not self.goals.is_plain:
             return
         link_rate = self.link_rate or ASSUMED_LINK_RATE
@@ -480,7 +499,7 @@ class Coordinator:
 
     def _blame(self, attempt: Attempt) -> None:
         """Nodes that lacked memory could not try the item, so the error may be only a sick node's."""
-        members = self.members.values()
+        self.attempts.fatal, members = attempt, self.members.values()
         small = [
             each
             for each in members
@@ -526,7 +545,10 @@ class Coordinator:
                 self._roster.changed = True
                 reduction.collection_broke(plan.id if plan else -1, now)
             self._pieces_changed = True
-            if reduction.goal in self.pieces.note(member, pieces) or not reduction.is_tiled:
+            goals = self.pieces.note(member, pieces)
+            if self.in_order:
+                self.in_order.note_pieces(goals)
+            if reduction.goal in goals or not reduction.is_tiled:
                 reduction.advanced(now)
         if plan:
             # A whole round's merge may have to wait for any task's memory. A striped round waits for no other goal.

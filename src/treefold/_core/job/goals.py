@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Sequence
 from enum import Enum, auto
 from itertools import count, dropwhile
+from math import inf
 from typing import NamedTuple
 
 from .. import ranges
@@ -50,6 +51,8 @@ class Goals:
         self.has_sections = agenda is not None
         self.may_deliver = True
         """False while the driver has no room for a further value."""
+        self.horizon: float = inf
+        """Nor has it room for a goal that starts at this item, or later."""
         self.merging: Span | None = None
         """Delivered items whose values a node is to merge."""
         self._serials = count()
@@ -114,7 +117,7 @@ class Goals:
         insort(self._in_order, span)
 
     def cut(self, span: Span) -> None:
-        """Its halves take its place. It has items that are not dealt, so no piece that counts is cut."""
+        """Its halves take its place. If a node has a piece of all of it, that is mapped again."""
         goal, (age, _), at = self.open.pop(span), self.ages.pop(span), bisect_left(self._in_order, span)
         self._in_order[at : at + 1] = halves = children(span)
         for half in halves:

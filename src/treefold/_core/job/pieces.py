@@ -89,7 +89,7 @@ class Pieces:
         self._tilings.pop(goal, None)
         self._changed.discard(goal)
         for span, members in self._of.pop(goal, _OfGoal()).holders.items():
-            if span == goal:  # only a node that does not count can have it
+            if span == goal:
                 for member in members:
                     del member.heard.pieces[span]
             else:
@@ -118,7 +118,17 @@ class Pieces:
         return self._tilings.get(goal, [])
 
     def oldest_tiled(self) -> Span | None:
-        return min(self._tilings if self._goals.may_deliver else (), key=self._goals.ages.__getitem__, default=None)
+        goals = self._goals
+        due = (goal for goal in self._tilings if goals.may_deliver and goal[0] < goals.horizon)
+        return min(due, key=goals.ages.__getitem__, default=None)
+
+    def sizes(self, goal: Span) -> dict[Span, int]:
+        """Of its pieces, but for those that lie in another."""
+        holders, sizes, reached = self._of[goal].holders, {}, 0
+        for span in sorted(holders, key=lambda span: (span[0], -span[1])):
+            if span[0] >= reached:
+                sizes[span], reached = holders[span][0].heard.pieces[span].nbytes, span[1]
+        return sizes
 
     def best_holders(self, spans: list[Span]) -> dict[Span, Member]:
         """A node that is slow or leaving is the last resort."""

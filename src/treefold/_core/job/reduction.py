@@ -47,7 +47,7 @@ class CollectRoot:
 class Reduction:
     def __init__(self, admit: Admit, roster: Roster, pieces: Pieces) -> None:
         self._goals, self._roster, self._members = roster.goals, roster, roster.members
-        self._pieces = pieces
+        self._pieces, self._is_in_order = pieces, admit.in_order
         self.goal: Span | None = None
         """That of the last round, until it is delivered."""
         self.rounds = 0
@@ -214,7 +214,7 @@ class Reduction:
         pieces = made_of = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}
         present = {span: form for span, form in pieces.items() if not form.is_absent}
         pieces = present if present and not why_whole(present.values()) else pieces
-        joined = join_pieces(pieces, goal) if why_whole(pieces.values()) else None
+        joined = join_pieces(pieces, goal, however_small=self._is_in_order) if why_whole(pieces.values()) else None
         forms = [joined] if joined else list(pieces.values())
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
         chunk_bytes, period, kept = 0, 1, self._still_right(made_of)

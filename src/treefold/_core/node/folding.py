@@ -201,7 +201,14 @@ class Folding:
         self._rethink()
 
     def failed(
-        self, task: Task, item: int | None, kind: Literal["crashed", "raised"], text: str, exception: bytes = b""
+        self,
+        task: Task,
+        item: int | None,
+        kind: Literal["crashed", "raised"],
+        text: str,
+        exception: bytes = b"",
+        *,
+        is_final: bool = False,
     ) -> None:
         """`item` is the one that `fn` was on, if any."""
         step = self.running[task.id]
@@ -216,7 +223,9 @@ class Folding:
         if step.is_probe or step.kind != "map":
             work = "probe" if step.is_probe else "merge"
         serial = self._ledger.new_id()
-        self.interrupted(task, FailedAttempt(serial, task.id, span, work, kind, text, exception, item is None))
+        self.interrupted(
+            task, FailedAttempt(serial, task.id, span, work, kind, text, exception, item is None, is_final)
+        )
 
     # What to do next
 

@@ -321,11 +321,15 @@ class Scheduler:
         job, task = worker.job, worker.task
         if job and task and not worker.ending:
             self.workers.rest(worker, now)
-            if passing or worker.gpus:  # after some errors, CUDA fails for as long as the process lives
+            has_a_place = job.admit.in_order and task.kind == "map" and not task.doubted
+            if passing or has_a_place or worker.gpus:  # after some errors, CUDA fails for as long as the process lives
                 self.workers.end(worker)
             if passing:
                 job.progress_at = job.failed_at = now
                 job.folding.failed(task, item, "raised", f"raised {passing}", exception)
+            elif has_a_place:
+                job.progress_at = now
+                job.folding.failed(task, item, "raised", "raised", exception, is_final=True)
             else:
                 self.job_failed(task.job, Failure("raised", exception=exception))
 

@@ -1,0 +1,107 @@
+"""The caller's side of `imap`: a thread puts the delivered runs in order, and a generator yields their values."""
+
+import os
+import queue
+from collections.abc import Callable, Generator, Iterable
+from typing import Any
+
+from .._call.packed_job import PackedJob
+from .._core.job.goals import Agenda, Destination
+from .._options import CallOptions, run_serially
+from .._system.waiting import longest_nap_s
+from .._values.ownership import Ownership
+from .job import Job
+from .loop import CLOSED
+from .merger import Delivered, News, RunningJob
+
+
+class Yielder:
+    """It takes a `Merger`'s place."""
+
+    destination = Destination.CALLER
+
+    def __init__(self, job: Job[Any]) -> None:
+        self._job, self._pid = job, os.getpid()
+        self._packed: PackedJob | None = None
+        self.inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
+        self._runs = runs = queue.SimpleQueue[tuple[list[Any], Callable[[int], None]] | None]()
+        """Each has its values, the last first, and whom to tell once they are taken. None follows the job's end."""
+        job.add_done_callback(lambda _: runs.put(None))
+
+    def begin(self, packed: PackedJob) -> Agenda:
+        """The coordinator adds the goals."""
+        self._packed = packed
+        return Agenda()
+
+    def run(self, job: RunningJob) -> None:
+        packed, self._packed = self._packed, None
+        assert packed
+        packed.take_callers_settings()
+        early: dict[int, Delivered] = {}
+        reached = taken = 0
+        while reached < packed.count:
+            if isinstance(news := self.inbox.get(), BaseException):
+                raise news
+            assert isinstance(news, Delivered)
+            early[news.span[0]], taken = news, taken + 1
+            del news
+            job.note_taken(taken, 0.0)
+            while reached in early:
+                reached = self._pass_on(early.pop(reached), packed, job)
+
+    def _pass_on(self, run: Delivered, packed: PackedJob, job: RunningJob) -> int:
+        packed.check()  # not sooner, since an earlier item may have written to what these read
+        packed.delivery.note_bad_items(run.span, run.bad_items)
+        self._runs.put((packed.sections.decode(run.stored, run.span)[::-1], job.note_yielded))
+        return run.span[1]
+
+    def note_delivery(self, has_result: bool) -> None:
+        pass
+
+    def values(self) -> Generator[Any, None, None]:
+        """An item's error ends the job only once the loop is there. So any error is due as soon as the job has it."""
+        job, yielded = self._job, 0
+        while run := self._next_run():
+            values, note_yielded = run
+            yielded += len(values)
+            while values:
+                if job._ended.is_set:
+                    self._check_outcome()
+                yield values.pop()
+            note_yielded(yielded)
+        self._check_outcome()
+
+    def _next_run(self) -> tuple[list[Any], Callable[[int], None]] | None:
+        if self._pid != os.getpid():
+            raise RuntimeError("the values of imap cannot be taken after a fork")
+        while True:
+            try:
+                return self._runs.get(timeout=longest_nap_s())
+            except queue.Empty:
+                continue
+
+    def _check_outcome(self) -> None:
+        if self._job._exception is not None:
+            self._job.result()
+        if self._job.cancelled():
+            raise RuntimeError(CLOSED)
+
+
+def values_in_a_worker(fn: Any, items: Iterable[Any], given: CallOptions) -> Generator[Any, None, None]:
+    """The outer job has the cores. All items are mapped at once, since the loop may change what `fn` reads."""
+    values: list[Any] = []
+
+    def keeping(function: Any) -> Any:
+        return None if function is None else lambda *arguments: values.append(Ownership().copy(function(*arguments)))
+
+    def replay(error: Exception | None) -> Generator[Any, None, None]:
+        yield from values
+        if error is not None:
+            raise error
+
+    given = given | {"on_error": keeping(given["on_error"]), "initial": None}
+    try:
+        run_serially(keeping(fn), lambda left, right: None, items, given)
+    except Exception as error:
+        return replay(error)
+    return replay(None)

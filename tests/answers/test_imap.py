@@ -1,0 +1,217 @@
+"""`imap` on real nodes: order, errors, bounds, and what the loop's body may do."""
+
+import collections
+import functools
+import gc
+import operator
+import os
+import signal
+import threading
+import time
+
+import numpy as np
+import pytest
+
+import treefold
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with treefold.Cluster.local(nodes=2, workers=2) as cluster:
+        yield cluster
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def until_it_raises(values, kind, match=None):
+    seen = []
+    with pytest.raises(kind, match=match) as caught:
+        for value in values:
+            seen.append(value)
+    assert next(values, "over") == "over"
+    return seen, caught.value
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 13, 1000, 200_001])
+def test_it_yields_what_map_does(cluster, count):
+    assert [*cluster.imap(str, range(count))] == [*map(str, range(count))]
+
+
+def test_values_of_any_kind_stay_as_they_are(cluster):
+    items = [None, [], [1, [2]], (), {"a": {1}}, "", 0.5, treefold.Collect(3), collections.Counter("aab")] * 20
+    assert [*treefold.imap(lambda item: item, iter(items), cluster=cluster)] == items
+    work = np.zeros(300_000)
+    values = [*cluster.imap(lambda item: work.fill(item) or work, range(50), scratch=[work], verify=2)]
+    for item, value in enumerate(values):
+        value += 1
+        assert (value == item + 1).all()
+
+
+FAILURES = {
+    "raises": (lambda: 1 / 0, ZeroDivisionError),
+    "is retried": (lambda: os.stat("/no/such/file"), FileNotFoundError),
+    "crashes": (lambda: os._exit(1), treefold.WorkerCrashed),
+    "has no pickle": (threading.Lock, treefold.NotSerializable),
+    "stops": (lambda: next(iter(())), treefold.RemoteError),
+}
+
+
+@pytest.mark.parametrize("bad", [0, 5, 2777, 2999])
+@pytest.mark.parametrize("failure", FAILURES)
+def test_an_error_comes_after_all_earlier_values(cluster, failure, bad):
+    fail, kind = FAILURES[failure]
+    seen, _ = until_it_raises(cluster.imap(lambda item: fail() if item == bad else item, range(3000)), kind)
+    assert seen == [*range(bad)]
+
+
+def test_the_first_error_in_order_wins_over_the_first_in_time(cluster, tmp_path):
+    def fn(item):
+        if item == 6:
+            (tmp_path / "failed").touch()
+            raise KeyError(item)
+        while item == 2 and not (tmp_path / "failed").exists():
+            time.sleep(0.2)
+        return 1 / (item - 2)
+
+    seen, error = until_it_raises(cluster.imap(fn, range(100)), ZeroDivisionError)
+    assert (seen, error.item_index) == ([-0.5, -1], 2)
+
+
+def test_on_error_gives_values_even_for_more_items_than_the_map_runs_ahead(cluster):
+    with pytest.warns(UserWarning, match="on_error gave"):
+        values = [*cluster.imap(lambda item: item // (item >= 40), range(60), on_error=lambda item, error: None)]
+    assert values == [None] * 40 + [*range(40, 60)]
+    assert [*treefold.last_report().bad_items] == [*range(40)]
+
+
+def test_no_value_of_an_impure_function_is_yielded(cluster):
+    calls = []
+    values = cluster.imap(lambda item: (item >= 700 and calls.append(item)) or len(calls), range(3000))
+    assert until_it_raises(values, treefold.ImpureFunction, "calls")[0] == [0] * 700
+
+
+def test_no_value_is_yielded_from_a_cache_that_differs(cluster):
+    pid = functools.cache(lambda: os.getpid())
+    seen, _ = until_it_raises(cluster.imap(lambda item: time.sleep(0.05) or pid(), range(400)), treefold.JobError)
+    assert len({*seen}) <= 1
+
+
+def test_the_body_may_change_the_inputs_and_make_other_calls(cluster):
+    model, items = np.ones(500_000), [np.full(20_000, item) for item in range(200)]
+    values = cluster.imap(lambda item: np.full(500_000, item[0] * model[-1]), items)
+    model[:] = 7
+    for index, value in enumerate(values):
+        assert value[0] == index
+        items[-1 - index][:] = -1
+        if index % 50 == 0:
+            assert cluster.map_reduce(lambda item: model[0], operator.add, range(8)) == 56
+            assert cluster.submit(abs, operator.add, range(4)).result() == sum(cluster.imap(abs, range(4)))
+    assert index == 199
+
+
+def test_many_loops_that_wait_hold_up_no_other_call(cluster):
+    cluster.map_reduce(abs, max, [1])
+    waiting = [cluster.imap(abs, range(10**9)) for _ in range(40)]
+    assert cluster.last_report.items == 1
+    assert [next(each) for each in reversed(waiting)] == [0] * 40
+    assert cluster.submit(abs, operator.add, range(4)).result() == 6
+
+
+def test_a_call_in_the_body_runs_although_the_node_has_room_for_only_one_model():
+    first, second = (np.random.default_rng(seed).random(25_000_000) for seed in (1, 2))
+    with treefold.Cluster.local(workers=1, memory="450MB") as cluster:
+        for index, value in enumerate(cluster.imap(lambda item: np.full(500_000, first[item]), range(80))):
+            assert value[0] == first[index]
+            if index == 3:
+                assert cluster.map_reduce(lambda item: second[item], max, range(4)) == second[:4].max()
+    assert index == 79
+
+
+@pytest.mark.parametrize("slow", ["loop", "item"])
+def test_the_map_runs_only_so_far_ahead(cluster, tmp_path, slow):
+    def fn(item):
+        (tmp_path / str(item)).touch()
+        while slow == "item" and item == 1 and not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        return np.full(1 << 20, item)
+
+    values = cluster.imap(fn, range(160))
+    assert next(values)[0] == 0
+    wait_until(lambda: len(os.listdir(tmp_path)) >= 10)
+    cluster.map_reduce(time.sleep, treefold.add, [0.1] * 30)
+    assert len(os.listdir(tmp_path)) <= 2 * 32 + 1
+    (tmp_path / "go").touch()
+    assert [value[-1] for value in values] == [*range(1, 160)]
+
+
+def by_break(start):
+    for _ in start():
+        break
+
+
+def by_an_exception(start):
+    with pytest.raises(KeyError):
+        for _ in start():
+            raise KeyError
+
+
+def by_close(start):
+    next(values := start())
+    values.close()
+    return values
+
+
+def by_ctrl_c(start):
+    next(values := start())
+    with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
+        next(values)
+    return values
+
+
+def by_never_starting(start):
+    start()
+
+
+@pytest.mark.parametrize("leave", [by_break, by_an_exception, by_close, by_ctrl_c, by_never_starting])
+def test_leaving_the_loop_cancels_the_rest(cluster, leave):
+    gc.disable()
+    try:
+        _kept = leave(lambda: cluster.imap(time.sleep, [0] + [1000] * 99))
+    finally:
+        gc.enable()
+    assert cluster.last_report.error == "it was cancelled"
+    wait_until(lambda: not any(node["jobs"] for node in cluster.status()))
+
+
+def test_a_cluster_does_not_wait_for_a_loop_that_was_left():
+    with treefold.Cluster.local(workers=1) as cluster:
+        values = cluster.imap(abs, range(10**9), progress=lambda update: None)
+        assert next(values) == 0
+    until_it_raises(values, RuntimeError, "closed")
+
+
+def test_a_timeout_ends_the_loop(cluster):
+    until_it_raises(cluster.imap(time.sleep, [0, 1000], timeout=0.5), treefold.JobTimeout)
+
+
+def test_inside_fn_it_runs_in_the_worker(cluster):
+    def fn(item):
+        seen = [*treefold.imap(abs, [])]
+        try:
+            seen.extend(treefold.imap(lambda each: 6 // (3 - each), range(5)))
+        except ZeroDivisionError:
+            return seen
+
+    assert [*cluster.imap(fn, range(5))] == [[2, 3, 6]] * 5
+
+
+@pytest.mark.parametrize("option", ["initial", "check_op", "rebalance", "costs", "checkpoint", "same_inputs", "chunks"])
+def test_options_that_make_no_sense_are_refused_at_the_call(option):
+    with pytest.raises(TypeError, match=option):
+        treefold.imap(abs, [1], **{option: True})

@@ -1,0 +1,49 @@
+"""The goals of `imap`, in the simulator."""
+
+from dataclasses import replace
+
+import pytest
+
+from simulator.scale import healthy_job
+from simulator.scenario import BAD_ITEMS, FIRST_WITH_IMAP, KB, MB, Fault, SectionsSpec
+from simulator.seeds import try_seed
+from simulator.values import Violation
+from simulator.world import World
+from treefold._core.job import in_order
+
+NODES, WORKERS, ITEMS = 3, 2, 200
+
+
+def play(sleep_s=0.0, faults=(), **changes):
+    scenario, body_s = healthy_job(NODES, WORKERS, ITEMS, 0.1, "even"), [0.001] * ITEMS
+    body_s[20] += sleep_s
+    changes = {"buffer_sizes": [KB], "partial_bytes": 32 * MB, "kind": "whole"} | changes
+    job = replace(scenario.jobs[0], sections=SectionsSpec(body_s=body_s), **changes)
+    (world := World(replace(scenario, jobs=[job], link_rate=1e10, faults=[*faults], heal_at=1e3))).run_jobs()
+    return world.sections["job0"], world.ended["job0"].coordinator
+
+
+@pytest.mark.parametrize("first", [0, 8])
+def test_seeds_with_imap_keep_every_promise(first):
+    assert not [*filter(None, map(try_seed, range(FIRST_WITH_IMAP + first, FIRST_WITH_IMAP + first + 8)))]
+
+
+def test_a_loop_that_sleeps_for_minutes_stops_the_map_and_is_no_stall():
+    loop, coordinator = play(sleep_s=700)
+    assert loop.is_complete
+    assert loop.most_ahead == NODES * in_order.NODES_BYTES // (32 * MB)
+    assert not any(member.past_causes for member in coordinator.members.values())
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "partition", "drain"])
+@pytest.mark.parametrize("kind", BAD_ITEMS)
+def test_an_error_keeps_its_place_although_a_node_with_earlier_values_is_lost(kind, fault):
+    loop, coordinator = play(10, [Fault(fault, "map", 5, None, (1,), 0, notice_s=30)], bad_item=(kind, 40))
+    assert loop.taken == coordinator.attempts.fatal.failure.span[0] == 40
+    assert not all(member.live for member in coordinator.members.values())
+
+
+def test_a_caller_that_takes_every_run_is_found(monkeypatch):
+    monkeypatch.setattr(in_order, "CALLERS_BYTES", 1 << 60)
+    with pytest.raises(Violation, match="unbounded"):
+        play(sleep_s=5)
