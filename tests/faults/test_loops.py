@@ -42,6 +42,7 @@ FAULTS = {
     "killed": lambda nodes, host: nodes.bed.kill(host),
     "paused": lambda nodes, host: nodes.bed.pause(host),
     "isolated": lambda nodes, host: nodes.bed.isolate(host),
+    "left with a link that crawls": lambda nodes, host: nodes.bed.set_rate(host, 1),
     "drained": lambda nodes, host: nodes.processes[host].send_signal(signal.SIGTERM) or nodes.processes[host].wait(),
     "all replaced by one": kill_all_and_start_one,
 }

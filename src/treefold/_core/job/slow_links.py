@@ -35,12 +35,15 @@ class _Moved(NamedTuple):
 
 
 class SlowLinks:
-    def __init__(self, roster: Roster, pieces: Pieces, reduction: Reduction) -> None:
+    def __init__(self, roster: Roster, pieces: Pieces, reduction: Reduction, *, is_in_order: bool = False) -> None:
         self._roster, self._pieces, self._reduction = roster, pieces, reduction
         self._round: int | None = None
         self._looked_at = 0.0
         self._moved: dict[_Ends, _Moved] = {}
         """In this round, until the last look."""
+        self._is_in_order, self._arrivals = is_in_order, reduction.arrivals
+        self._earlier: dict[_Ends, _Moved] = {}
+        """Each node's last flow to the driver of an `imap`, whose rounds often have no second flow to compare with."""
         self._traffic: dict[NodeId, Traffic] = {}
         self._suspects: list[NodeId] = []
         self._busy_rounds: dict[NodeId, set[int | None]] = {}
@@ -52,6 +55,9 @@ class SlowLinks:
             if now > at + SLOW_LINK_S and not reduction.is_final:
                 del self._set_aside_at[member]
                 self._roster.clear(member, Cause.SLOW_LINK, now)
+        if self._is_in_order and self._arrivals is not reduction.arrivals:
+            flows, self._arrivals = self._arrivals.copy(), reduction.arrivals
+            self._earlier |= {_Ends(node, DRIVER): _Moved(it.nbytes, it.seconds) for node, it in flows.items()}
         if reduction.current != self._round:
             self._round, self._looked_at, self._moved, self._suspects = reduction.current, now, {}, []
         if not (self._round and reduction.is_tiled) or (window_s := now - self._looked_at) < CRAWL_S:
@@ -115,7 +121,8 @@ class SlowLinks:
 
     def _usual_rate(self, peers: set[NodeId], link_rate: float | None) -> float:
         """Or 0. If only the driver waits, it has to have shown that its own link is not the slow one."""
-        others = {ends: moved for ends, moved in self._moved.items() if {*ends}.isdisjoint(self._suspects)}
+        flows = self._earlier | self._moved
+        others = {ends: moved for ends, moved in flows.items() if {*ends}.isdisjoint(self._suspects)}
         rate = _rate([moved for ends, moved in others.items() if DRIVER in ends or peers != {DRIVER}])
         nbytes = max(form.nbytes for form in self._reduction.forms.values())
         copy_s = self._pieces.copy_s(without=self._suspects)
@@ -132,6 +139,8 @@ class SlowLinks:
         elsewhere = ranges.union(*(other.heard.done for other in roster.live if other is not member))
         share = ranges.size(ranges.subtract(member.heard.done, elsewhere)) / max(ranges.size(member.heard.done), 1)
         nbytes, left = self._bytes_of(member)
+        if self._is_in_order:  # its later runs have to take that link too
+            left += sum(form.nbytes for span, form in member.heard.pieces.items() if span not in self._reduction.forms)
         repair_s = CRAWL_S + share * roster.redo_s(member) + nbytes / usual_rate
         if left / rate > SURE_TIMES * repair_s and roster.can_spare(member):
             roster.mark(member, Cause.SLOW_LINK, now, f"{format_size(round(rate))}/s")
