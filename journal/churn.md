@@ -87,3 +87,9 @@ So no order and no offer are ever in force together. Two of three nodes left in 
 
 A status vouches for its pieces with the workers' notes and fills, so those travel with an offer. A piece with a stand-in that the driver has not heard of is not offered, nor any while a file's output is unfinished.
 A node that joined while the caller was away does not know the job, and cannot inherit.
+
+## What the seeds found
+
+- A last span that was shorter than a spare piece waited for ever for its sibling, which had become a piece.
+- Seed 100002507: a node tried to merge within a piece that reached across a goal's new edge, and raised.
+- The checker was wrong three times. It took a node on which every item raises for a sound one, and one that had failed for memory for one that could run the job. And it kept a stopped map's first span.

@@ -191,6 +191,7 @@ def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
             return is_bad or _has_run_out_of_tries(world, run)
         case errors.NoNodesLeft():
             nodes = (link.node for link in world.drivers[spec.driver].links.values() if link.node.alive)
+            nodes = (node for node in nodes if not is_too_small(world, run, node.id))
             fit = (node.spec.memory >= spec.enough_memory and node.spec.gpus >= spec.gpus_per_worker for node in nodes)
             return world.clock.now >= NO_NODES_S and not any(fit)
         case errors.EnvironmentMismatch():

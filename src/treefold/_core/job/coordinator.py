@@ -450,9 +450,10 @@ class Coordinator:
             self._answered_at = awake_now
         elif awake_now - self._answered_at >= UNREACHED_S:
             silent = ", ".join([each.address for each in self.members.values() if Cause.SILENT in each.causes][-10:])
+            others = [f". {m.address} sits out: {m.reason}" for m in self.members.values() if m.outcome == "sat out"]
             return errors.NoNodesLeft(
                 f"no node that can run the job has answered for {UNREACHED_S:.0f} s: {silent}. They have gone, or this"
-                " process is cut off from them"
+                f" process is cut off from them{''.join(others[:3])}"
             )
         left = self._roster.live or [member for member in self._fit() if Cause.GONE not in member.causes]
         if left or self.expects_nodes:

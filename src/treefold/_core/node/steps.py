@@ -104,7 +104,8 @@ def merges_of_pieces(pieces: dict[Span, Partial], goals: list[Span], count: int)
     while stack:
         span = stack.pop()
         tiling = tile((each for each in pieces if each[1] <= span[1]), span[1], span[0]) or []
-        operands = tuple(pieces[each] for each in tiling)
+        if not (operands := tuple(pieces[each] for each in tiling)):  # a piece reaches across a goal's new edge
+            continue
         if all(each.form.signature and each.form.signature == operands[0].form.signature for each in operands):
             yield Step("add", span, operands, for_round=True)
         elif len(operands) > 2:
