@@ -1,6 +1,6 @@
 # Busy cores: moves priced in seconds, and known costs
 
-This replaces the rules of [one partial or balance](one-partial-or-balance.md).
+This replaces the rules of [one partial or balance](one-partial-or-balance.md). [The map's end](the-maps-end.md) later replaced the plans for known costs.
 
 ## The problem
 
