@@ -6,3 +6,5 @@ Fake nodes show that summaries, crews and earlier moves relieve the driver and l
 and one machine cannot run 3,200 real workers without starving them. Do the gains hold with real nodes: seconds over the ideal, the time from the last item to the result, pieces a node, and small calls?
 
 The smallest cluster that answers it is that of the earlier figures: 100 machines of 2 cores with `--workers 32`, and a driver of 4 cores.
+
+After the first answers the nodes' own work was cut. A second cluster of that size asks whether that closes the repeat's gap, and what 300 x 32 costs, with three nodes a machine.
