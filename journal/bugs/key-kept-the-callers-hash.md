@@ -7,3 +7,4 @@
 - **Attempts that failed:** workers cannot take the caller's seed, since `PYTHONHASHSEED` cannot express a random one. Running the constructor again would repeat its effects.
 - **Cost:** a class with an unusual expression, such as `hash(name.lower())`, is refused even if no key is ever made in a worker. A hash that other code stores in the object is not seen.
 - **Test:** `tests/answers/test_kept_hashes.py`
+- **Since:** a hash that no usual expression gives is [always refused](../the-callers-size.md), even if it covers only numbers.
