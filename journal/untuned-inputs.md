@@ -42,7 +42,7 @@ functions and classes were sent by name, which workers could not find.
 
 ## What is still slow
 
-These are single runs at a load of about 16.
+These are single runs at a load of about 16. [Later work](plain-inputs.md) has changed both.
 
 - **The caller pickles the items on one core,** at 2 to 3 µs for a tiny array or a dataclass. A cheaper `fn` cannot win.
 - **The fold costs about 0.2 µs an item for numbers and 1.5 to 3 µs for small lists and sets,** mostly for the checks of
