@@ -162,6 +162,8 @@ class Workers:
     def _cut(self, worker: Worker, mapping: tuple[JobSpec, float, float, int]) -> None:
         if mapping is worker.mapping and not worker.killed:
             worker.task = self._scheduler.task_stopped(worker.id, mapping[3])
+            if job := self._node.jobs.get(worker.task.job):
+                job.spans[worker.task.id] = worker.task.span
             self._node.world.overlaps.shortened(worker, worker.task)
             self._node.decide_soon()
 
