@@ -7,7 +7,6 @@ import argparse
 import collections
 import multiprocessing
 import operator
-import resource
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -63,7 +62,8 @@ def write_records(way: str, path: Path, count: int, shot_s: float) -> tuple[floa
     seconds = time.perf_counter() - began
     assert shot == count - 1
     path.unlink()
-    return seconds, first_s, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 / 1e6
+    peak_kib = Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0]  # getrusage has the parent's too
+    return seconds, first_s, int(peak_kib) * 1024 / 1e6
 
 
 def time_records(args: argparse.Namespace) -> None:
