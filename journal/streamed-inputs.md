@@ -66,6 +66,24 @@ The product, at 16 x 2 on an idle machine of 32 cores. Each cell has all three r
 Eight waves gave one round 128 pieces, and it took 2.5 times as long as with one piece a node. Cutting the job into 1/2, 1/4, 1/8 and 1/8 at its first value leaves the last round one wave.
 It is cut only if the first wave has asked for a part of the model: if the shots run across the slowest axis, every section would be a whole image.
 
+## The aims
+
+They are missed, but for the last. The runs at `831ae81d` came in three rounds of two, and other tenants of the host took processor time in each: the virtual cores waited 240, 239 and 48 s in all.
+
+| Job at 16 x 2 | Aim | `19b0e3c7`, the two quiet runs | `831ae81d`, the third round | Its other four runs | MPI in slabs |
+|---|---|---|---|---|---|
+| Aperture 0.2 | 0.4 | 0.46, 0.54 | 0.50, 0.51 | 0.54, 0.71, 0.80, 1.01 | 0.44 (0.44-0.45) |
+| Aperture 0.1 | 0.3 | 0.33, 0.45 | 0.33, 0.43 | 0.32, 0.37, 0.55, 0.63 | 0.35 (0.35-0.36) |
+| Backwards | 0.45 | 0.46, 0.48 | 0.48, 0.52 | 0.67, 0.80, 0.85, 0.92 | not run |
+| Whole-model shots; without the stream | no worse | 1.17, 1.15; 1.16, 1.16 | | | |
+
+The plain call took 1.19 (1.18-1.21) in those rounds, and MPI without slabs 1.07 (1.07-1.08). A cold cluster's first call took 0.55 to 0.69 in the quiet runs.
+
+The best run at 0.2 has 0.89 s of overhead. The first wave's blocks take 0.41 s on a link, and the last section's 0.08 s. Its round took 0.10 s more than that.
+The other 0.3 s lie in the map. Traces on smaller layouts put about 0.18 s in the start of the broadcast and the depth of the trees, and about 10 ms between any two items.
+That gap was 20 to 60 ms in traces that were short of cores. It may be why a contended host costs the stream more than the plain call, whose nodes do not relay while they map. It was not traced at 16 x 2.
+So the next step is to hand a worker its next task before it has finished the last. Time ran out before that.
+
 ## Wrong guesses
 
 - **A cap on the dealer's share is not a wave.** A node that ran low took its whole reserve, four waves' worth of neighbours, and others got items that were far ahead of the broadcast.
@@ -73,7 +91,7 @@ It is cut only if the first wave has asked for a part of the model: if the shots
 - **A first wave before anything is known.** With dense partials it left two pieces a node or more, and took 2.26 broadcasts against 1.45 without a stream (simulator).
   So one node goes first, with the start of the span that it would have had anyway. If it reads most of the model or returns a dense value, the job is laid out as ever.
   Waiting for its value would cost a script's only call most of the gain, so code that names `Window` is taken to return one. The first value corrects that, and the next call remembers.
-- **Ending the waves with the broadcast.** In some runs the last section had pieces on 15 nodes of 16, so one had mapped a wave too many. The last four are now dealt as waves too.
+- **Ending the waves with the broadcast.** In some runs the last section had pieces on 15 nodes of 16, so one had mapped a wave too many. The last four are now dealt as waves too. No gain shows through the noise: 0.58 (0.48-1.16) before, and 0.62 (0.50-1.01) after, in six runs each that other changes also lay between.
 - **"A wait is no stall" can be a hang.** An item that has begun cannot be stolen, so it waited for its aperture at a link that crawled.
   Once a node with the model has been idle for a second, nodes that are far behind stop their waiting items, and map no more until they have it all. Late nodes begin that way.
 
