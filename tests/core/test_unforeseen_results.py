@@ -1,7 +1,7 @@
 """A job's first tasks begin before the size of its results is known."""
 
 from treefold._core.form import Form
-from treefold._core.messages import Admit, Orders, RetryPlan
+from treefold._core.messages import Admit, End, Orders, RetryPlan
 from treefold._core.node.commands import EndWorker, Place, StartTask
 from treefold._core.node.dispatch import RESULT_WAIT_S
 from treefold._core.node.scheduler import Scheduler
@@ -49,3 +49,11 @@ def test_a_result_does_not_wait_for_ever_beside_a_long_task():
     assert not any(isinstance(command, Place) for command in node.decide(1))
     assert Place(runs[0].task, runs[0].worker, 100 * MB) in node.decide(1 + RESULT_WAIT_S)
     assert node.place_result(runs[0].worker, 100 * MB) is True
+
+
+def test_a_result_that_comes_after_its_job_has_ended_is_neither_foreseen_nor_placed():
+    node, (run,) = first_wave(1)
+    assert node.is_foreseen(run.worker, 0)
+    node.heard("driver", End("job"), 1)
+    assert not node.is_foreseen(run.worker, MB)
+    assert node.place_result(run.worker, MB) is None

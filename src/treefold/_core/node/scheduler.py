@@ -250,7 +250,7 @@ class Scheduler:
     def is_foreseen(self, worker_id: WorkerId, nbytes: int) -> bool:
         """Whether a worker and its result take what was expected, so that placing that calls for no decision."""
         worker = self.workers.all[worker_id]
-        if worker.job is None or worker.task is None or worker.growth_bytes > NOISE_BYTES:
+        if worker.ending or worker.job is None or worker.task is None or worker.growth_bytes > NOISE_BYTES:
             return False
         return nbytes <= self.ledger.in_memory(worker.task.id) and not self._is_too_large(worker.job, nbytes)
 
