@@ -36,4 +36,5 @@ A node's copies and inputs now count towards its rate, the usual rate is at most
 
 - Seed 425000209: the one node that was left of the first had a crawling link, and all newcomers fetched the inputs from it. With every flow equally slow, none stood out. After 30 s of that, the driver now feeds one of the two trees.
 - In the same seed every spare copy had come from the slow node, so its rate passed for the usual one. A suspect's own copies no longer count.
+- Seed 500000227 is open: a late node still waits for the only relay, whose link crawls.
 - Seed 400001312 is open. The job's only other node has been set aside for a failed merge, so the slow one has nothing to be compared with, and the job crawls on at its pace.
