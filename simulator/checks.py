@@ -8,7 +8,7 @@ from treefold._core.job.in_order import RUN_BYTES
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
-from treefold._core.timings import LEAST_OVERDUE_S, NO_NODES_S
+from treefold._core.timings import DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S
 
 from .cluster import Cluster
 from .common import Mishap
@@ -18,6 +18,7 @@ from .values import Violation, merges_for_workers, reference
 
 TRIED_WITHIN_S = 1.0
 """The manual's promise: before a job fails everywhere, nodes that have not failed it so lately are tried."""
+FOUND_WITHIN_S = DIAL_S + RECONNECT_S
 
 
 def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> None:
@@ -70,14 +71,14 @@ def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
 
 
 def check_nothing_is_left(node: Node) -> None:
-    """But for cached blocks, and interpreters that have only just become idle."""
+    """But for cached blocks."""
     scheduler, cached_bytes = node.scheduler, sum(size for _, size in node.blocks)
     left = {
         "jobs": [*node.jobs, *scheduler.jobs],
         "values": node.values,
         "workers": [*node.workers.processes, *scheduler.workers.all],
         "drivers": node.clients,
-        "bytes": node.memory.used_bytes - cached_bytes - scheduler.workers.interpreters.idle_bytes(),
+        "bytes": node.memory.used_bytes - cached_bytes,
         "bytes in the ledger": scheduler.ledger.used_bytes - cached_bytes,
         "pinned bytes": scheduler.ledger.pinned_bytes,
     }
@@ -171,6 +172,19 @@ def _is_hopeless(world: Cluster, run: Run) -> bool:
     return are_all_tried or len(bad) == run.spec.count or _has_no_sound_node(world, run, its_own)
 
 
+def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
+    """By the nodes' own lives, and not by the driver's links. One that has only just started may not be found yet."""
+    spec, now = run.spec, world.clock.now
+    return now >= NO_NODES_S and not any(
+        isinstance(node, Node)
+        and node.spec.memory >= spec.enough_memory
+        and node.spec.gpus >= spec.gpus_per_worker
+        and not (node.scheduler.departure or is_too_small(world, run, node.id))
+        and min(node.killed_at, now) > max(node.started_at + FOUND_WITHIN_S, now - NO_NODES_S + TRIED_WITHIN_S)
+        for node in world.hosts.values()
+    )
+
+
 def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
     spec = run.spec
     bad_item = spec.bad_item and spec.bad_item[0]
@@ -190,10 +204,7 @@ def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
                 return True
             return is_bad or _has_run_out_of_tries(world, run)
         case errors.NoNodesLeft():
-            nodes = (link.node for link in world.drivers[spec.driver].links.values() if link.node.alive)
-            nodes = (node for node in nodes if not is_too_small(world, run, node.id))
-            fit = (node.spec.memory >= spec.enough_memory and node.spec.gpus >= spec.gpus_per_worker for node in nodes)
-            return world.clock.now >= NO_NODES_S and not any(fit)
+            return _has_long_lacked_a_node(world, run)
         case errors.EnvironmentMismatch():
             return all(world.hosts[node].spec.gpus < spec.gpus_per_worker for node in run.coordinator.members)
         case errors.InputTooLarge() | errors.OutOfMemory():

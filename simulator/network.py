@@ -85,11 +85,12 @@ class Host(Process):
         super().__init__(network.clock)
         self.network, self.machine, machine.host = network, machine, self
         self.controls: dict[Control, None] = {}
+        self.started_at, self.killed_at = self.clock.now, float("inf")
 
     def kill(self) -> None:
         """The kernel closes its connections, if it has power."""
         self.alive = self.paused = False
-        self.machine.host = None
+        self.machine.host, self.killed_at = None, self.clock.now
         for control in list(self.controls):
             control.vanish() if not self.machine.powered else control.abort()
 

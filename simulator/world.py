@@ -1,6 +1,7 @@
 """Plays a scenario from start to end, and raises `Violation` if a promise is broken."""
 
 from treefold._core.messages import JobId
+from treefold._core.node.interpreters import IDLE_S
 from treefold._core.timings import FORGET_S
 
 from . import faults
@@ -127,5 +128,7 @@ class World(Cluster):
         for node in nodes:
             node.resume()
         self.clock.run(0.6)
+        if any(job.python for job in self.scenario.jobs):  # their interpreters have only now become idle
+            self.clock.run(IDLE_S + 0.6)
         for node in nodes:
             check_nothing_is_left(node)

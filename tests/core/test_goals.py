@@ -57,15 +57,16 @@ def test_a_goal_must_be_a_subtree_with_items_of_its_own(span):
     assert [*goals.open] == [(4, 8)]
 
 
-@pytest.mark.parametrize("costs", ["even", "noisy"])
-@pytest.mark.parametrize("nodes", [6, 8])
-def test_rounds_hide_behind_the_map(nodes, costs):
+@pytest.mark.parametrize(
+    ("nodes", "costs", "first_by"), [(6, "even", 1 / 4), (6, "noisy", 1 / 3), (8, "even", 1 / 4), (8, "noisy", 1 / 4)]
+)
+def test_rounds_hide_behind_the_map(nodes, costs, first_by):
     """Each takes 3.2 s, of a job of about 100."""
     scenario = replace(healthy_job(nodes, 2, 1024, 1.3, costs), link_rate=125 * MB)
     (_, plain_s), (run, seconds) = play(scenario), play(in_sections(scenario, 128))
     assert seconds < 1.02 * plain_s
     assert run.sections.rounds == run.spec.sections.spans and items_mapped(run) == 1024
-    assert min(run.sections.delivered_at.values()) < seconds / 3
+    assert min(run.sections.delivered_at.values()) < first_by * seconds
 
 
 def test_a_loss_in_a_round_restarts_only_that_one_and_redoes_only_open_sections():

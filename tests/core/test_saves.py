@@ -5,13 +5,15 @@ from itertools import accumulate
 
 import pytest
 
+from simulator.broadcast import Broadcast, tree_bytes
 from simulator.scale import healthy_job, with_saves
-from simulator.scenario import FIRST_WITH_CHECKPOINTS, MB, Fault
+from simulator.scenario import FIRST_WITH_CHECKPOINTS, MB, Fault, NodeSpec
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
 from tests.core.test_goals import items_mapped, play
 from treefold._core.job.sections import Sections
+from treefold._core.messages import DRIVER
 
 
 def with_costs(costs, nodes=2, workers=2, **options):
@@ -76,3 +78,38 @@ def test_saves_hide_behind_the_map(nodes, items):
     """Each round takes 3.2 s, of a job of about 70."""
     scenario = replace(healthy_job(nodes, 2, items, 1.0, "even"), link_rate=125 * MB)
     assert play(with_saves(scenario))[1] < 1.03 * play(scenario)[1]
+
+
+@pytest.mark.parametrize(("lost", "models"), [((), 1), ((0,), 2)])
+def test_late_nodes_turn_to_the_driver_for_the_model_only_if_no_other_has_it(monkeypatch, lost, models):
+    sent, has = [], Broadcast._has
+
+    def count(self, route, source, number, tree):
+        sent.append(tree_bytes(self.blocks[number].key[1], tree) * (source.id == DRIVER))
+        return has(self, route, source, number, tree)
+
+    monkeypatch.setattr(Broadcast, "_has", count)
+    scenario = with_costs([1.0] * 200, nodes=1)
+    scenario = replace(scenario, nodes=scenario.nodes + [replace(scenario.nodes[0], joins_at=30)] * 2)
+    run, _ = play(scenario, Fault("kill", "map", 25, None, lost, 0), buffer_sizes=[100 * MB])
+    assert min(run.sections.delivered_at.values()) < 25
+    assert all(member.heard.work.items for member in run.coordinator.members.values())
+    assert sum(sent) == models * 100 * MB
+
+
+def test_a_job_that_waits_for_the_models_memory_gets_it_only_after_the_last_section():
+    scenario = with_costs([1.0] * 200, nodes=1, save_s=5.0)
+    saved = replace(scenario.jobs[0], buffer_sizes=[1000 * MB])
+    other = replace(saved, count=1, elapsed_s=[0, 1], sections=None, driver=1, model=1, starts_at=3)
+    world = World(replace(scenario, nodes=[NodeSpec(2, 1800 * MB)], jobs=[saved, other], heal_at=900))
+    world.run_jobs()
+    assert [*world.ended] == ["job0", "job1"] and items_mapped(world.ended["job0"]) == 200
+
+
+def test_a_node_that_sits_out_later_sections_is_not_reported_as_lost():
+    run, _ = play(with_costs([1.0] * 200), Fault("raise_always", "map", 20, None, (1,), 0))
+    assert min(run.sections.delivered_at.values()) < 20
+    assert {each.address: each.outcome for each in run.coordinator.members.values()} == {
+        "host0": "ok",
+        "host1": "sat out",
+    }

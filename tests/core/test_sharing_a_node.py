@@ -133,7 +133,8 @@ def test_on_a_crowded_node_a_short_call_has_a_head_start_that_ends_and_starves_n
     node, users = crowded_node(), [*"abc", "new"]
     node.submit("new", "new", count=count)
     waves = [node.settle(waves=1, alive=users) for _ in range(6)]
-    assert waves[0]["new"] == first_wave and min(waves[0][user] for user in "abc") == (16 - first_wave) // 3
+    assert waves[0]["new"] == first_wave
+    assert sorted(waves[0][user] for user in "abc") == [(16 - first_wave + turn) // 3 for turn in range(3)]
     assert all(wave[user] for wave in waves for user in users)
     assert waves[-1] == dict.fromkeys(users, 4)
 

@@ -239,3 +239,13 @@ def test_seeds_keep_every_promise_if_nodes_map_before_they_have_all_inputs(monke
     monkeypatch.setattr(Workers, "run", run_and_note)
     assert [failure for seed in range(40) if (failure := try_seed(seed))] == []
     assert sum(early) > 100
+
+
+def test_a_planted_verdict_that_no_nodes_are_left_is_caught_if_it_is_early(monkeypatch):
+    scenario = replace(
+        healthy_job(1, 1, 100, 1.0, "even"), faults=[Fault("kill", "map", 70, None, (0,), 0)], heal_at=900
+    )
+    World(scenario).run_jobs()
+    monkeypatch.setattr("treefold._core.job.coordinator.NO_NODES_S", 50)
+    with pytest.raises(Violation, match=r"needless error.*NoNodesLeft"):
+        World(scenario).run_jobs()

@@ -8,6 +8,7 @@ from simulator.scenario import Fault
 from simulator.values import reference
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
+from treefold._core.job.standing import Cause
 from treefold._core.stand_ins import StandIns, StandInTable, in_a_row
 
 
@@ -139,11 +140,16 @@ def test_no_outage_of_any_length_earns_a_verdict(nodes, on_error):
         assert world.ended["job0"].bad_items == set()
 
 
-def test_a_node_that_an_earlier_section_set_aside_is_asked_before_a_stand_in(monkeypatch):
-    compute = Workers._compute
+@pytest.mark.parametrize("cause", [None, Cause.SICK], ids=["failing", "set aside"])
+def test_a_node_that_failed_an_earlier_section_is_asked_before_a_stand_in(monkeypatch, cause):
+    compute, standings = Workers._compute, []
 
     def lack_a_file(workers, worker, spec, operands):
         node, task = workers._node, worker.task
+        roster = node.world.drivers[0].runs["job0"].coordinator._roster
+        (other,) = (member for member in roster.members.values() if member.address == "host1")
+        if cause and task.kind == "map" and task.span[0] <= 30 < task.span[1]:
+            roster.mark(other, cause, node.clock.now)
         if (
             task.kind == "map"
             and task.span[0] <= 50 < task.span[1]
@@ -151,6 +157,7 @@ def test_a_node_that_an_earlier_section_set_aside_is_asked_before_a_stand_in(mon
             and not task.replaced
         ):
             worker.item = 50
+            standings.append(other.cause or other.is_failing)
             node.after(0.01, workers._raised, worker, b"an OSError")
         else:
             compute(workers, worker, spec, operands)
@@ -158,6 +165,7 @@ def test_a_node_that_an_earlier_section_set_aside_is_asked_before_a_stand_in(mon
     monkeypatch.setattr(Workers, "_compute", lack_a_file)
     earlier = Fault("raise_always", "start", 0.0, 2.0, (1,), 0)
     world, _ = play(with_saves(healthy_job(2, 1, 64, 0.1, "even")), earlier, on_error={}, partial_bytes=8)
+    assert standings[0] is (cause or True)
     assert world.ended["job0"].bad_items == set()
 
 

@@ -22,7 +22,7 @@ def coordinator_of(world):
 
 @pytest.mark.parametrize("first", range(FIRST_WITH_STREAMS, 400_000_000, 100_000_000))
 def test_seeds_with_streams_keep_every_promise(first):
-    assert [failure for seed in range(first, first + 10) if (failure := try_seed(seed))] == []
+    assert [failure for seed in range(first, first + 15) if (failure := try_seed(seed))] == []
 
 
 def test_a_task_that_begins_too_early_is_caught(monkeypatch):

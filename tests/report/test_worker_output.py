@@ -3,6 +3,8 @@ import logging
 import subprocess
 import sys
 
+import numpy as np
+
 from treefold._report.output import OutputPrinter, logging_levels
 
 
@@ -87,6 +89,14 @@ def test_records_whose_extras_differ_are_no_repeats_on_the_console(capsys, monke
         printer.log("n1", record)
     printer.flush()
     assert capsys.readouterr().err == "1 [n1] dead\n2 [n1] dead\n3 [n1] dead\n3 [n1] dead [2 more times]\n"
+
+
+def test_extras_that_are_numpys_scalars_arrive_as_they_are(caplog):
+    (record,) = records_from_a_worker(
+        "import numpy as np\nlog.error('dead', extra={'gain': np.float32(0.1), 'lag': np.timedelta64(2, 's')})"
+    )
+    OutputPrinter().log("n1", record)
+    assert [repr((each.gain, each.lag)) for each in caplog.records] == [repr((np.float32(0.1), np.timedelta64(2, "s")))]
 
 
 def test_a_level_that_the_caller_unsets_is_unset_in_the_worker(caplog):
