@@ -97,6 +97,11 @@ the caches have been cleared, and freezing the collector saves a tenth of that a
 Two runs beside much other work gave 3.8 and 4.0 times the loop in the second call, 4.8 and 5.1 in the third, and 6.7 in the one fourth. In the traced run the second call had its one replay and the third none,
 and all workers ended within 2.3 s of each other. But a shot took 0.6 to 4.8 s, and the slow ones came on all workers at once, so those runs mostly measure the machine.
 
+With `--cells 201 --shots 32` the aim was 6.5, and third and fourth calls are only 2.9 to 5.6 times as fast as the loop: 4.7 to 6.7 s in five runs. Stamps in each shot show the same cause.
+A worker has four shots of 0.45 s, and its first takes 2.0, which bounds the gain at 4.3. `--build-first` follows the manual and runs one shot in the caller, so that the operators travel.
+The same calls then take 2.6 to 4.5 s, a median of 7.1 times as fast (5.5 to 9.6; the loop's own time varied from 18 to 27 s). That is the script's gain, and the library is unchanged.
+Ours is then about 0.4 s a call: the caller packs for 0.2 s, over half of it in the search for patches, while workers collect the last job's garbage, and then they load.
+
 A wrong guess: `devito.tools` is not the package of that name, since a star import hides it, so the first cure cleared nothing.
 
 ## A tiny job

@@ -31,7 +31,7 @@ The plan now depends on where a piece lies. An `fn` that draws numbers may put i
 | **256 KiB** | 37, 44 | 55, 63 | 60, 79 |
 | 1 MiB | 47, 57 | 63, 110 | 79, 91 |
 
-Larger ones lose, probably since a Window fills only a part of each. We first enlarged chunks by the pieces that a node has, but seven did not reach that rule.
+By itself the rule took the round below from 0.12-0.14 s to 0.09-0.10. Larger chunks lose, probably since a Window fills only a part of each. We first enlarged chunks by the pieces that a node has, but seven did not reach that rule.
 
 All together, `benchmarks.last_round --nodes 24 --pieces 192 --mb 10 --data strips` took 0.16, 0.30 and 0.10 s, in turn with 0.37, 0.36 and 0.39 before. In the second run the host held the cores back.
 On the 100 machines, with the first two changes and with 7.3 and 5.5 pieces a node, the result came **0.48 and 0.47 s** after the last item. The release took 1.09 and 0.74 on the same machines.
@@ -51,3 +51,16 @@ On four busy cores a node took 0.84-0.91 s of processor time with chunks of 1 Mi
 
 Large chunks fill a deep tree late, so a round keeps at least 16 periods. With 400 MB that gives 4 MiB for up to four pieces, 2 MiB for up to eight, and 1 MiB as before beyond.
 A node's buffers stay 64 chunks, and within a thirty-second of its memory. So 4 MiB needs nodes of 8 GiB.
+
+`python -m benchmarks.last_round --mb 400`, in seconds: the medians of three runs in turn on a quiet machine of 32 cores. In the very first the host held the cores back.
+
+| Nodes, Gbit/s | 1 MiB | Large chunks |
+|---|---|---|
+| 3, 25 | 0.85, 0.37, 0.39 | **0.23, 0.23, 0.24** |
+| 7, 25 | 1.58, 0.51, 0.50 | 0.44, 0.44, 0.45 |
+| 3, 2.5 | 1.38, 1.37, 1.40 | 1.48, 1.48, 1.48 |
+
+The last row is the price. So a link that a broadcast has measured under 4 Gbit/s now keeps 1 MiB. A slow one that has never been measured still pays the 7%.
+
+The aim of 0.18 s is missed. Over runs with all three sizes, 45% of a node's time was the kernel's, 25% Python's, 18% the cipher's and 9% the additions'.
+An earlier trial gained 13% by letting a node's threads make frames at once, with chunks of 1 MiB. We have not tried that with large ones.

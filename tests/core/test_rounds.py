@@ -127,6 +127,7 @@ def test_a_node_whose_piece_is_absent_takes_no_part():
 def test_only_a_shallow_tree_with_room_for_their_buffers_gets_large_chunks():
     assert [stripe_bytes(400_000_000, pieces, 1 << 37) >> 20 for pieces in (3, 7, 16, 300)] == [4, 2, 1, 1]
     assert [stripe_bytes(400_000_000, 3, gib << 30) >> 20 for gib in (2, 4, 8)] == [1, 2, 4]
+    assert [stripe_bytes(400_000_000, 3, 1 << 37, rate) >> 20 for rate in (125e6, 1250e6)] == [1, 4]
     part = plan(3, {(item, item + 1): f"node{item}" for item in range(3)}, period=4)["node0"]
     part.chunk_bytes = 4 << 20
     assert buffer_bytes(part, 400_000_000, 8 << 30) == 64 * part.chunk_bytes

@@ -392,7 +392,7 @@ class Coordinator:
     def _plan(self, live: list[Member], now: float) -> None:
         roster = self._roster
         self._relays.plan(live, changed=roster.changed)
-        self.link_rate = self._relays.link_rate or self.link_rate
+        self.link_rate = self.reduction.link_rate = self._relays.link_rate or self.link_rate
         self._assignment.link_rate = self.link_rate or self.reduction.root_rate or ASSUMED_LINK_RATE
         self._unattended.plan(now)
         self._assignment.plan(live, now)

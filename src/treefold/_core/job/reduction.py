@@ -77,6 +77,8 @@ class Reduction:
         """When more of the root, or a new piece, last came of it."""
         self.fruitless_rounds = 0
         self._collection: tuple[Round, float] | None = None
+        self.link_rate: float | None = None
+        """As a broadcast has measured it."""
         self.root_rate = 0.0
         """The most bytes a second at which a round has brought the root, or 0. A link carries at least that."""
 
@@ -220,7 +222,7 @@ class Reduction:
         chunk_bytes, period, kept = 0, 1, self._still_right(made_of)
         if not self.why_whole:
             least_memory = min(self._members[node].memory for node in set(holders.values()))
-            chunk_bytes = stripe_bytes(form.dense_bytes, len(holders), least_memory)
+            chunk_bytes = stripe_bytes(form.dense_bytes, len(holders), least_memory, self.link_rate)
             period = stripe_period(len(holders), (form.dense_bytes - ranges.size(kept)) // chunk_bytes + 1)
         isolated = {
             member.id for member in self._members.values() if sum(self._members[n].live for n in member.cut_from) > 2
