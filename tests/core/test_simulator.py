@@ -8,7 +8,14 @@ from pathlib import Path
 import pytest
 
 from simulator.scale import healthy_job
-from simulator.scenario import FIRST_AS_IF_LARGE, FIRST_WITH_DEPARTURES, FIRST_WITH_PEOPLE, Fault, draw
+from simulator.scenario import (
+    FIRST_AS_IF_LARGE,
+    FIRST_WITH_DEPARTURES,
+    FIRST_WITH_PEOPLE,
+    FIRST_WITH_STREAMS,
+    Fault,
+    draw,
+)
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.workers import Workers
@@ -21,7 +28,6 @@ from treefold._core.messages import Admit
 from treefold._core.node.budget import MemoryBudget
 from treefold._core.node.commands import StartTask
 from treefold._core.node.folding import Folding
-from treefold._core.node.job import NodeJob
 from treefold._core.node.scheduler import Scheduler
 from treefold._core.tree import length, parent
 
@@ -235,9 +241,8 @@ def test_seeds_keep_every_promise_if_nodes_map_before_they_have_all_inputs(monke
         early.append(not self._scheduler.jobs[task.job].has_inputs)
         run(self, task, worker)
 
-    monkeypatch.setattr(NodeJob, "may_map", property(lambda job: job.admitted and not job.unnamed_bytes))
     monkeypatch.setattr(Workers, "run", run_and_note)
-    assert [failure for seed in range(40) if (failure := try_seed(seed))] == []
+    assert [failure for seed in range(40) if (failure := try_seed(FIRST_WITH_STREAMS + seed))] == []
     assert sum(early) > 100
 
 

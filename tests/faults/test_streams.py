@@ -24,7 +24,9 @@ def catch_mapping_early(stage, job, **options):
     """Gives the busiest relay, at a time when all nodes have begun items and none has half of the model."""
     stage.bed.set_rate(DRIVER, MBIT // 4)  # so that a busy machine gets there in time too
     stage.start(job, **options)
-    stage.wait_for(lambda: stage.trace.has("finished") and all(stage.trace.items("started", h) for h in stage.hosts))
+    stage.wait_for(lambda: stage.trace.has("finished"))
+    stage.bed.set_rate(DRIVER, MBIT // 10)  # The other nodes need no further block to begin, only time to load.
+    stage.wait_for(lambda: all(stage.trace.items("started", host) for host in stage.hosts))
     assert stage.received()[stage.hosts].max() < BULK / 2
     stage.bed.set_rate(DRIVER, MBIT)
     return max(stage.hosts, key=stage.sent().__getitem__)
