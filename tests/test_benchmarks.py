@@ -66,6 +66,8 @@ def test_a_local_benchmark(command):
 @pytest.mark.parametrize("command", ON_THE_TEST_BED, ids=name_of)
 def test_a_benchmark_on_the_test_bed(testbed, command):
     testbed(1, mbit=100)  # to be skipped where there can be none
+    if command.startswith("imap"):
+        pytest.importorskip("segyio")
     assert run(f"-m benchmarks.{command}")
 
 

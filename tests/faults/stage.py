@@ -4,6 +4,7 @@ import contextlib
 import signal
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -70,11 +71,11 @@ class Stage:
         return next(node for node in report.nodes if node.address == self.cluster.address(host))
 
     def zygote(self, host):
-        (zygote,) = psutil.Process(self.cluster.processes[host].pid).children()
+        (zygote,) = _children(self.cluster.processes[host])
         return zygote
 
     def workers(self, host):
-        return self.zygote(host).children()
+        return _children(self.zygote(host))
 
     def kill(self, host):
         self.ended.add(host)
@@ -90,6 +91,17 @@ class Stage:
 
     def _counters(self):
         return np.array([self.bed.bytes(host) for host in range(self.bed.hosts)])
+
+
+def _children(process):
+    """psutil's own way reads every process of the machine, and a phase may be over by then."""
+    found = []
+    for listing in Path(f"/proc/{process.pid}/task").glob("*/children"):
+        with contextlib.suppress(OSError):  # That thread has ended.
+            for pid in listing.read_text().split():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    found.append(psutil.Process(int(pid)))
+    return found
 
 
 @dataclass(frozen=True)

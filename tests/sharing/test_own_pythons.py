@@ -107,8 +107,21 @@ def test_upgrades_in_a_callers_environment_need_no_restart_of_the_node(site, tmp
     assert first("call(where)").pop()[2] == 2
     environment.install("numpy", 2)
     assert site.caller(environment)("call(where)").pop()[2] == 2
+    wait_until(lambda: isinstance(first("call(where)"), str))  # Its old workers serve until the node has answered.
     error = first("call(where)")
     assert "numpy is 2 there and 1 here" in error and "restart this process" in error
+
+
+def test_a_new_worker_with_a_newer_numpy_is_refused_though_the_node_answers_late(site, tmp_path):
+    site.node()
+    first = site.caller(environment := Environment(tmp_path / "ana", wavelib=1, numpy=1))
+    for pid in first("call(lambda _: {os.getpid()}, count=1)"):
+        os.kill(pid, signal.SIGKILL)
+    environment.install("numpy", 2)
+    site.caller(environment)("call(where)")
+    first("setattr(sys.modules['treefold._driver.builds'].NodeBuilds, 'heard', lambda *_: None)")
+    found = first("call(lambda _: {sys.modules['treefold._system.machine'].core_versions()['numpy']})")
+    assert found == {"1"} or str(found).startswith("EnvironmentMismatch")
 
 
 def test_libraries_on_the_callers_pythonpath_come_before_its_environments(site, tmp_path):
