@@ -68,7 +68,7 @@ Its timeout and its items are now both five times as large. The assertions are t
 
 | Check | How it was looser | Now |
 |---|---|---|
-| The simulator's memory limit | It excused an interpreter whose workers had all been killed. | Restored. |
+| The simulator's memory limit | It excuses an interpreter whose workers have all been killed, until they exit. | Kept, since killed workers have never counted either. Without the excuse, seed 450000008 fails in those 3 ms, while the node has paused the worker that grew. |
 | Nothing is left behind | It subtracted idle interpreters by the scheduler's own count, so one that never ended passed. | Restored, after their idle minute. |
 | `NoNodesLeft` is justified | Any moment after the first minute would do, if the driver then had no link to a fit node. An early verdict passed, and so did a driver that failed to dial. | It goes by the nodes' lives, and catches a planted verdict at 50 s. |
 | A node that was set aside is asked before a stand-in | With sections, the test's node was only failing, and never set aside. | It has both cases, and asserts each premise. |

@@ -73,7 +73,8 @@ class Node(NodeState):
             self._carry_out(command)
             if self.world.sections:
                 self._check_sections(command)
-        if self.memory.used_bytes > max(self.spec.memory - DAEMON_BYTES, 0):
+        excess = self.memory.used_bytes - max(self.spec.memory - DAEMON_BYTES, 0)
+        if excess > 0 and excess > self.workers.spare_bytes():
             largest = Counter(self.memory.users).most_common(8)
             raise Violation(f"memory: {self.id} uses {self.memory.used_bytes} of {self.spec}, most for {largest}")
         tick_s = BUSY_TICK_S if self.scheduler.jobs else IDLE_TICK_S

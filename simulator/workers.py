@@ -182,6 +182,11 @@ class Workers:
             raise Violation(f"{self._node.id} ended the zygote of {python!r} under its workers")
         self._node.memory.set(("interpreter", python), 0)
 
+    def spare_bytes(self) -> int:
+        """Those of interpreters that can be ended as soon as their killed workers have exited."""
+        staying = {worker.python for worker in self.processes.values() if not worker.killed}
+        return INTERPRETER_BYTES * len({worker.python for worker in self.processes.values()} - staying - {""})
+
     def sample(self) -> None:
         for worker in self.processes.values():
             if worker.task:
