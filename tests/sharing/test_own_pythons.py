@@ -23,6 +23,9 @@ def where(_):
     import wavelib
     return {(sys.prefix, sys.version, wavelib.BUILD)}
 
+def loaded_numpy(_):
+    return {sys.modules["treefold._system.machine"].core_versions()["numpy"]}
+
 def image(shot):
     return np.random.default_rng(shot).random(100_000, np.float32)
 
@@ -107,8 +110,9 @@ def test_upgrades_in_a_callers_environment_need_no_restart_of_the_node(site, tmp
     assert first("call(where)").pop()[2] == 2
     environment.install("numpy", 2)
     assert site.caller(environment)("call(where)").pop()[2] == 2
-    wait_until(lambda: isinstance(first("call(where)"), str))  # Its old workers serve until the node has answered.
-    error = first("call(where)")
+    answers = []  # Only its old workers may serve until the node has answered.
+    wait_until(lambda: answers.append(first("call(loaded_numpy)")) or answers[-1] != {"1"})
+    error = answers[-1]
     assert "numpy is 2 there and 1 here" in error and "restart this process" in error
 
 
@@ -120,7 +124,7 @@ def test_a_new_worker_with_a_newer_numpy_is_refused_though_the_node_answers_late
     environment.install("numpy", 2)
     site.caller(environment)("call(where)")
     first("setattr(sys.modules['treefold._driver.builds'].NodeBuilds, 'heard', lambda *_: None)")
-    found = first("call(lambda _: {sys.modules['treefold._system.machine'].core_versions()['numpy']})")
+    found = first("call(loaded_numpy)")
     assert found == {"1"} or str(found).startswith("EnvironmentMismatch")
 
 
