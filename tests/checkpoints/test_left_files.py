@@ -15,9 +15,11 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._checkpoint.contents import FileContents
 from treefold._checkpoint.data_files import DataFiles
 from treefold._checkpoint.left_files import left_files
-from treefold._evidence.states import ADDED, LEFT, Addition, Use, state_of
+from treefold._evidence.made_files import MadeFiles
+from treefold._evidence.states import ADDED, BYTES, LEFT, MISSING, Addition, Use, state_of
 from treefold._pack.ignored_files import IgnoredFiles
 
 COUNT = 16
@@ -186,6 +188,40 @@ def test_a_file_that_is_put_back_or_a_removed_save_ends_the_refusal(run):
     os.remove("out/0")
     shutil.rmtree(re.search(r"remove (\S+)\.$", str(refusal.value))[1])
     assert run(one_each) == 0 and os.path.exists("out/0")
+
+
+def rename_one_each(i):
+    Path(f"out/{i}.new").write_text("shot")
+    os.replace(f"out/{i}.new", f"out/{i}")
+
+
+def look_and_write_through_a_link(i):
+    os.path.exists(f"link/{i}")
+    Path(f"link/{i}").write_text("shot")
+
+
+@pytest.mark.parametrize("write", [one_each, rename_one_each, look_and_write_through_a_link])
+def test_a_repeat_that_never_reports_costs_no_save_unless_it_leaves_other_bytes(run, monkeypatch, write):
+    """The shell stands for the repeat, which writes before any node has taken a digest."""
+    monkeypatch.setattr(FileContents, "want", lambda *_, **__: None)
+    shell(f"{START}; ln -s out link")
+    run(write, dies=True)
+    for torn_or_other in () if write is look_and_write_through_a_link else ("sh", "SHOT"):
+        shell(f"printf {torn_or_other} >out/0")
+        with pytest.raises(treefold.InputChanged, match="out/0"):
+            run(write)
+    shell("printf shot >new; mv new out/0")
+    assert run(write)
+
+
+def test_a_task_digests_neither_a_huge_file_nor_one_that_it_only_filled(tmp_path):
+    made = MadeFiles()
+    for name, size, how in [("huge", 1 << 40, "emptied"), ("filled", 9, "wrote"), ("small", 9, "emptied")]:
+        made.named(how, path := str(tmp_path / name), path, MISSING)
+        shell(f"truncate -s {size} {path}")
+        made.changed(path, is_emptied=how == "emptied")
+    assert [Path(each.name).name for each in made.end_task(os.getpid()) if each.how == BYTES] == ["small"]
+    (tmp_path / "huge").unlink()
 
 
 @pytest.mark.parametrize("mode", "aw")

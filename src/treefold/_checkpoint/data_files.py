@@ -102,11 +102,14 @@ class DataFiles:
         """From any thread. What a task has made counts once any of it is saved, since a repeat may rewrite it."""
         self.news.put(([use for use in uses if use.how == REWRITTEN or use.state == UPDATED], None))  # It is said once.
         self.skipped_writes.note(uses)
-        inputs = [use for use in uses if use.how not in (*OUTPUTS, REWRITTEN)]
+        made = [use for use in uses if use.how in OUTPUTS]
+        versions = {(use.name, use.state) for use in made}  # Their digests go with them, so that no node takes another.
+        digests = {use for use in uses if use.how == BYTES and (use.name, use.state.partition("\0")[0]) in versions}
+        inputs = [use for use in uses if use.how not in (*OUTPUTS, REWRITTEN) and use not in digests]
         beside = self._callers_copies.uses_beside(use for use in inputs if use not in self._known)
         self.news.put(([*inputs, *beside], failed_item))
-        if made := [use for use in uses if use.how in OUTPUTS]:
-            self._of_tasks.put((task, made))
+        if made:
+            self._of_tasks.put((task, [*made, *digests]))
 
     def lists(self, bad_items: Container[int], sources: Container[str], done: Iterable[Span] = ()) -> list[FileList]:
         """All so far. Only the last may differ the next time. The job's facts cover the Python files in `sources`."""

@@ -3,12 +3,14 @@
 import contextlib
 import os
 import stat
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from pathlib import PurePath
 
 from treefold._evidence.states import (
     ADDED,
+    BYTES,
     LEFT,
     MADE,
     MISSING,
@@ -19,16 +21,19 @@ from treefold._evidence.states import (
     UPDATED,
     Addition,
     Event,
+    content_of,
     is_of_a_file,
     look_at,
     size_in,
     state_of,
 )
-from treefold._system.file_stamps import digest_of_part, opened, times_at
+from treefold._system.file_stamps import LATER_BYTES_PER_S, digest_of_part, opened, times_at
 from treefold._tracing.system_calls import path_of
 
 _HEAD_BYTES = 1 << 16
 """A shorter file is digested whole, since another item may have written its header."""
+_FIRST_BYTES = 1 << 30
+"""How much of its outputs a new worker may digest. It earns more as it ages."""
 
 
 @dataclass
@@ -55,6 +60,7 @@ class MadeFiles:
         self._files: dict[str, _File] = {}
         self._changed: dict[str, bool] = {}
         """Those that the task may have changed, with whether it has made, emptied or removed them."""
+        self._began, self._digested_bytes = time.monotonic(), 0
 
     def named(self, how: str, path: str, real: str, state: str, flags: int = 0) -> None:
         """Before the call, with its flags if it opens. If it would keep a file that is there, it has not "emptied"."""
@@ -83,7 +89,7 @@ class MadeFiles:
                 if is_of_a_file(file.state) or file.state == SPECIAL or file.is_added_to:
                     events.append(Event(REMOVED, real, _times_above(real)))
                 continue
-            state = look_at(real)[0]
+            state, first = look_at(real)[0], len(events)
             is_changed = state != file.state or is_emptied
             file.is_streamed = (file.is_streamed or (is_emptied and real in still_open)) and not still_open.get(real)
             if os.path.islink(real):
@@ -98,8 +104,20 @@ class MadeFiles:
                 events.append(Event(MADE, file.path, state_of(MADE, file.path)))
             if real in still_open:
                 kept[real] = replace(file, state=state, is_added_to=False, is_overwritten=False)
+            elif is_emptied and not file.is_updated:
+                events += self._digests(events[first:])
         self._files, self._changed = kept, dict.fromkeys(kept, False)
         return events
+
+    def _digests(self, events: list[Event]) -> Iterator[Event]:
+        """A repeat of the item may write the file again before a node has digested it, and never live to say so."""
+        versions = {(each.name, each.state) for each in events if each.how in (LEFT, MADE) and is_of_a_file(each.state)}
+        for name, state in versions:
+            allowed = _FIRST_BYTES + LATER_BYTES_PER_S * (time.monotonic() - self._began)
+            if self._digested_bytes + size_in(state) <= allowed:
+                self._digested_bytes += size_in(state)
+                if content := content_of(BYTES, name, state.partition(" -> ")[0]):
+                    yield Event(BYTES, name, f"{state}\0{content}")
 
     def _may_be_a_cache(self, real: str, file: _File) -> bool:
         """Other items may yet add to a log or a folder, after the last save."""

@@ -34,6 +34,7 @@ from treefold._evidence.recorder import (
 )
 from treefold._evidence.states import (
     ALL_PACKAGES,
+    BYTES,
     FOLDER,
     MISSING,
     OUTPUTS,
@@ -132,7 +133,7 @@ class Uses:
             self._is_bound = True
             if os.getpid() == self._pid:
                 uses, item = self._new_uses(), item_at(position.tobytes())
-                found = [use.state for use in uses if use.how not in (*OUTPUTS, OUTPUTS_LINK, REWRITTEN)]
+                found = [use.state for use in uses if use.how not in (*OUTPUTS, BYTES, OUTPUTS_LINK, REWRITTEN)]
                 self.has_untold = found not in ([], [MISSING])
                 if uses and item is not None:
                     ask("used", span, uses, [], item)
