@@ -37,6 +37,26 @@ The price is that each worker also reads what others add to a file while it has 
 Thousands of workers that append gigabytes to one file would each read all of it. That was not measured.
 A file that is open for reading too, as with `"a+"` or a Fortran unit, gets no such digest and may not grow: inotify would show the tracer's read to other workers as their own.
 
+## A repeat that never reports
+
+A fault test cut a node off for some seconds. Another repeated its item and wrote the same bytes, the first came back and counted, and the repeat was stopped.
+The file then had times that no task had reported, and the reported version was gone before a node could digest it. Every restart was refused, in 2 trials of 2.
+
+| Option | Verdict |
+|---|---|
+| Report a stopped task's outputs from its tracer's log | Not built. A node that is killed or cut off reports nothing, and a torn file would pass as left. |
+| **The tracer digests what a task has made or emptied, and closed, as the task ends** | Built. It needs nothing from the repeat. Both trials resume all 4 items. |
+
+A file that a task only fills is left out, since to read a whole volume after each task is quadratic. A renamed or sparse file can be far larger than what the task wrote,
+so a worker may read 1 GiB, and 50 MB more for each second. Nodes digest only the rest. With 4 workers on a local disk, alternately, at a load of about 60 on 32 cores, in seconds:
+
+| | Before | After |
+|---|---|---|
+| 2,000 items, a file of 100 bytes each | 1.2, 1.7, 1.3 | 0.7, 0.8, 0.7 |
+| 100 items, a file of 8 MiB each | 0.9, 0.9, 0.9 | 1.0, 0.8, 0.5 |
+
+Each small output now has a digest's record, where the nodes' allowance gave one to 65,536 files and 760 more a second. The next section's figures predate that, and were not taken again.
+
 ## 1.2 million outputs
 
 The caller's CPU time, with made-up records and nodes that answer at once, in saves of 8,192 items. Each ran once.
@@ -64,6 +84,9 @@ Unless the mount is known to share its locks, a holder now leaves a file with it
 To do that everywhere would leave a stale entry behind each requeued job. The tests use made-up mount tables, with the options that the kernel's sources print.
 
 ## What remains
+
+An output's state is taken as its task ends, not as it is closed. A file that was cut short from outside between those moments resumed as it was, with the tracer's digests and without.
+A repeat that writes in place during a cut-off could do that. One that renames cannot.
 
 A file that every round appends to may have grown, so a script that reads it after a resumed round finds later rounds' rows too. The hooks caught that for Python's reads.
 To refuse it would stop every inversion that has one log.
