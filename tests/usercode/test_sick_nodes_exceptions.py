@@ -88,7 +88,8 @@ def test_only_bad_items_are_tried_again_and_by_the_same_workers(two_nodes, tmp_p
     calls, workers, _ = zip(*(name.split() for name in os.listdir(tmp_path)), strict=True)
     assert total == 450
     assert collections.Counter(calls) == {"on_error": 50} | {str(i): 1 if i % 10 else tries for i in range(500)}
-    assert len({*workers}) == 2
+    assert len({*workers}) <= 4  # A node whose core is taken starts one more for a merge.
+    assert [pid for pid in {*workers} if not os.path.exists(f"/proc/{pid}")] == []
 
 
 def test_a_retried_type_that_is_raised_everywhere_is_the_jobs_error(two_nodes):
