@@ -99,3 +99,14 @@ A node that joined while the caller was away does not know the job, and cannot i
 - A last span that was shorter than a spare piece waited for ever for its sibling, which had become a piece.
 - Seed 100002507: a node tried to merge within a piece that reached across a goal's new edge, and raised.
 - The checker was wrong three times. It took a node on which every item raises for a sound one, and one that had failed for memory for one that could run the job. And it kept a stopped map's first span.
+
+## A checkpoint is guarded from its first loss
+
+Waiting for a second loss, and chunks of 4 MiB on a link that no broadcast had measured, took a simulated heavy job with a checkpoint from 142 to 172 s, with a loss every 10 s.
+Seconds for that job, by the time between losses:
+
+| | 10 s | 8 | 9 | 11 | 12 | 15 | Mean |
+|---|---|---|---|---|---|---|---|
+| Before | 172 | 125 | 141 | 142 | 112 | 98 | 132 |
+| Chunks sized by the last round's rate too | 153 | 131 | 137 | 142 | 112 | 95 | 128 |
+| And guarded from the first loss | 124 | 124 | 140 | 128 | 128 | 95 | 123 |

@@ -222,7 +222,7 @@ class Reduction:
         chunk_bytes, period, kept = 0, 1, self._still_right(made_of)
         if not self.why_whole:
             least_memory = min(self._members[node].memory for node in set(holders.values()))
-            chunk_bytes = stripe_bytes(form.dense_bytes, len(holders), least_memory, self.link_rate)
+            chunk_bytes = stripe_bytes(form.dense_bytes, len(holders), least_memory, self.link_rate or self.root_rate)
             period = stripe_period(len(holders), (form.dense_bytes - ranges.size(kept)) // chunk_bytes + 1)
         isolated = {
             member.id for member in self._members.values() if sum(self._members[n].live for n in member.cut_from) > 2

@@ -45,6 +45,7 @@ class Safekeeping:
         nbytes = max(member.heard.work.partial_bytes for member in members)
         transfer_s = self._pieces.copy_s() or nbytes / link_rate
         period_s = losses.period_s(transfer_s)
+        self.is_on |= bool(self._sections.cadence)  # its next save must not wait for a second loss
         if not self.is_on:  # after a lone loss, a short job has nothing to gain
             worked_s = max(member.heard.work.busy_s / member.slots for member in members)
             self.is_on = losses.recur or worked_s > 2 * max(period_s, MOST_AT_RISK_S)
