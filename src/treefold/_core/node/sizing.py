@@ -98,7 +98,8 @@ class Sizing:
         if self.partial_bytes < SMALL_PARTIAL_BYTES:
             return max(peak, PRIVATE_PARTIAL_BYTES)
         held_bytes = max(self.mapped_bytes, self.most_held_bytes() * self.has_large_leaves())
-        return peak - self._own_bytes() - self._slots * held_bytes
+        workers = self._slots + (not self._work.dense_bytes)  # one more may merge, and each keeps its last heap
+        return peak - self._own_bytes() - workers * held_bytes
 
     @property
     def partial_bytes(self) -> int:
