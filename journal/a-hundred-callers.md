@@ -56,3 +56,8 @@ So by itself that mends the middling calls, and costs four or five points of bus
 
 The equal share in the last row still counts the dead quarter of the cluster. Its slowest calls are still first ones, which all fetch models and start workers in the same instant.
 A worker gets its next task only after its node has heard of the last, and that is most of the idle time that is left. Sending it ahead was not tried.
+
+## The tuned code with 100 callers
+
+`python -m benchmarks.crowd --users 100 --busy-users 4 --environments 2 --faults kill --large-waves 2 --seconds 30`, three runs at 7bbe5384 on a quiet machine of 32 cores.
+Workers were 92.6, 95.0 and 95.0% busy, for an aim of 95. The slowest 1% took 2.56, 2.13 and 1.86 times an equal share, so the median misses the aim of 2. The worst were always calls of 16 items. All 722 results had the tree's bits.

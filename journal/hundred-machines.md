@@ -29,3 +29,5 @@ f0e4781 had taken 7.7 and 4.1 s over the ideal on the earlier machines, so a par
 - **One item** settles at 22 ms after a few calls: 5 to prepare, 5 to be admitted and 9 to map. Preparing still grows with the cluster, to 10 ms at 300 nodes.
 - **Two items a worker** gained nothing here from beginning light jobs on few workers: the map still took 430 ms. The cause is not known.
 - **Faults.** At c3f7101a, nine machines lost power and one was paused during a first call. It had the right answer 9.7 s over the healthy ideal, and the median node was idle for the last 3.9 s.
+
+The main job on one machine is unchanged. In three alternate runs of f0e4781 and 75238a93, a smooth model took 0.94, 0.76 and 0.77 floors against 0.72, 0.78 and 0.80, and noise 1.28, 1.29 and 1.31 against 1.28, 1.29 and 1.29.

@@ -26,3 +26,18 @@ One failed, because the shell had started pytest with Ctrl-C ignored. The tests'
 - **Dropping duplicates.** A search for tests with the same body, and for rows with the same program, found none.
 
 xdist's `auto` counts the machine's cores, whatever `taskset` or a cgroup allows, so `tests/conftest.py` counts them as a node does.
+
+## Lanes
+
+By f0e4781 `.ci/run` took 18 to 27 minutes again, and tests that burn the processor starved those of the engine. It now runs four lanes on separate cores (`tests/lanes.py`), each case of the answers
+on one layout, only what depends on the interpreter on the newest Python, and the known bugs only in `.ci/full`. It also compiles the source first, which took a tiny script from 2.3 to 1.7 s where bytecode is not written.
+
+| Commit | Other work on the machine | Seconds | Failures that seem due to that |
+|---|---|---|---|
+| edbe2e4b | A load of up to 88 | 1,000 | One fault struck after its phase |
+| badbd451 | Up to 118 | 1,224 | Five such, and the thousand jobs |
+| 06702a7b | Up to 100 | 1,130 | Three such, and the thousand jobs |
+| 0fa7f8d2 | A few tests | 748 | None. Two tests failed for real bugs, and the thousand jobs took 80 s. |
+
+Lanes do not protect against other programs on the same cores. Faults struck late because the test bed searched all processes first, which it now avoids.
+The longest lane is "rest", at 744 s, while "quiet" and "newest" end after 340 and leave their nine cores idle.
