@@ -70,8 +70,9 @@ The period is Young's, the root of twice a transfer times a node's life. It is k
 It is missed where nodes live for under about 100 transfers: in the simulator the worst loss then costs 31 to 61 s, against ten transfers of 33 s.
 A list is published in at most 32 pieces a node, since nodes cannot merge those, so there a loss may cost a 32nd of the node's share. A running item is always lost.
 
-**Four hours on 1,000 x 64, losing a tenth of the nodes an hour, end within 2% of the ideal.** The map is, and the whole is not shown.
-The map ended by 14,550 s, against an ideal of 14,398 s, which is 1.1% over. That leaves 135 s for a last round of 3,796 pieces, which was too slow to simulate to its end.
+**Four hours on 1,000 x 64, losing a tenth of the nodes an hour, end within 2% of the ideal.** Met, in a reduced model.
+After 400 losses the job ended at 14,553 s, against an ideal of 14,398 s, which is 1.1% over. A further loss cost 9.5 s of finished work on average, but one cost 3,129 s, which misses the other aim.
+Both holders of its pieces may have gone in quick succession. We did not look.
 
     python -m simulator.churn --quiet --nodes 1000 --workers 1 --items 156500 --item-s 92 --partial-mb 400 --model-mb 0.5 --gbit 10 --life 36000 --random 1 --limit-s 16000
 
