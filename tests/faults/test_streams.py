@@ -42,11 +42,19 @@ def test_items_run_while_the_model_travels_once(stage, is_backwards):
 
 
 def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(stage):
+    """The stream crawls until every node waits for it. What is left of it then cannot come faster than the link."""
     for seed in range(2):
+        stage.bed.set_rate(DRIVER, MBIT // 20)
+        began, earlier = time.monotonic(), len(stage.trace.read("started"))
         stage.start(StreamedJob(seed, item_s=0.01), read=lambda model, row: read_rows(np.asarray(model), row))
+        stage.wait_for(lambda n=earlier: {host for host, _, _ in stage.trace.read("started")[n:]} == {*stage.hosts})
+        least_s = (BULK - stage.sent()[DRIVER]) * 8 / (MBIT * 1e6)
+        time.sleep(1)  # A worker notes its start just before it begins to wait.
+        stage.bed.set_rate(DRIVER, MBIT)
         report = stage.finish()
-        assert max(report.item_costs) < 1 < min(node.idle_s["streams on their way"] for node in report.nodes)
-    assert {row for _, row, _ in stage.trace.read("started")[ROWS:][:4]} == {0, 16, 32, 48}
+        waited_s = min(node.idle_s["streams on their way"] for node in report.nodes)
+        assert least_s < waited_s < time.monotonic() - began - max(report.item_costs)
+    assert {row for _, row, _ in stage.trace.read("started")[earlier:][:4]} == {0, 16, 32, 48}
 
 
 def kill_its_worker(stage, host):
