@@ -104,6 +104,12 @@ def test_target_job():
     assert re.search(r"digest \w+", run(f"{command} --digests"))[0] in printed
 
 
+def test_aperture_job():
+    size, key = "--model-mb 4 --shots 201 --seconds 0", secrets.token_hex(32)
+    with contextlib.closing(LocalNodes(2, 1, None, key)) as nodes:
+        assert run(f"-m benchmarks.aperture_job {nodes.address} 2 {size}", TREEFOLD_KEY=key).count("is right") == 2
+
+
 def test_scale_driver():
     size, key = "--waves 20 --item-s 0.001 --image-mb 1 --runs 1 --repeats 1", secrets.token_hex(32)
     with contextlib.closing(LocalNodes(2, 1, None, key)) as nodes:
