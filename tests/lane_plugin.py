@@ -1,11 +1,16 @@
 """Makes a run of pytest one of CI's lanes."""
 
 import collections
+import re
 from pathlib import Path
 
 import pytest
 
 from tests import lanes
+
+TELLING = re.compile(r"[E>] |\S+:\d+:")
+"""The lines of pytest's traceback that give an error, the statement that raised it, or a place."""
+KEPT_AT_EACH_END = 20
 
 
 class Selection:
@@ -29,19 +34,30 @@ class Selection:
 
 
 class Recording:
-    """Adds a line to the record as each test ends."""
+    """Adds a line to the record as each test ends, and each failure's traceback to a file beside it."""
 
     def __init__(self, record):
         self.record, self.reports = Path(record), collections.defaultdict(list)
 
     def pytest_collectreport(self, report):
+        self._note_any_failure(report)
         if report.skipped:
             self._add([report])
 
     def pytest_runtest_logreport(self, report):
+        self._note_any_failure(report)
         self.reports[report.nodeid].append(report)
         if report.when not in ("setup", "call"):  # its teardown, or the crash of its process
             self._add(self.reports.pop(report.nodeid))
+
+    def _note_any_failure(self, report):
+        if report.failed:
+            lines = report.longreprtext.splitlines()
+            lines = [line for line in lines if TELLING.match(line) and line[1:].strip()] or lines
+            if len(lines) > 2 * KEPT_AT_EACH_END:
+                lines[KEPT_AT_EACH_END:-KEPT_AT_EACH_END] = ["..."]
+            with self.record.with_suffix(".failures").open("a") as file:
+                print(f"\n==> {report.nodeid} <==", *lines, sep="\n", file=file)
 
     def _add(self, reports):
         skips = [report.longrepr[2] for report in reports if report.skipped and not hasattr(report, "wasxfail")]
