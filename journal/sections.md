@@ -71,6 +71,10 @@ Only the shorter of the last two unbroken rounds counts as a round's time. Stage
 
 That work lies all over the job, so it is saved only when the sections reach it. To save it at once would take an image from each node.
 
+Shares are withdrawn before the dealer reaches them, and a pause that came before the next ones left the nodes idle. The next were given at the next look, up to a second later. They now follow the nodes' acknowledgement.
+In the simulator, the seconds without shares fell from 7.5 to 0.45 in a job of 65 s, and from 15.8 to 1.15 in one of 1,800 s. The jobs took as long as before.
+A gap of one round trip remains, and a job has no shares before its pace is known, or in its last section. To close the gap, shares would have to shrink and grow in two steps, which was not built.
+
 A job that reads its shots still stopped, since a worker asked the driver after each task that had used a new file. Those uses now go with the task's result, and the node passes them on before its status.
 
 ## Saved values on disk

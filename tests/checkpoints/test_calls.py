@@ -115,10 +115,13 @@ def test_a_failed_call_resumes_with_the_trees_bits(cluster, tmp_path, name, subm
         return result.result() if submits else result
 
     def let_it_fail(progress):
+        """Sections are saved in any order, so those items need not be the first."""
         if progress.items_saved >= 64 and flag.exists():
-            flag.write_text("")
+            reported.append(progress.items_saved)
+            if (items := treefold.read_checkpoint(tmp_path / "saved").items).start == 0 and len(items) >= 64:
+                flag.write_text("")
 
-    failing = failing_at(fn, flag := tmp_path / "flag", 100)
+    failing, reported = failing_at(fn, flag := tmp_path / "flag", 100), []
     flag.write_text("wait")
     with pytest.raises(KeyError) as caught:
         call(failing, op, range(107))
@@ -132,7 +135,7 @@ def test_a_failed_call_resumes_with_the_trees_bits(cluster, tmp_path, name, subm
     result, expected = call(failing, op, range(107)), serially(fn, op, range(107), **options)
     assert (type(result), digest(result)) == (type(expected), digest(expected))
     report = cluster.last_report
-    assert report.items_resumed >= 64
+    assert report.items_resumed >= max(reported)
     assert sum(node.items_mapped for node in report.nodes) == 107 - report.items_resumed
 
 

@@ -37,7 +37,7 @@ class Unattended:
         sections = self._sections
         if self._sharers and (sections.awaits_the_shares or (now >= self._look_at and self._are_outdated(now))):
             self._hand_out({member: [] for member in self._sharers})
-            self._sharers = []
+            self._sharers, self._look_at = [], now  # a pause would leave the nodes idle until they have new ones
         if self._sharers:
             return
         if sections.shared_out and not any(map(_may_have_a_share, self._roster.members.values())):

@@ -1,0 +1,13 @@
+# Tests that failed only now and then
+
+**Problem.** Two checkpoint tests failed on another machine, and had passed here every time.
+
+**Method.** A script paused one of pytest's descendants, drawn at random, about every 0.15 s and for up to a second. Eight tests ran at once on five cores.
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| A file that was read while the caller was paused | 15 of 30 | Each pause came when no node had a [share](sections.md#while-the-caller-is-away), so the nodes mapped what they had been dealt, and stopped. The test waited for the last item before it woke the caller. | The product has far shorter gaps between shares. The test pauses the caller when a node has acknowledged its share. |
+| A failed call resumes with the tree's bits | 9 of 100 | The test took 64 saved items for the first 64. In each failure an early section was late, and later ones were saved first. No saved item was lost. | It waits until `read_checkpoint` has the first 64, and requires that all that `Progress` reported is resumed. |
+
+In four of those nine, the late section was saved just before the error, which then called off the merge on a worker. So 96 items were saved in a row, and `read_checkpoint` gave 8 or 16 of them.
+The caller may not merge those values, and an error should not wait for a core, so the manual now says that the sum can lag.
