@@ -17,7 +17,10 @@ def pytest_addoption(parser):
 def pytest_configure(config):
     if LANE:
         config.pluginmanager.register(lane_plugin.Selection(LANE, RECORD, IS_FULL))
-        if not hasattr(config, "workerinput"):
+        if hasattr(config, "workerinput"):
+            # Linux shares cores by session, and each node has one. All of CI's tests together would get one's share.
+            os.setsid()
+        else:
             config.pluginmanager.register(lane_plugin.Recording(RECORD))
 
 
