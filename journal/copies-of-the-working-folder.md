@@ -36,4 +36,13 @@ Birth times are needed only for other workers' files. The job's start is taken l
 A node with an equal copy sits out if a program reads an old file and then changes, moves or removes it, or reads it under a name that the caller lacks.
 That includes writing over an old output with Fortran, which opens it for update, or with netCDF, which reads its first 8 bytes. Without `ptrace`, every job compares the whole copy.
 
-A program's question about a file's existence or size is not compared if the task then makes, moves or removes that file, since `cp`, `mv` and `rm` all ask so.
+## A question about a file that is then made or removed
+
+Such questions were dropped at first, since `cp`, `mv` and `rm` all ask so. `test -e mute && echo 1 || echo 5; rm -f mute` then gave 1 for 5.
+
+| Option | Outcome |
+|---|---|
+| Drop only the questions of the program that makes or removes the file (reasoned) | A shell does both in `test -e mute; : >mute`, and so does a solver that deletes its stop file. |
+| **The tracer keeps each answer, and that is compared** | Chosen. A file that was born since the script imported treefold passes, since a loop would find an earlier call's output too. |
+
+So a node sits out if `cp` or `rm` meets an earlier run's output that only one of the two folders has, as it does for Python's `os.path.exists`.

@@ -6,6 +6,7 @@ import operator
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -175,6 +176,20 @@ def test_outputs_are_the_jobs_own_even_where_births_do_not_show_it(on_a_copy, co
 
     make_stale(copy)
     assert run(on_a_copy, step) == 7
+
+
+@pytest.mark.parametrize("then", ["rm -f mute", "mv -f mute done", ": >mute", "cp gain mute"])
+@pytest.mark.parametrize("only_in", ["the copy", "the caller's"])
+def test_a_programs_test_counts_whatever_then_becomes_of_the_file(on_a_copy, copy, monkeypatch, then, only_in):
+    ((copy if only_in == "the copy" else Path()) / "mute").touch()
+    monkeypatch.setattr("treefold._call.answers._IMPORTED_AT", time.monotonic())  # The script begins now.
+    with pytest.raises(treefold.EnvironmentMismatch, match="mute"):
+        run(on_a_copy, f"test -e mute && echo 1 || echo 5; {then} || true")
+
+
+def test_a_program_may_replace_and_remove_what_an_earlier_call_has_left(on_a_copy, copy):
+    steps = ["cp gain out; cat out", "cp other out; cat out", "rm -f out; test -e out || echo 5"]
+    assert [run(on_a_copy, step) for step in steps] == [5, 5, 5]
 
 
 def test_so_is_what_another_worker_has_made(on_a_copy, copy):

@@ -28,6 +28,8 @@ from treefold._system import appending
 _first_imports: dict[bytes, tuple[tuple[str, bytes], ...]] = {}
 """For all calls, since a loop's import would have lasted as long as this process."""
 
+_IMPORTED_AT = time.monotonic()
+
 
 class LaterPart(NamedTuple):
     packet: Packet
@@ -90,6 +92,9 @@ class Answers:
     def age(self, token: str) -> float:
         """The seconds since the call."""
         return time.monotonic() - self._called_at
+
+    def scripts_age(self, token: str) -> float:
+        return time.monotonic() - _IMPORTED_AT
 
     def appended(self, path: str) -> None:
         appending.append_to(path)

@@ -208,7 +208,10 @@ class CheckpointedJob(PackedJob):
 
     def encode(self, value: Any) -> Encoded:
         originals = self.inputs.originals()
-        return Encoded(value, functools.cache(self.find_class), cast(Any, ChainMap(originals.objects, originals.local)))
+        own = cast(Any, ChainMap(originals.objects, originals.local))
+        encoded = Encoded(value, functools.cache(self.find_class), own)
+        self._data_files.note_value(encoded.texts())
+        return encoded
 
 
 def _runs(span: Span, run_items: int, count: int) -> list[Span]:

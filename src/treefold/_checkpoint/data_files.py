@@ -2,8 +2,9 @@
 
 import os
 import queue
+import re
 import weakref
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection, Container, Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -26,6 +27,7 @@ from treefold._evidence.states import (
     FOLDERS_TIME,
     IN_MEMORY,
     LEFT,
+    LOGGED,
     MADE,
     MISSING,
     OUT_OF_REACH,
@@ -35,8 +37,10 @@ from treefold._evidence.states import (
     REMOTE,
     REWRITTEN,
     SPECIAL,
+    TEMPORARY,
     TIMED,
     UPDATED,
+    Addition,
     Use,
     is_of_a_file,
     real_path_of,
@@ -45,6 +49,7 @@ from treefold._evidence.states import (
 )
 from treefold._pack.ignored_files import IgnoredFiles
 from treefold._report.words import first_few
+from treefold._report.written_files import WrittenFiles
 from treefold._system.file_stamps import with_any_ctime
 
 FileList = dict[str, list[list[str]]]
@@ -66,7 +71,7 @@ _WORDS = {
     "library": "the version of {}",
 }
 _VOUCHED_FOR = Use("unwatched", "the run that saved had same_inputs=True", SPECIAL)
-_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, OUTPUTS_LINK, REMOTE, REWRITTEN, TIMED}
+_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, LOGGED, OUTPUTS_LINK, REMOTE, REWRITTEN, TIMED}
 _OF_A_FILE = ("read", "looked", "dated", IN_MEMORY)
 
 
@@ -93,6 +98,10 @@ class DataFiles:
         self._callers_copies = CallersCopies(working_folder)
         self.skipped_writes = SkippedWrites(states_on_nodes, ignored)
         self._ignored, self._left_files = ignored, LeftFiles(states_on_nodes, self._contents, ignored)
+        self._written_files = None if is_vouched_for else WrittenFiles()
+        self._temporary: dict[str, deque[tuple[Span, list[Use]]]] = {}
+        """What tasks have left in each node's folder of $TMPDIRs."""
+        self._named_folders: set[str] = set()
         weakref.finalize(self, setattr, self._contents, "is_stopped", True)
         self._add([_VOUCHED_FOR] * is_vouched_for)
         if not is_vouched_for:
@@ -102,7 +111,10 @@ class DataFiles:
         """From any thread. What a task has made counts once any of it is saved, since a repeat may rewrite it."""
         self.news.put(([use for use in uses if use.how == REWRITTEN or use.state == UPDATED], None))  # It is said once.
         self.skipped_writes.note(uses)
-        made = [use for use in uses if use.how in OUTPUTS]
+        for _, path, both in (use for use in uses if use.how == TEMPORARY):
+            state, _, folder = both.partition("\0")
+            self._temporary.setdefault(folder, deque()).append((task, [Use(LEFT, path, state)]))
+        made = [use for use in uses if use.how in OUTPUTS and use.how != TEMPORARY]
         versions = {(use.name, use.state) for use in made}  # Their digests go with them, so that no node takes another.
         digests = {use for use in uses if use.how == BYTES and (use.name, use.state.partition("\0")[0]) in versions}
         inputs = [use for use in uses if use.how not in (*OUTPUTS, REWRITTEN) and use not in digests]
@@ -111,14 +123,25 @@ class DataFiles:
         if made:
             self._of_tasks.put((task, [*made, *digests]))
 
+    def note_value(self, texts: Iterable[str]) -> None:
+        """Of one that is to be saved. What items leave in $TMPDIR is litter, unless a value has a path there."""
+        if folders := self._temporary.copy().keys() - self._named_folders:
+            pattern = re.compile(f"/({'|'.join(map(re.escape, folders))})/")
+            self._named_folders.update(each for text in texts for each in pattern.findall(text))
+
     def lists(self, bad_items: Container[int], sources: Container[str], done: Iterable[Span] = ()) -> list[FileList]:
         """All so far. Only the last may differ the next time. The job's facts cover the Python files in `sources`."""
-        uses: list[Use] = []
+        parts = self._written_files.new_parts() if self._written_files else []
+        uses = [Use(LOGGED, path, Addition(*part).state()) for path, part in parts]
+        self.skipped_writes.note(uses)
         while not self.news.empty():
             new, failed_item = self.news.get()
             (uses if failed_item is None else self._of_failures[failed_item]).extend(new)
         for item in [item for item in self._of_failures if item in bad_items]:
             uses += self._of_failures.pop(item)
+        for left in map(self._temporary.__getitem__, self._named_folders):
+            while left:
+                self._of_tasks.put(left.popleft())
         saved = ranges.union(done)
         for task, made in [self._of_tasks.get() for _ in range(self._of_tasks.qsize())]:
             if ranges.touching(saved, task):
@@ -143,7 +166,8 @@ class DataFiles:
         if paths := self._left_files.some_changed(uses):
             return Obstacle(
                 f"what the saved items left in {first_few(paths)} has changed or is gone",
-                "put that back, or list it in ignore_files=[...] if nothing needs it: it will not be written again",
+                "put that back, or list it in ignore_files=[...] if nothing needs it: it will not be written again"
+                + '. Open a log with "a", and redirect with >>' * any(it[:2] == (LOGGED, paths[0]) for it in uses),
             )
         if peer := next((use.name for use in uses if use.how == REMOTE), ""):
             return Obstacle(

@@ -11,13 +11,14 @@ import enum
 import fractions
 import functools
 import itertools
+import json
 import math
 import pathlib
 import re
 import struct
 import sys
 import types
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -87,7 +88,7 @@ class Encoded:
         self._find_class, self._originals, self._path = find_class, originals, list[Any]()
         self.arrays: list[Array] = []
         """The bytes of each. It begins at the next multiple of `ALIGNMENT`."""
-        self._offset = 0
+        self._offset, self._bytes = 0, list[bytes]()
         self.version = 1
         """The lowest that has all its forms."""
         self._stored: dict[int, tuple[int, Any]] = {}
@@ -100,6 +101,12 @@ class Encoded:
             self._path.clear()
             raise self._refusal("contains itself, or is nested too deeply") from None
         self._lay_out()
+
+    def texts(self) -> Iterator[str]:
+        """They hold all the value's text, as far as that is ASCII."""
+        yield json.dumps(self.tree)
+        yield from (each.decode("latin-1") for each in self._bytes)
+        yield from (str(array.tolist()) for array, _ in self._unplaced if array.dtype.kind in "SU")
 
     def _lay_out(self) -> None:
         """Arrays whose memory overlaps are stored as views of one stretch, since `op` may write through either."""
@@ -134,6 +141,8 @@ class Encoded:
             return ["str", value.encode(errors="surrogatepass").hex()]
         if value is None or kind in (bool, str) or (kind is int and abs(value) < _LARGEST_JSON_INT):
             return value
+        if kind is bytes:
+            self._bytes.append(value)
         if kind in _TEXTS:
             return [_TEXTS[kind][0], _TEXTS[kind][1](value)]
         if kind is np.ndarray:

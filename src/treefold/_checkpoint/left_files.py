@@ -12,6 +12,7 @@ from treefold._evidence.states import (
     APPENDED,
     BYTES,
     LEFT,
+    LOGGED,
     MADE,
     MISSING,
     OUTPUTS_LINK,
@@ -21,6 +22,7 @@ from treefold._evidence.states import (
     Addition,
     Use,
     claim_of,
+    content_of,
     is_of_a_file,
     size_in,
     state_of,
@@ -88,7 +90,7 @@ class LeftFiles:
     def some_changed(self, uses: Collection[Use]) -> list[str]:
         """Paths. There may be a million, so nodes are asked only of those that this machine does not see unchanged."""
         files = [each for each in left_files(uses) if not self._ignored.matches(each.path)]
-        if links := self._moved_links(uses, files) or self._changed_links(uses):
+        if links := self._moved_links(uses, files) or self._changed_links(uses) or self._changed_logs(uses):
             return links
         doubted = [each for each in files if times_at(each.path) not in each.states]
         digests = contents_among(uses if doubted else ())
@@ -118,6 +120,11 @@ class LeftFiles:
         contents = self._contents.now([*rewritten, *grown])
         same = {each.name for each, saved in rewritten.items() if _bytes_in(contents.get(each, "")) in saved}
         return sorted({each.name for each in rewritten} - same | {each.name for each in grown if each not in contents})
+
+    def _changed_logs(self, uses: Iterable[Use]) -> list[str]:
+        """The caller has written these, and nodes need not see them."""
+        parts = (each for each in uses if each.how == LOGGED and not self._ignored.matches(each.name))
+        return sorted({it.name for it in parts if not content_of(PARTS, it.name, claim_of([Addition.parse(it.state)]))})
 
     def _changed_links(self, uses: Collection[Use]) -> list[str]:
         """Among the symbolic links that items have made."""

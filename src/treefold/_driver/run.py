@@ -103,6 +103,8 @@ class Run:
         self._crew = [] if merger else self._choose_crew()
         """Empty if the job goes to all nodes."""
         self._connect_if_needed()
+        if isinstance(merger, Saver):
+            merger.flush_output = printing.flush
         if merger:
             self._receive_with(merger, packed)
 

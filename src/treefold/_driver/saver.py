@@ -1,6 +1,7 @@
 """The merger of a job with a checkpoint: it begins with what is saved, and saves what it has after every change."""
 
 import logging
+from collections.abc import Callable
 from concurrent.futures import CancelledError
 from typing import Any, Self
 
@@ -26,6 +27,7 @@ class Saver(Merger):
         super().__init__(packed, self.work)
         self.notes: list[str] = []
         packed.on_unwatched = self._warn_of_no_evidence
+        self.flush_output: Callable[[], object] = lambda: None
         self.items_resumed = 0
         """Those that were found saved for the job's present kind of node."""
 
@@ -112,6 +114,7 @@ class Saver(Merger):
 
     def _save(self) -> None:
         before = self.work.failure
+        self.flush_output()  # No later run gets the saved items' records and prints.
         self.work.save()
         if (failure := self.work.failure) and not before:
             self.say(text := f"a save failed ({failure}). The job goes on, and the last good save stays")

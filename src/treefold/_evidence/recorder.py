@@ -31,6 +31,7 @@ from treefold._evidence.states import (
     PLUG_INS,
     REMOTE,
     SPECIAL,
+    TEMPORARY,
     TIMED,
     Event,
     contents_before_a_link,
@@ -73,8 +74,9 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 class Recorder:
     def __init__(self, log: int, worker: int, temporary: tuple[str, ...]) -> None:
-        """Paths that begin with one of `temporary` are the workers' own."""
+        """Paths that begin with one of `temporary` are the workers' own. The first holds their $TMPDIRs."""
         self._log, self._worker, self._passing = log, worker, ("/proc/", "/dev/std", *temporary)
+        self._temporary, self._made_temporary = temporary[:1], set[str]()
         self._sites = {*sys.path, *map(os.path.realpath, sys.path)}
         tops = {"", "/usr", sys.prefix.rstrip("/"), sys.base_prefix.rstrip("/")}
         folders = [f"{top}/{each}" for top in tops for each in _OF_A_SYSTEM]
@@ -250,6 +252,9 @@ class Recorder:
             self._unwritten.clear()
             for event in self._made.end_task(thread):
                 self._write(event)
+            while self._made_temporary:
+                if is_of_a_file(state := look_at(real := self._made_temporary.pop())[0]):
+                    self._write(Event(TEMPORARY, real, f"{state}\0{PurePath(self._temporary[0]).name}"))
             self._own.end_task()
             self._write(Event("wrote", sign))
 
@@ -263,6 +268,8 @@ class Recorder:
         if path.startswith(self._passing) and real != path:  # Such a name is gone by the next run.
             state, path = state.partition(" -> ")[0], real
         if f"{real}/".startswith(self._passing):
+            if os.path.dirname(real).startswith(self._temporary) and (may_create or how == "emptied"):
+                self._made_temporary.add(real)
             return
         if state.startswith(SPECIAL) or self._is_covered(how, real):
             is_a_link = real.startswith("/") and real != (plain := os.path.normpath(path))

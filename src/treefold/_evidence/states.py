@@ -40,7 +40,11 @@ ADDED = "added"
 """The real path of an output that a task has only made longer. The state is an `Addition`."""
 REMOVED = "removed"
 """The real path of a file that a task has removed, with the times of its folder, which say when."""
-OUTPUTS = (LEFT, ADDED, REMOVED, MADE)
+TEMPORARY = "temporary"
+"""A file that a task has left in a worker's $TMPDIR. The state is its own, a NUL and the name of the node's folder."""
+OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY)
+LOGGED = "logged"
+"""The real path of a file to which the caller has written workers' records or prints. The state is an `Addition`."""
 REMOTE = "remote"
 """An internet socket was used, so the values may depend on anything. The name has the first peer's port."""
 OUTPUTS_LINK = "output's link"

@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from treefold._report.log_handlers import is_the_console
+from treefold._report.written_files import before_writing
 
 SINK = "loguru's sink"
 """A line travels as a log record, whose name begins so."""
@@ -98,6 +99,7 @@ def emit(sent: logging.LogRecord) -> None:
     record = held["fields"] | {"message": sent.msg, "extra": extra, "exception": exception}
     for handler in _beside_the_console():
         if _name_of(handler) not in held["done"]:
+            _before_writing(handler._sink)
             handler.emit(record, record["level"].name, from_decorator=False, is_raw=False, colored_message=None)
 
 
@@ -106,6 +108,12 @@ def write(name: str, text: str) -> None:
     if handler := _handlers().get(name):
         line = sys.modules["loguru._handler"].Message(text)
         line.record = {"time": datetime.datetime.now().astimezone()}  # A rotation reads it.
+        _before_writing(handler._sink)
         with handler._protected_lock():
             if not handler._stopped:
                 handler._queue.put(line) if handler._enqueue else handler._sink.write(line)
+
+
+def _before_writing(sink: Any) -> None:
+    if not getattr(sink, "_rotation_function", None):
+        before_writing(getattr(sink, "_file", None) or getattr(sink, "_stream", None))

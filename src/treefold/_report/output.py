@@ -11,11 +11,13 @@ import warnings
 from collections.abc import Callable, Hashable
 from contextvars import Context, copy_context
 from dataclasses import dataclass, field
+from logging.handlers import BaseRotatingHandler
 
 from treefold._report import log_contexts, loguru_files
 from treefold._report.log_handlers import is_the_console, loggers_from, target_of
 from treefold._report.log_records import Assembler, SentRecord
 from treefold._report.progress import bars_hidden
+from treefold._report.written_files import before_writing
 from treefold._system.appending import append_with
 
 _FOLD_WINDOW_S = 10.0
@@ -50,7 +52,8 @@ class OutputPrinter:
         """By call, the first that a handler or a filter has raised."""
 
     def write(self, node: str, stream: int, text: str) -> None:
-        if (file := sys.stdout if stream == 1 else sys.stderr) is not None and not is_the_console(file):
+        before_writing(file := sys.stdout if stream == 1 else sys.stderr)
+        if file is not None and not is_the_console(file):
             with bars_hidden():  # It may lead to the console too.
                 file.write(text)
             return
@@ -90,7 +93,10 @@ class OutputPrinter:
                 continue
             if done and (target := target_of(each, handler)) in done:
                 done.remove(target)
-            elif is_the_console(getattr(handler, "stream", None)):
+                continue
+            if not isinstance(handler, BaseRotatingHandler):  # That is meant to drop old records.
+                before_writing(getattr(handler, "stream", None))
+            if is_the_console(getattr(handler, "stream", None)):
                 extras = frozenset(each for each in sent.fields.items() if each[0] not in _NO_EXTRAS)
                 identity = id(handler), record.name, record.levelno, record.getMessage(), record.exc_text, extras
                 show = functools.partial(_show, handler, record, copy_context())

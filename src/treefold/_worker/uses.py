@@ -43,6 +43,7 @@ from treefold._evidence.states import (
     PLUG_INS,
     REWRITTEN,
     SPECIAL,
+    TEMPORARY,
     TIMED,
     Use,
     events_in,
@@ -163,7 +164,7 @@ class Uses:
         )
 
     def _all_told(self) -> list[Use]:
-        return sorted(each for each in self._told if isinstance(each, Use))
+        return sorted(each for each in self._told if isinstance(each, Use) and each.how != TEMPORARY)
 
     def take_notes(self) -> tuple[bytes, ...]:
         notes, self._notes = self._notes, []

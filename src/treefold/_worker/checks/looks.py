@@ -30,7 +30,7 @@ from treefold._system.interpreter import account_name
 from treefold._tracing import tracing
 from treefold._worker.checks import import_guard, untraced_programs
 from treefold._worker.checks.births import behind_links, birth_of, birth_of_contents, inode_of
-from treefold._worker.checks.unseen_looks import UnseenLook, UnseenLooks, version_of
+from treefold._worker.checks.unseen_looks import UnseenLook, UnseenLooks, answer_to, version_of
 from treefold._worker.checks.untraced_programs import is_shown
 
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
@@ -183,17 +183,34 @@ class Looks:
         self._difference = self._difference or next(filter(None, differences), "")
 
     def _check_unseen(self, unseen: UnseenLook) -> str:
-        path, look, is_relative, pattern, version, born_at = unseen
+        path, look, is_relative, pattern, version, born_at, found = unseen
         is_its_own = _is_a_librarys(path.removeprefix(self._folder), may_be_hidden=not is_relative)
         if is_its_own or not (is_relative or self._for_the_caller(path)[1]):
             return ""
         if look == "read" and version_of(path) != version:
             return "" if born_at and born_at > self._began_at else self._check_changed(path, was_there=bool(version))
+        if found and (found != answer_to(path, look) or self._has_emptied(path, found)):
+            return self._check_answer(unseen)
         matches = pickle.loads(pattern) if pattern else bool
         difference = self._check(path, path, cast("Look", look), True, lambda: True, lambda: matches)
         if difference and (target := self._behind_own_links(path, look)) != path:  # another worker's
             return self._check_unseen(unseen._replace(path=target, is_relative=_is_within(target, self._folder)))
         return difference
+
+    def _has_emptied(self, path: str, found: tuple[str, object]) -> bool:
+        """The file may have its old size again."""
+        return found[0] == "a file" and self._is_the_jobs(path, "stat")
+
+    def _check_answer(self, unseen: UnseenLook) -> str:
+        """To a question about a name that has been made or removed since. `cp` and `rm` ask just as `test` does."""
+        path, look = unseen.path, cast("Look", unseen.look)
+        if unseen.born_at > self._script_began_at or self._ask("find", path, look, "")[0][:2] == unseen.found:
+            return ""
+        if (target := self._behind_own_links(path, look)) != path:
+            return self._check_unseen(unseen._replace(path=target, is_relative=_is_within(target, self._folder)))
+        if self._is_shared(path):
+            return ""
+        return self._describe(path, "a program then made, moved or removed, and which was not as the caller's")
 
     def _check_changed(self, path: str, *, was_there: bool) -> str:
         """What the task found there can no longer be compared."""
@@ -298,6 +315,12 @@ class Looks:
     def _began_at(self) -> float:
         """By this machine's clock, and never too early."""
         age_s: float = self._ask("age", secrets.token_hex(8))[0]
+        return time.time() - age_s
+
+    @functools.cached_property
+    def _script_began_at(self) -> float:
+        """A loop would find what earlier calls have left too."""
+        age_s: float = self._ask("scripts_age", secrets.token_hex(8))[0]
         return time.time() - age_s
 
     def _for_the_caller(self, path: str) -> tuple[str, bool]:

@@ -8,10 +8,11 @@ import functools
 import os
 import stat
 from collections.abc import Callable, Sequence
+from pathlib import PurePath
 from typing import NamedTuple
 
 from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, text_at, width_of_a_path
-from treefold._worker.checks.births import AT_SYMLINK_NOFOLLOW, behind_links, birth_of_contents, inode_of
+from treefold._worker.checks.births import AT_SYMLINK_NOFOLLOW, behind_links, birth_of, birth_of_contents, inode_of
 
 _BATCH_BYTES = 1 << 15
 _KEPT_JOBS = 32
@@ -27,7 +28,9 @@ class UnseenLook(NamedTuple):
     """The pickled test of the names that a listing is for."""
     version: tuple[int, ...] = ()
     born_at: float = 0.0
-    """These two are of the file that a read has found, if any."""
+    """These two are of the file that it has found, if any."""
+    found: tuple[str, object] | None = None
+    """The answer to a question about a name. The task may go on to make or remove that."""
 
 
 class UnseenLooks:
@@ -54,13 +57,13 @@ class UnseenLooks:
         return inode in self._own
 
     def take(self) -> list[UnseenLook]:
-        """The task has ended. It gives some at a time. `rm` and `mv` ask about a file without reading it."""
+        """The task has ended. It gives some at a time."""
         self._folder, batch, nbytes = "", [], 0
         while self._looks and nbytes < _BATCH_BYTES:
             each = self._looks.popitem()[0]
-            if each.look == "read" or os.path.normpath(each.path) not in self._removed:
+            if each.look not in ("list", "mkdir") or os.path.normpath(each.path) not in self._removed:
                 batch.append(each)
-                nbytes += 3 * len(os.fsencode(each.path)) + len(each.pattern) + 96
+                nbytes += 6 * len(os.fsencode(each.path)) + len(each.pattern) + 192
         return batch
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
@@ -133,10 +136,22 @@ class UnseenLooks:
             look = look._replace(version=version, born_at=birth_of_contents(path))
         elif look.look == "read" and (os.path.exists(path) or os.path.normpath(path) in self._removed):
             look = look._replace(look="stat")
+        if look.look in ("stat", "lstat"):
+            if self._is_its_doing(path, follows=look.look == "stat"):
+                return None
+            look = look._replace(found=answer_to(path, look.look), born_at=birth_of(path, follows=look.look == "stat"))
         if look in self._looks:
             return None
         self._looks[look] = None
         return look
+
+    def _is_its_doing(self, path: str, *, follows: bool) -> bool:
+        """Whether this worker has made what is there, or removed what is not."""
+        try:
+            return inode_of(path, follows=follows) in self._own
+        except OSError:
+            plain = PurePath(os.path.normpath(path))
+            return not self._removed.isdisjoint(map(str, (plain, *plain.parents)))
 
     def _is_an_own_link(self, path: str) -> bool:
         with contextlib.suppress(OSError):
@@ -151,6 +166,18 @@ class UnseenLooks:
             is_a_python = os.path.basename(os.readlink(f"/proc/{thread}/exe")).startswith("python")
             return is_a_python and before == last and os.path.realpath(last) == folder
         return False
+
+
+def answer_to(path: str, look: str) -> tuple[str, object]:
+    """The kind and detail of a `Found`. A tracer cannot import that, since it has no installed packages."""
+    try:
+        status = os.stat(path, follow_symlinks=look != "lstat")
+        if stat.S_ISREG(status.st_mode):
+            return "a file", status.st_size
+        target = os.readlink(path) if stat.S_ISLNK(status.st_mode) else None
+        return "a folder" if stat.S_ISDIR(status.st_mode) else "something else", target
+    except OSError as error:
+        return "no permission" if isinstance(error, PermissionError) else "nothing", None
 
 
 def version_of(path: str) -> tuple[int, ...]:

@@ -1,0 +1,52 @@
+"""The files to which the caller writes workers' records and prints. To a checkpoint they are outputs of the items."""
+
+import contextlib
+import os
+import stat
+import sys
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+from treefold._system.file_stamps import digest_of_part, opened, times_of
+
+
+class WrittenFiles:
+    """Those of any job, from now on: a print does not say whose it is."""
+
+    def __init__(self) -> None:
+        self._streams: dict[int, tuple[Any, str, int]] = {}
+        """Each with its path, if it is a file's, and how far it has been told of."""
+        global _listeners
+        _listeners = [*(each for each in _listeners if each()), weakref.ref(self)]
+
+    def new_parts(self) -> Iterator[tuple[str, tuple[str, int, int, str]]]:
+        """Each path, with its file's times and inode, where the part begins, and its digest."""
+        for key, (stream, path, start) in self._streams.copy().items():
+            with contextlib.suppress(OSError, ValueError):
+                stream.flush()
+            with contextlib.suppress(OSError), opened(os.fsencode(path)) as file:
+                if (status := os.fstat(file)).st_size > start:
+                    yield path, (times_of(status), status.st_ino, start, digest_of_part(file, start, status.st_size))
+                    self._streams[key] = stream, path, status.st_size
+
+    def note(self, stream: Any) -> None:
+        if id(stream) not in self._streams:
+            self._streams[id(stream)] = stream, *_end_of(stream)
+
+
+_listeners: list[weakref.ref[WrittenFiles]] = []
+
+
+def before_writing(stream: Any) -> None:
+    """The process's own stderr is for diagnostics, and a shell empties its file at every start."""
+    for each in _listeners if stream is not None and stream is not sys.__stderr__ else ():
+        if listener := each():
+            listener.note(stream)
+
+
+def _end_of(stream: Any) -> tuple[str, int]:
+    with contextlib.suppress(AttributeError, OSError, TypeError, ValueError):
+        if stat.S_ISREG((status := os.fstat(stream.fileno())).st_mode) and status.st_nlink:
+            return os.readlink(f"/proc/self/fd/{stream.fileno()}"), status.st_size
+    return "", 0
