@@ -83,10 +83,36 @@ Under Lustre's `localflock` or NFS's `nolock`, `flock` succeeds on each machine 
 Unless the mount is known to share its locks, a holder now leaves a file with its boot id, and another machine resumes into a copy.
 To do that everywhere would leave a stale entry behind each requeued job. The tests use made-up mount tables, with the options that the kernel's sources print.
 
-## What remains
+## Later rounds' rows
 
-An output's state is taken as its task ends, not as it is closed. A file that was cut short from outside between those moments resumed as it was, with the tracer's digests and without.
-A repeat that writes in place during a cut-off could do that. One that renames cannot.
+A file that every round appends to may have grown, so a script that read it after a resumed round found later rounds' rows too. f0e4781's hooks had caught that for Python's reads.
 
-A file that every round appends to may have grown, so a script that reads it after a resumed round finds later rounds' rows too. The hooks caught that for Python's reads.
-To refuse it would stop every inversion that has one log.
+| Option | Verdict |
+|---|---|
+| Refuse the growth, unless the file is in `ignore_files=` | Not built. It sees everything, but stops every requeued inversion that keeps one log, and f0e4781 resumed those. |
+| Cut the file back, and add the rows again round by round | Not built. A kill meanwhile would lose them. |
+| **Watch the file while it is ahead** | Built. A run that resumes nothing has no hook. The file joins `skipped_writes`, so later calls' reads and saves are treated as for a reused name. |
+
+An audit hook fails Python's `open` at once. inotify shows compiled code and other programs, but only afterwards, and it cannot tell whose read it was. So it is not used for the caller's own logs,
+which `tail -f` reads at each new line, nor while another call's tracers may read the file. Neither sees a question for the size, or a read on another machine.
+
+## Temporary files, and the caller's logs
+
+Both are now outputs under the same rule. To count all that stays in `$TMPDIR` would refuse any job that leaves work folders there and is requeued to other machines. So the caller keeps those records aside,
+and saves a node's once a value's text has the name of that node's folder. A path that is only written into another file is not found.
+
+Each save has the digest of what was added to a file since the caller first wrote a worker's record or print to it. To store the records and replay them would spare the refusal, but would put a second copy of every log in the checkpoint.
+The process's stderr is left out, or one warning would stop the restart of `python job.py 2>errors`.
+
+## A file that a repeat tears before the task ends
+
+An output's state was taken as its task ended. A repeat on a node that was cut off could empty the file before that and die, and the torn file passed as left.
+
+| Option | Verdict |
+|---|---|
+| Refuse the in-place outputs of every item that a silent node may have been mapping | Not built. The driver cannot tell a dead machine from one that is cut off, so any lost machine would stop the restart. The soak's jobs write so. |
+| Map those items again at a restart, only for their files | Not built. It would be exact, but the agenda has no place for an item whose value is saved. |
+| **The tracer stops at `close`, and notes how far the task has written** | Built. A file that is shorter as the task ends is saved with the size that it should have, so the restart is refused unless the repeat has reported. |
+
+That leaves a file that is emptied between two of the task's own writes, which has its full size and a hole, and a program that exits without closing its output.
+Either needs a repeat that is killed before it has written the same part again. The further stop's cost has not been measured.

@@ -4,8 +4,11 @@ import contextlib
 import logging
 import operator
 import os
+import socket
+import socketserver
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -136,3 +139,58 @@ def test_a_file_with_saved_items_records_or_prints_must_still_have_them(call, wr
         with pytest.raises(treefold.InputChanged, match=r'qc\.log has changed.*Open a log with "a"'):
             call(fn)
         assert call(fn, ignore_files=["qc.log"])[1]
+
+
+def tear(path):
+    """As a repeat on another node does: no tracer sees it."""
+    with socket.socket(socket.AF_UNIX) as repeat:
+        repeat.connect("repeat")
+        repeat.sendall(path.encode())
+        repeat.recv(1)
+
+
+def torn_once_closed(path):
+    Path(path).write_text("image")
+    tear(path)
+
+
+def torn_while_open(path):
+    with open(path, "w") as file:
+        print("image", file=file, flush=True)
+        tear(path)
+
+
+def torn_and_renamed(path):
+    torn_once_closed(f"{path}.new")
+    os.replace(f"{path}.new", path)
+
+
+def shortened_by_itself(path):
+    for command in (f"echo im >{path}", f"truncate -s 2 {path}", f"rm {path}; exec echo >{path}"):
+        Path(path).write_text("image")
+        subprocess.run(command, shell=True, check=True)
+    Path(path).write_text("image")
+    os.truncate(path, 2)
+
+
+@pytest.mark.parametrize("write", [torn_once_closed, torn_while_open, torn_and_renamed, shortened_by_itself])
+def test_an_output_that_a_repeat_has_torn_before_its_task_ends_is_not_taken_as_it_is(call, write):
+    class Repeat(socketserver.BaseRequestHandler):
+        def handle(self):
+            Path(self.request.recv(99).decode()).write_text("im")
+
+    def fn(shot):
+        return write(f"out{shot}") or 0
+
+    with socketserver.UnixStreamServer("repeat", Repeat) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            call(fn)
+        finally:
+            server.shutdown()
+    restart()
+    if write is shortened_by_itself:
+        assert call(fn)[1]
+    else:
+        with pytest.raises(treefold.InputChanged, match=r"left in \S+/out0"):
+            call(fn)

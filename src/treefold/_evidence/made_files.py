@@ -1,6 +1,7 @@
 """In a tracer: the files that a task has left. A later run takes one that was missing as it finds it, as a cache."""
 
 import contextlib
+import ctypes
 import os
 import stat
 import time
@@ -60,6 +61,8 @@ class MadeFiles:
         self._files: dict[str, _File] = {}
         self._changed: dict[str, bool] = {}
         """Those that the task may have changed, with whether it has made, emptied or removed them."""
+        self._written_to: dict[str, int] = {}
+        """How far the task had written those that it has made or emptied, when it last closed them."""
         self._began, self._digested_bytes = time.monotonic(), 0
 
     def named(self, how: str, path: str, real: str, state: str, flags: int = 0) -> None:
@@ -77,6 +80,23 @@ class MadeFiles:
     def changed(self, real: str, *, is_emptied: bool) -> None:
         self._changed[real] = is_emptied or self._changed.get(real, False)
 
+    def closing(self, thread: int, descriptor: int) -> None:
+        """A repeat of the item on another node may empty the file at any time, and never live to fill it."""
+        if not (self._changed and self._changed.get(real := path_of(thread, descriptor))):
+            return
+        with contextlib.suppress(OSError), open(f"/proc/{thread}/fdinfo/{ctypes.c_int(descriptor).value}") as file:
+            _, position, _, flags, *_ = file.read().split()
+            if int(flags, 8) & os.O_ACCMODE:  # One that reads too, as HDF5 does, may cut the file behind its position.
+                self._written_to[real] = max(os.stat(real).st_size, int(position) * (int(flags, 8) & os.O_WRONLY))
+
+    def opening(self, path: str) -> None:
+        """The task may itself make it shorter."""
+        if self._written_to:
+            self._written_to.pop(os.path.realpath(path), None)
+
+    def moved(self, old: str, new: str) -> None:
+        self._written_to[new] = self._written_to.pop(old, 0)
+
     def end_task(self, thread: int) -> list[Event]:
         """No later call names a file that stays open, so it is looked at after every task."""
         still_open = dict(sorted(_open_for_writing(thread))) if self._changed else {}
@@ -90,6 +110,9 @@ class MadeFiles:
                     events.append(Event(REMOVED, real, _times_above(real)))
                 continue
             state, first = look_at(real)[0], len(events)
+            if real not in still_open and is_of_a_file(state) and size_in(state) < self._written_to.get(real, 0):
+                events.append(Event(LEFT, real, f"{self._written_to[real]} {state.partition(' ')[2]}"))  # It is torn.
+                continue
             is_changed = state != file.state or is_emptied
             file.is_streamed = (file.is_streamed or (is_emptied and real in still_open)) and not still_open.get(real)
             if os.path.islink(real):
@@ -106,7 +129,7 @@ class MadeFiles:
                 kept[real] = replace(file, state=state, is_added_to=False, is_overwritten=False)
             elif is_emptied and not file.is_updated:
                 events += self._digests(events[first:])
-        self._files, self._changed = kept, dict.fromkeys(kept, False)
+        self._files, self._changed, self._written_to = kept, dict.fromkeys(kept, False), {}
         return events
 
     def _digests(self, events: list[Event]) -> Iterator[Event]:

@@ -113,6 +113,8 @@ class Recorder:
             if self._importing and (left := self._importing.pop(thread, 0)) > 1:
                 self._importing[thread] = left - 1
             self._named(thread, call, arguments)
+        elif call == "close":
+            self._made.closing(thread, arguments[0])
         elif call == "mmap":
             real = self._updating and path_of(thread, arguments[4])
             for watch in [watch for watch, each in self._updating.items() if each.real == real]:
@@ -174,6 +176,7 @@ class Recorder:
             self._note(how, path)
             self._note("wrote", path_in(thread, rest[:width]), may_create=True)
         elif call.startswith("unlink"):
+            self._made.opening(path)
             self._removed(path)
         else:
             if how == "opened":
@@ -183,6 +186,8 @@ class Recorder:
                 how, may_create = _how_opened(flags), bool(flags & os.O_CREAT)
             else:
                 may_create, flags = call.startswith("mkdir"), 0
+            if how in ("emptied", "wrote", "updating"):
+                self._made.opening(path)
             is_source = path.endswith(".py") and how in ("looked", "read")
             if is_source or how == "looked":
                 if os.path.exists(f"/proc/{self._worker}/task/{thread}"):
@@ -217,6 +222,7 @@ class Recorder:
         links, inside = self._own.beneath(old, new)
         self._removed(old)
         self._removed(new)
+        self._effects.append(functools.partial(self._made.moved, entry_of(old), entry_of(new)))
         self._effects.append(functools.partial(self._own.links.update, links))
         for path in inside:
             self._note("emptied", path)

@@ -80,6 +80,7 @@ _WRITE: _Table = {
     "fallocate": (285, 47),
 }
 _NAME_PEERS: _Table = {"connect": (42, 203), "sendto": (44, 206)}
+_CLOSE: _Table = {"close": (3, 57)}
 _INTERNET = (2, 10)
 """The families of IPv4 and IPv6."""
 SHIELDED: _Table = {"recvmsg": (47, 212), "recvmmsg": (299, 243), "sendmmsg": (307, 269), "splice": _WRITE["splice"]}
@@ -97,7 +98,7 @@ _long = ctypes.c_long
 
 
 def names_of_calls(machine: Architecture) -> dict[int, str]:
-    return _numbers(machine, _NAME_FILES | _NAME_PEERS | _WRITE | SHIELDED)
+    return _numbers(machine, _NAME_FILES | _NAME_PEERS | _WRITE | _CLOSE | SHIELDED)
 
 
 def _numbers(machine: Architecture, table: _Table) -> dict[int, str]:
@@ -119,6 +120,14 @@ def install_filter(machine: Architecture) -> None:
             then = [(load, 0, 0, 16 + 8 * 2), (has_bits, 1, 0, WAIT_FOR_ALL), (give, 0, 0, allow), *then]
         steps += [(equals, 0, len(then), number), *then]
     _install(machine, [*steps, (give, 0, 0, allow)])
+
+
+def stop_at_closes() -> None:
+    """Beside the calls of `install_filter`."""
+    machine, load, equals, give, allow, trace = MACHINES[os.uname().machine], 0x20, 0x15, 0x06, 0x7FFF0000, 0x7FF00000
+    (number,) = _numbers(machine, _CLOSE)
+    steps = [(load, 0, 0, 4), (equals, 0, 3, machine.audit_code), (load, 0, 0, 0), (equals, 0, 1, number)]
+    _install(machine, [*steps, (give, 0, 0, trace), (give, 0, 0, allow)])
 
 
 def forbid_removals() -> None:

@@ -323,7 +323,7 @@ class SystemCallTracer:
             self._interruptions.woken(thread, signal.SIGCONT if is_a_notice else number, registers)
         elif number == _AT_A_CALL and thread in self._interruptions.going_on:
             self._interruptions.at_the_call(thread, registers)
-        elif is_entering and call and self._refuses(thread, call, arguments):
+        elif is_entering and call not in ("", "close") and self._refuses(thread, call, arguments):
             # No such descriptor or address exists. A container's filter might kill it for a call that does not.
             self._refused[thread] = [*registers]
             for each in machine.registers[1:3]:

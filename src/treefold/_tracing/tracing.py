@@ -15,7 +15,7 @@ from treefold._python.contexts import around_users_code
 from treefold._supervision.orphans import unmark
 from treefold._system.descriptors import is_open_as
 from treefold._system.environment import VARIABLES_AT_START
-from treefold._tracing.system_calls import MACHINES, install_filter, names_of_calls
+from treefold._tracing.system_calls import MACHINES, install_filter, names_of_calls, stop_at_closes
 from treefold._tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
 
 _PR_SET_PTRACER, _LEAKS = 0x59616D61, "LSAN_OPTIONS"
@@ -141,6 +141,7 @@ def watch_from_birth(make_observer: Callable[[], Observer], kept: int) -> None:
     _check_the_machine()
     _link.start(lambda arrivals, replies: os.fork() or become_the_tracer(arrivals, replies, [kept], make_observer))
     watch()
+    stop_at_closes()
 
 
 @functools.cache

@@ -67,7 +67,7 @@ class UnseenLooks:
         return batch
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
-        if not self._folder:
+        if not self._folder or call == "close":
             return None
         width, just_opened = width_of_a_path(call), self._just_opened.pop(thread, None)
         name, made = arguments[:width], ""
