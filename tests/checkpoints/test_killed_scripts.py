@@ -78,7 +78,8 @@ RESTARTS = {
         "[call(functools.partial(write, k), False) for k in (os.getpid(), 1, 2)]; call(abs); result = total()",
         64,
     ),
-    "a log": (
+    "a log": ("call(log); result = len({line for each in glob.glob('out/log*') for line in open(each)})", 32),
+    "a log that the script adds to and reads": (
         "logs = lambda: glob.glob('out/log*'); [log(0, each) for each in logs()]; call(log)\n"
         "result = len({line for each in logs() for line in open(each)})",
         32,

@@ -285,6 +285,13 @@ def test_the_outputs_of_a_save_that_has_no_digests_of_parts(tmp_path, monkeypatc
     assert (files.obstacle([{"unwatched": [], "left": [[path, each] for each in states]}]) is None) == resumes
 
 
+def test_what_unsaved_items_added_to_a_dead_workers_log_may_be_read(run):
+    shell(START)
+    run(write := lambda i: append(i, f"out/{os.getpid()}.log"), dies=True)
+    assert run(write)
+    assert {int(line) for each in Path("out").glob("*.log") for line in each.read_text().split()} == {*range(COUNT)}
+
+
 def test_a_link_to_the_outputs_must_lead_where_it_did(run):
     shell("mkdir monday tuesday; ln -s monday out")
     run(append, dies=True)

@@ -85,7 +85,9 @@ class SkippedWrites:
             )
 
     def finish(self) -> None:
-        """Once a call has mapped items that add to a file, that has what a loop would: their rows, and older ones."""
+        """Once items have been mapped that add to a file, that has what a loop would: their rows, and older ones."""
+        if self._added_to:  # The call was unfinished, so it was its own unsaved items that had added more.
+            self._own = {path: each for path, each in self._own.items() if not each.grown}
         earlier = {path: each for path, each in script.skipped_writes.items() if path not in self._superseded}
         both = (earlier | self._own).items()  # Another call's threads may be reading the old table.
         script.skipped_writes = {path: each for path, each in both if not (each.grown and path in self._added_to)}
