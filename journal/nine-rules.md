@@ -105,8 +105,7 @@ That check led to two changes:
 ## What neither a rule nor a condition covers
 
 - A cached function makes up a folder's name in a job's only worker, and the script then makes up another. There is no second value to compare, short of running every fill twice.
-- A table that each round appends to has later rounds' rows when an earlier round resumes. To refuse growth would refuse every inversion that keeps one log.
-- On a stale copy, a program tests for a file and then makes, moves or removes it. `cp`, `mv` and `rm` make the same calls.
+- The size of a table that each round appends to, when an earlier round resumes. [A read of it is refused](files-that-items-left.md#later-rounds-rows).
 - A killed worker's buffer, if its file is also mapped or lies in the worker's `$TMPDIR`, or if a library's object around one of Python's files has no `close` or hides from the collector. This one has no script.
 
 ## Older checkpoints

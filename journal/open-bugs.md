@@ -6,8 +6,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 |---|---|---|
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
 | `unfilled_output_folder_differs` | A cached value is [compared between processes](cached-functions.md), and here only one has it. | None, short of running each fill twice. |
-| `resumed_round_reads_later_rows` | A file that items append to [may have grown](files-that-items-left.md), and nothing watches what the script reads. | None. To refuse growth would refuse every inversion that keeps one log. |
-| `programs_test_finds_a_stale_file` | `rm` and `mv` ask about a file too, so [such a look is dropped](copies-of-the-working-folder.md). | Drop only the looks of the process that removes the file. Not tried. |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a section has the 8 items of a trial of `op`. | Begin with sections of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
