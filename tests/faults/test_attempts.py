@@ -1,16 +1,20 @@
 """How often an item is tried, and that its attempts take turns."""
 
+import contextlib
+import math
 import operator
 import os
 import signal
 import subprocess
 import time
 from collections import Counter
+from pathlib import Path
 
 import psutil
 import pytest
 
 import treefold
+from treefold._core.job import health
 
 BAD = 777
 
@@ -109,11 +113,22 @@ def test_a_slow_item_runs_once_unless_it_may_be_raced(log):
         assert len(log.calls(0)) == 3
 
 
-def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is_not(log):
+def start_of(pid):
+    """It tells a process, even a zombie, from a later one with its id."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+
+
+def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is_not(log, monkeypatch):
+    # The promise holds while both nodes answer, and a busy machine may stop one for longer than the usual patience.
+    monkeypatch.setattr(health, "patience_under", lambda lag_s: math.inf)
+
     def fn(item):
         earlier = log.calls(item)
         log.note(item)
-        assert not any(os.path.exists(f"/proc/{pid}") for _, _, pid in earlier)
+        log.path.with_name(f"began {os.getpid()}").write_text(start_of(os.getpid()))
+        for _, _, pid in earlier:
+            assert start_of(pid) != log.path.with_name(f"began {pid}").read_text(), log.calls()
         if item == 5 and not earlier:
             time.sleep(1000)
         for _ in range(70 * (item == 7)):
