@@ -152,7 +152,8 @@ def test_a_listed_node_that_does_not_answer_is_named_once(caplog, is_listed_firs
         assert sum(address in record.getMessage() for record in caplog.records) == 1
 
 
-def test_a_node_that_stays_silent_is_left_out_of_later_jobs_until_it_answers(monkeypatch):
+@pytest.mark.parametrize("has_had_a_job", [True, False])
+def test_a_node_that_stays_silent_is_left_out_of_later_jobs_until_it_answers(monkeypatch, has_had_a_job):
     monkeypatch.setattr(links, "LEAVE_OUT_S", 2.0)
 
     def nodes_of_a_job():
@@ -160,7 +161,9 @@ def test_a_node_that_stays_silent_is_left_out_of_later_jobs_until_it_answers(mon
         return len(seed.cluster.last_report.nodes)
 
     with WatchedNode(workers=1) as seed, joined_node(seed.key, seed.address) as other:
-        wait_until(lambda: nodes_of_a_job() == 2)
+        wait_until(lambda: len(seed.cluster._session.links.connected()) == 2)
+        while has_had_a_job and not all(each.has_path for each in seed.cluster._session.links.connected()):
+            add_images(seed.cluster)
         other.send_signal(signal.SIGSTOP)
         wait_until(lambda: nodes_of_a_job() == 1)
         other.send_signal(signal.SIGCONT)

@@ -60,6 +60,8 @@ class Link:
     control: Control | None = None
     opened_at: float = 0.0
     heard_at: float = 0.0
+    asked_at: float = 0.0
+    """When it was first given a job after it was last heard."""
     silent: bool = False
     """A job has given up waiting for it, and nothing has come since."""
     names: set[str] = field(default_factory=set)
@@ -78,6 +80,11 @@ class Link:
 
     def processor_for(self, libraries: Container[str]) -> str:
         return for_a_job(self.facts.processor, self.facts.dispatch, libraries)
+
+    def note_job(self, now: float) -> None:
+        """Jobs that can do without it may each be too short to give up on it."""
+        self.asked_at = self.asked_at if self.asked_at > self.heard_at else now
+        self.silent |= now - self.asked_at > ABSENCE_S
 
     def is_reached_by_chance(self, other: Welcome) -> bool:
         """Whether `other`, which answers where this node did, shows that to be an address for many nodes."""

@@ -151,6 +151,7 @@ class Run:
             return
         if self._needs_nodes and not (self.ended or is_undecided(link.facts)):  # its decision brings it here again
             facts = link.facts
+            link.note_job(time.monotonic())
             self._processors[facts.node], self._known_links[facts.node] = link.processor_for(self._libraries), link
             self.coordinator.node_connected(
                 facts.node,
