@@ -1,12 +1,16 @@
 """A cached function runs in each worker, and must give the value that the caller and the other workers have."""
 
 import contextlib
+import csv
+import ctypes
 import dataclasses
 import functools
+import gzip
 import importlib
 import mimetypes
 import operator
 import os
+import sqlite3
 import subprocess
 import tempfile
 import threading
@@ -81,6 +85,15 @@ def test_workers_may_differ_only_under_scratch(on_both, make):
     with refused(match=r"(?s)`run\(\)` is cached.*`value = run\(\)`.*`scratch=\[run\]`"):
         on_both(lambda i: (run(), i)[1])
     assert on_both(lambda i: (run(), i)[1], scratch=[run]) == [0, 1]
+
+
+def test_a_lone_worker_may_not_make_up_a_folder_either(one_worker, tmp_path):
+    made_up = functools.cache(lambda: tempfile.mkdtemp(dir=tmp_path))
+    with refused(match=r"(?s)gave '.*' and then '.*`value = .*scratch="):
+        one_worker.map_reduce(lambda _: made_up(), max, [0])
+    assert os.path.isdir(one_worker.map_reduce(lambda _: made_up(), max, [0], scratch=[made_up]))
+    fixed = functools.cache(lambda may_exist: (path := tmp_path / f"{may_exist}").mkdir(exist_ok=may_exist) or path)
+    assert one_worker.map_reduce(fixed, max, [True, False]) == tmp_path / "True"
 
 
 def test_the_message_has_the_call_and_both_values(on_both):
@@ -212,13 +225,28 @@ def test_a_value_that_the_caller_has_changed_is_refused_until_it_is_captured(one
     assert one_worker.map_reduce(lambda _: value["bands"][1].held, max, [0]) == 2
 
 
-def test_so_is_one_that_cannot_travel_whole(one_worker):
-    model = functools.cache(lambda: {"lock": threading.Lock(), "vp": np.ones(3)})
-    job = functools.partial(one_worker.map_reduce, lambda _: model()["vp"].sum(), max, [0])
-    assert model()["vp"].sum() == job() == 3
-    model()["vp"] += 1
-    with refused(match="another value than your process has cached"):
-        job()
+WITHOUT_A_PICKLE = {
+    "beside an array": lambda: {"lock": threading.Lock(), "vp": np.ones(3)},
+    "sqlite": lambda: sqlite3.connect(":memory:"),
+    "CDLL": lambda: ctypes.CDLL("libm.so.6"),
+    "splu": lambda: importlib.import_module("scipy.sparse.linalg").splu(np.eye(2)),
+}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("make", WITHOUT_A_PICKLE.values(), ids=WITHOUT_A_PICKLE)
+def test_so_is_any_that_has_no_pickle_until_it_is_cleared(one_worker, make):
+    @functools.cache
+    def made(line):
+        return make()
+
+    made(0)
+    job = functools.partial(one_worker.map_reduce, lambda line: (made(line), line)[1], max)
+    assert job([1]) == 1
+    with refused(match=r"(?s)`made\(0\)` again.*has no pickle.*`made.cache_clear\(\)`.*`setup=`"):
+        job([0])
+    made.cache_clear()
+    assert job([0]) == 0
 
 
 def test_a_pointer_needs_an_empty_cache_and_scratch(on_both):
@@ -372,7 +400,47 @@ WITH_A_GENERATOR = {
 @pytest.mark.parametrize("is_filled", [False, True])
 def test_a_value_that_holds_a_generator_is_refused(one_worker, hold, is_filled):
     shots = functools.cache(lambda: hold(shot for shot in range(8)))
-    is_filled and shots()
+    if is_filled:
+        shots()
+        with refused(match="has no pickle"):
+            one_worker.map_reduce(lambda i: shots() and i, max, [1])
+        shots.cache_clear()
     with refused(match=r"(?s)has cached a generator.*Cache a list"):
         one_worker.map_reduce(lambda i: shots() and i, max, [1])
     assert one_worker.map_reduce(lambda i: shots() and i, max, [1], scratch=[shots]) == 1
+
+
+# Files that are read
+
+READERS = {
+    "bytes": (lambda path: path.open("rb"), lambda file: file.read(1)),
+    "lines": (open, next),
+    "numpy": (lambda path: {"file": path.open("rb")}, lambda held: np.fromfile(held["file"], "u1", 1)),
+    "csv": (lambda path: csv.reader(path.open()), next),
+    "map": (lambda path: Holder(map(int, path.open())), lambda holder: next(holder.held)),
+    "gzip": (lambda path: gzip.open(f"{path}.gz"), lambda file: file.read(1)),  # noqa: SIM115
+}
+
+
+@pytest.mark.parametrize(("start", "read"), READERS.values(), ids=READERS)
+def test_an_item_may_not_move_a_cached_file(one_worker, tmp_path, start, read):
+    (path := tmp_path / "records").write_text("1\n2\n3\n")
+    (tmp_path / "records.gz").write_bytes(gzip.compress(b"123"))
+    records = functools.cache(lambda: start(path))
+    with refused(match="changes what .* has cached.*seek first and list it in scratch="):
+        one_worker.map_reduce(lambda i: (read(records()), i)[1], max, [0])
+
+
+def test_nor_one_that_setup_has_opened(one_worker):
+    holder = Holder(None)
+    with refused(match="changes `holder.held`.*moves its position"):
+        one_worker.map_reduce(
+            lambda _: holder.held.read(1), max, [0], setup=lambda: setattr(holder, "held", Path(__file__).open("rb"))
+        )
+
+
+def test_items_that_seek_list_it_and_a_librarys_reader_seeks_for_itself(on_both, tmp_path):
+    np.savez(path := tmp_path / "gains.npz", first=1, second=2)
+    records, gains = functools.cache(lambda: path.open("rb")), functools.cache(lambda: np.load(path))
+    assert on_both(lambda i: (records().seek(i), records().read(1))[1], scratch=[records]) == [b"P", b"K"]
+    assert on_both(lambda i: gains()[["first", "second"][i]]) == [1, 2]

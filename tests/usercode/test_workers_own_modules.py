@@ -7,6 +7,7 @@ import os
 import time
 from collections import Counter
 
+import numpy as np
 import pytest
 
 import treefold
@@ -146,3 +147,15 @@ def test_a_running_job_never_takes_anothers_write(alone, write_module, tmp_path,
     with counting_gains(alone, tmp_path, imports_late) as job, contextlib.suppress(ValueError):
         alone.map_reduce(trial, max, [2], **({"scratch": True} if scratch else {}))
     assert job.result() == {1: 1000}
+
+
+def test_an_import_may_not_undo_what_the_script_has_set_since_the_first(alone, write_module, monkeypatch):
+    write_module("solver.py", "import os\nos.environ['SOLVERS_GAIN'] = '2'\nGAIN = 1")
+    write_module("printing.py", "import numpy\nnumpy.set_printoptions(precision=2)\nGAIN = 1")
+    for name in "solver", "printing", "solver":
+        assert alone.map_reduce(look, max, [name])[0] == 1
+    monkeypatch.setenv("SOLVERS_GAIN", "5")
+    with pytest.raises(treefold.InputChanged, match=r"SOLVERS_GAIN.*Import it in your script"):
+        alone.map_reduce(look, max, ["solver"])
+    with np.printoptions(precision=5), pytest.raises(treefold.InputChanged, match="a setting of numpy"):
+        alone.map_reduce(look, max, ["printing"])

@@ -30,7 +30,7 @@ class Expected(NamedTuple):
     fingerprint: bytes | None = None
     """It is taken before a library's pickle can alter the value."""
     is_partial: bool = False
-    """Whether the fingerprint leaves out something that the copy has, such as a cached property."""
+    """Whether the fingerprint leaves out something, such as a cached property or what has no pickle."""
 
 
 def attributes_of(cache: Any) -> dict[str, Any]:

@@ -45,8 +45,9 @@ class Cached(NamedTuple):
         words = [*map(shown, arguments), *(f"{key}={shown(each)}" for key, each in keywords.items())]
         return cls(_name_of(cache), f"({', '.join(words)})")
 
-    def differs_between_workers(self, one: str, other: str) -> ImpureFunction:
-        found = f"{one} in one worker and {other} in another" if one and other and one != other else "different values"
+    def differs_between_workers(self, one: str, other: str, is_in_one: bool = False) -> ImpureFunction:
+        both = f"{one} and then {other}" if is_in_one else f"{one} in one worker and {other} in another"
+        found = both if one and other and one != other else "different values"
         return ImpureFunction(
             f"`{self._call}` is cached, so a loop would have one value of it. But each worker computes its own, and it "
             f"gave {found}.\n- For one value everywhere: {self.capture}\n"
@@ -65,6 +66,12 @@ class Cached(NamedTuple):
             f"- To use your value, with any changes that you made to it: {self.capture}\n"
             f"- If yours is out of date, or its library has changed it as it was used: {self._clear}.\n"
             f"- If each worker is to have its own, as with a work folder or a pointer: do that, and {self._list}."
+        )
+
+    def cannot_be_compared(self) -> ImpureFunction:
+        return ImpureFunction(
+            f"{self.is_repeated}, and a part of your value has no pickle, so nothing shows that a worker's is the "
+            f"same.\n- To let each worker make its own, {self._clear}, and repeat in `setup=` what you did to yours."
         )
 
     def would_write(self, path: str) -> ImpureFunction:

@@ -106,8 +106,8 @@ class Fingerprinter(Digester):
         """The caller's counts by its path and how it is read. Among workers it does not, since finding out is slow."""
         if self._token_of:
             return _UNSEEN
-        files = (each for each in all_parts(reopen(handle)) if type(each) is OpenFile)
-        return "open file", (repr([(each.path, each.arguments) for each in files]),)
+        files = [each for each in all_parts(reopen(handle)) if type(each) is OpenFile]
+        return ("open file", (repr([(each.path, each.arguments) for each in files]),)) if files else _UNSEEN
 
     def _without_properties(self, kind: type, state: Any) -> Any:
         if type(state) is not dict:
@@ -123,7 +123,7 @@ def expect(value: Any, *, can_travel: bool) -> Expected:
         return Expected((value,))
     fingerprint = (fingerprinter := Fingerprinter(skips_properties=can_travel)).take(value)
     if not can_travel:
-        return Expected((), fingerprint)
+        return Expected((), fingerprint, not fingerprinter.saw_all)
     return Expected((value,), fingerprint, fingerprinter.skipped_any or not fingerprinter.saw_all)
 
 

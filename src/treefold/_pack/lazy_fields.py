@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import io
 import re
 import sys
 import threading
@@ -110,6 +111,21 @@ def _is_a_librarys_code(value: Any) -> bool:
     return type(value) is types.FunctionType and is_library_module(value.__module__)
 
 
+def positions_in(obj: Any) -> list[int]:
+    """Where a file that can be read stands, or the files that an iterator such as `csv.reader` draws from."""
+    if not hasattr(type(obj), "__next__"):
+        return []
+    positions = []
+    for file in [obj] if _is_a_file(obj) else filter(_is_a_file, referents(obj)):
+        with contextlib.suppress(OSError, ValueError):  # A text file that `next` has moved does not tell any more.
+            positions += [file.tell()] if file.readable() else []
+    return positions
+
+
+def _is_a_file(obj: Any) -> bool:
+    return issubclass(type(obj), io.IOBase) and not issubclass(type(obj), io.BytesIO | io.StringIO)
+
+
 class LazyFields:
     """It learns which fields each object has when it is first marked.
 
@@ -194,7 +210,11 @@ class LazyFields:
             return name not in told or self.filled.get((id(obj), name), self) is value
 
         counted = {name: each for name, each in fields.items() if not is_lazy(name, each)}
-        return {name: self._values_of(counted[name]) for name in sorted(counted, key=str)} if is_a_librarys else counted
+        if not is_a_librarys:
+            return counted
+        if not issubclass(kind, Iterator):  # Any other reader of a library's seeks for itself, as an `.npz` file does.
+            counted |= {name: id(each) for name, each in counted.items() if _is_a_file(each)}
+        return {name: self._values_of(counted[name]) for name in sorted(counted, key=str)}
 
     def _values_of(self, value: Any) -> Any:
         """A library may broadcast an array of its own, or make it contiguous, when it first needs that."""
@@ -210,6 +230,9 @@ class WithoutLazyFields(Snapshot):
     def __init__(self, value: Any, primed: Sequence[Any], lazy: LazyFields) -> None:
         self._lazy = lazy
         super().__init__(value, primed, is_a_mark=True)
+
+    def _without_a_pickle(self, obj: Any) -> Any:
+        return *self._itself(obj), positions_in(obj) or None
 
     def reducer_override(self, obj: Any) -> Any:
         self._lazy.meet(obj)

@@ -139,7 +139,10 @@ class Snapshot(Pickler):
                 if not isinstance(reduction, str):
                     return reduction
             except Exception:
-                pass
+                return self._without_a_pickle(obj)
+        return self._itself(obj)
+
+    def _without_a_pickle(self, obj: Any) -> Any:
         return self._itself(obj)
 
     def reduce_object(self, obj: Any) -> Any:

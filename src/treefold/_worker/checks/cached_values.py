@@ -1,5 +1,6 @@
 """Watches what cached functions and cached properties hold. Each value is marked and logged as it is made."""
 
+import contextlib
 import functools
 import operator
 import sys
@@ -14,14 +15,14 @@ from treefold._libraries import lazy as lazy_objects
 from treefold._libraries.cachetools import is_a_cached_function
 from treefold._pack import caches
 from treefold._pack.cache_entries import CacheEntry, all_parts, entries_of, key_of
-from treefold._pack.cache_refusals import Cached
+from treefold._pack.cache_refusals import Cached, shown
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit, callers_globals
 from treefold._python.objects import ATOMS, needs_a_token
-from treefold._worker.checks import generators, import_guard
+from treefold._worker.checks import generators, import_guard, new_folders
 from treefold._worker.checks.fills import FillLog
 from treefold._worker.loading.repeated_calls import RepeatedCalls
 
@@ -54,7 +55,7 @@ class CachedValues:
         self._of_functions: dict[int, dict[int, _Entry]] = {}
         """By the ids of the cache and the value."""
         self._of_properties: dict[tuple[int, str], _Entry] = {}
-        self._changed: set[str] = set()
+        self._changed: dict[str, Any] = {}
 
     def add_new_caches(self) -> None:
         """With the values that they have already."""
@@ -78,6 +79,13 @@ class CachedValues:
             own = self.fills.add(name, key, value, lambda: Cached.of(cache, arguments, keywords))
             if own and needs_a_token(value) and not _is_plain(value):
                 self.fills.names[id(value)] = own
+
+    def compute_again(self, cache: Any, entry: CacheEntry, compute: Callable[[], Any]) -> None:
+        """As a second worker would, or the script after the job."""
+        with contextlib.suppress(OSError):  # The same name may be taken by now.
+            if id(cache) in self._names and (again := compute()) != entry.value:
+                refusal = Cached.of(cache, *entry[:2]).differs_between_workers(shown(entry.value), shown(again), True)
+                self._refusal = self._refusal or refusal
 
     def function_filled(self, cache: Any, value: Any) -> None:
         if id(cache) in self._of_functions:
@@ -107,7 +115,8 @@ class CachedValues:
         self._look_for_generators(cached, value)
         self.fills.add(cached.name, owner, value, lambda: cached)
 
-    def changes(self) -> set[str]:
+    def changes(self) -> dict[str, Any]:
+        """The values that have changed, by name."""
         for entries in [self._of_properties.values(), *map(dict.values, list(self._of_functions.values()))]:
             for entry in list(entries):
                 self._check(entry)
@@ -151,7 +160,7 @@ class CachedValues:
 
     def _check(self, entry: _Entry | None) -> None:
         if entry and entry.name not in self._changed and self._mark(entry.value, False) != entry.mark:
-            self._changed.add(entry.name)
+            self._changed[entry.name] = entry.value
 
 
 def _entries_by_key(cache: Any) -> dict[Any, CacheEntry]:
@@ -176,7 +185,9 @@ def _compute(cache: Any, function: Any, arguments: tuple[Any, ...], keywords: di
         finally:
             add_to_recursion_limit(-_FRAMES_OF_A_FILL)
     with generators.filling(getattr(cache, "__name__", ""), (*arguments, *keywords.values())):
-        value = function(*arguments, **keywords)
+        before, value = new_folders.last(), function(*arguments, **keywords)
+        if CachedValues.current and new_folders.is_named_by(value, before):
+            CachedValues.current.compute_again(cache, CacheEntry(arguments, keywords, value), compute)
     if CachedValues.current:
         CachedValues.current.computed(cache, CacheEntry(arguments, keywords, value))
     return value
@@ -244,6 +255,7 @@ def install() -> None:
         return listen(made) if type(made) is caches.CACHE else lambda function: listen(made(function))
 
     functools.lru_cache = lru_cache
+    new_folders.install()
     caches.fill_listeners.append(_function_filled)
     caches.compute = _compute
     lazy_objects.callers_globals = callers_globals

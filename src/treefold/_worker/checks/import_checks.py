@@ -10,7 +10,7 @@ from blake3 import blake3
 from treefold._errors import InputChanged, JobError
 from treefold._pack.code import Shipment
 from treefold._pack.digests import Digester
-from treefold._pack.variables import Variables
+from treefold._pack.variables import Variables, quoted
 from treefold._python.contexts import around_users_code
 
 _ask: Callable[..., Any] | None = None
@@ -42,8 +42,16 @@ def noting_a_refusal() -> Iterator[None]:
         raise
 
 
-def compare_with_the_first(module: types.ModuleType, source: bytes, variables: Variables) -> None:
-    """`source` tells its file and text from any other's."""
+def compare_with_the_first(
+    module: types.ModuleType, source: bytes, variables: Variables, replaced: dict[str, str]
+) -> None:
+    """`source` tells its file and text from any other's. It has `replaced` these values of the caller's.
+
+    If the caller has changed one of those since the first import, a loop would keep that change.
+    """
+    for name, value in replaced.items():
+        digest = ((name, blake3(ascii(value).encode()).digest()),)
+        _untold[module.__name__, blake3(source + name.encode()).digest(), digest] = None
     digests = tuple((name, _digest(module, value)) for name, value in variables)
     _untold[module.__name__, blake3(source).digest(), digests] = None
     _compared.update({id(each): each for each in vars(module).values() if type(each) in (dict, list, set)})
@@ -71,6 +79,6 @@ def _tell() -> None:
         _untold.pop(entry, None)
         if name:
             raise InputChanged(
-                f"`{name}` differs from one import of `{module}` to the next. Only workers import that module, each "
+                f"{quoted([name])} differs from one import of `{module}` to the next. Only workers import that module, each "
                 "for itself and for each call, where a loop would do so once. Import it in your script too."
             )

@@ -21,6 +21,7 @@ _REMEDIES = {
     Write.GLOBAL: "To build a value once in each worker, return it from a function that has `@functools.cache`.",
     Write.DRAW: "Seed from the item, as in `rng = np.random.default_rng([seed, item])` or `np.random.seed(item)`.",
     Write.SPARSE: "scipy sorts a sparse matrix for some reads, so call its `sum_duplicates()` before the job.",
+    Write.POSITION: "Reading a file moves its position: open it in the item, or seek first and list it in scratch=.",
 }
 
 _WALK_S_AN_ENTRY = 2e-6

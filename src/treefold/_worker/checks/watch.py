@@ -2,6 +2,7 @@
 
 import enum
 import functools
+import io
 import time
 import weakref
 from typing import Any
@@ -37,6 +38,7 @@ class Write(enum.Enum):
     """A global or a closure's variable was bound to another object, so `scratch=` cannot list it."""
     DRAW = enum.auto()
     SPARSE = enum.auto()
+    POSITION = enum.auto()
 
 
 class Watch:
@@ -86,13 +88,13 @@ class Watch:
             return {}
         job.inputs.scan()
         now = self._take(job.variables(), self._exempt(), is_first=False)
-        names = [*changes(self._marks, now), *sorted(self.cached.changes())]
+        names = [*changes(self._marks, now), *sorted(cached := self.cached.changes())]
         self.look_s = time.thread_time() - used_s
         self._refuse_writes_to_files(names)
         names += [SHARED_MEMORY] * (self._digests(self._items.overlaps) != self._page[1])
-        return self._sorted_by_kind(names) if names else {}
+        return self._sorted_by_kind(names, cached) if names else {}
 
-    def _sorted_by_kind(self, names: list[str]) -> dict[str, Write]:
+    def _sorted_by_kind(self, names: list[str], cached: dict[str, Any]) -> dict[str, Write]:
         bindings, values = self._bindings_of([*self._job.variables()]), dict(self._job.leaves())
         rebound = [name for name in bindings | self._bindings if bindings.get(name) != self._bindings.get(name)]
         writes = {}
@@ -101,6 +103,10 @@ class Watch:
                 writes[owner] = Write.GLOBAL
             elif is_a_generator(type(value := values.get(name))):
                 writes[name] = Write.DRAW
+            elif any(
+                issubclass(type(part), io.IOBase) for part in walk([cached.get(name, value)], most=_MOST_SEARCHED)
+            ):
+                writes[name] = Write.POSITION
             else:
                 is_sparse = any(hasattr(type(part), "sum_duplicates") for part in walk([value], most=_MOST_SEARCHED))
                 writes[name] = Write.SPARSE if is_sparse else Write.PLAIN

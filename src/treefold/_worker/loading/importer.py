@@ -53,16 +53,19 @@ class _SentTextLoader(importlib.abc.SourceLoader):
         return ExtensionFileLoader(spec.name, self._path).create_module(spec) if self._file.is_compiled else None
 
     def exec_module(self, module: types.ModuleType) -> None:
+        before = None if self._file.is_loaded or self._file.is_compiled else leftovers.ProcessState(finder.settings)
         # The caller runs what it read before an edit, and that is what the job brings.
         with _contained(module, self._file.is_loaded), contextlib.suppress(*[Exception] * self._file.is_edited):
             if self._file.is_compiled:
                 ExtensionFileLoader(module.__name__, self._path).exec_module(module)
             else:
                 super().exec_module(module)
-        if not (self._file.is_loaded or self._file.is_compiled):
+        if before:
             source = os.fsencode(f"{module.__name__} {self._file.path} ") + self._file.content
             with import_checks.noting_a_refusal():
-                import_checks.compare_with_the_first(module, source, namespaces.note_workers_own(module))
+                import_checks.compare_with_the_first(
+                    module, source, namespaces.note_workers_own(module), before.replaced()
+                )
 
 
 @contextlib.contextmanager

@@ -58,10 +58,10 @@ def noting_handles() -> Iterator[None]:
                 _handles.append(handle)
 
 
-class _ProcessState:
+class ProcessState:
     def __init__(self, jobs: Settings) -> None:
         """A library that has yet to be imported will start with the job's settings."""
-        self._settings, self._variables = jobs | capture_settings(), dict(os.environ)
+        self._jobs, self._settings, self._variables = jobs, jobs | capture_settings(), dict(os.environ)
         self._had_come, self._settled = set(reads.callers), set(reads.settled)
 
     def _changed_settings(self) -> list[str]:
@@ -72,6 +72,12 @@ class _ProcessState:
         """One that has come from the caller meanwhile is no change."""
         before = self._variables | {name: reads.callers[name] for name in reads.callers.keys() - self._had_come}
         return {name: before.get(name) for name in {*os.environ, *before} if os.environ.get(name) != before.get(name)}
+
+    def replaced(self) -> dict[str, str]:
+        """What the job had brought of all that has changed since. Any library's import may add a warning's filter."""
+        variables = {f"os.environ[{name!r}]": repr(reads.callers.get(name)) for name in self._changed_variables()}
+        names = (name for name in self._changed_settings() if name in self._jobs and name != "warnings")
+        return variables | {f"a setting of {name}": repr(pickle.loads(self._jobs[name])) for name in names}
 
     def restore(self) -> None:
         changed = self._changed_variables()
@@ -96,7 +102,7 @@ def _differ(one: bytes, other: bytes) -> bool:
 @around_users_code
 def keeping_settings(jobs: Settings) -> Iterator[None]:
     """For a cached call that the caller has made."""
-    before = _ProcessState(jobs)
+    before = ProcessState(jobs)
     try:
         yield
     finally:
@@ -107,7 +113,7 @@ def keeping_settings(jobs: Settings) -> Iterator[None]:
 def undoing_changes(jobs: Settings) -> Iterator[None]:
     """For a module that the caller has imported. What still holds of its changes there has come with the job."""
     signals = signal.valid_signals() - _TIMERS
-    before, handlers = _ProcessState(jobs), {each: signal.getsignal(each) for each in signals}
+    before, handlers = ProcessState(jobs), {each: signal.getsignal(each) for each in signals}
     streams = sys.stdout, sys.stderr
     try:
         with leaving_logs_to_the_caller():

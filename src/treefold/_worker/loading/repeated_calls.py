@@ -65,6 +65,8 @@ class RepeatedCalls:
             return compute()
         self.made[cached.name] = None
         try:
+            if expected.is_partial and not expected.copies:
+                raise cached.cannot_be_compared()
             with self._leaving_no_trace(cached, is_compared=bool(expected.copies)):
                 value = compute()
             if not is_as_expected(value, expected):
