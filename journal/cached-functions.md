@@ -16,7 +16,13 @@ Six kinds of wrong answer were left: workers shared a work folder, outputs went 
 By that rule alone, a cached `load_model()` would read 2 GB in each of 9,600 workers. So an entry that holds a numpy array outside any library's object travels as captured data, and is not computed again.
 What that call did to a library is then lost, as if the script had done it.
 
-Workers' own entries are compared too, by digests that go with a task's result. A lone worker has nobody to differ from, so its made-up name [is not noticed](open-bugs.md).
+Workers' own entries are compared too, by digests that go with a task's result. A lone worker has nobody to differ from.
+To run every fill twice would double a load or an upload, so only one that has made an empty folder and returns a path into it runs again.
+
+An entry of the caller's that has no pickle was at first made again and not compared. Workers then missed a row that the script had added to a cached database: 28 for 25. Now its use is refused, even if only a lock in it lacks a pickle.
+
+A cached file's position was in no mark, so each worker read on from its own: 1,476 for 2,016. Now it counts as a `BytesIO`'s does. That also refuses items that seek first, until they use `scratch=`.
+To tell the two apart would take hooks on `seek` and `tell` and a look after each item, which was not built. A file inside a library's reader, such as an `.npz` file's, does not count unless that reader is an iterator.
 
 **Cost.** Three alternating runs on four cores of a machine with a load of about 60 on 32. A call's time is the median of three.
 
@@ -31,3 +37,7 @@ Workers' own entries are compared too, by digests that go with a task's result. 
 
 The script `cache_fills_are_slow` compared the rows of each pair. It has gone because it passes, but only since the plain fill has become slower.
 A repeated call needs a tracer, so where `ptrace` is forbidden it is refused even in a script with no modules of its own.
+
+## What only workers have cached
+
+A loop keeps the first call's entry after a global has changed, and each call's workers compute a new one: 0 for 8. The manual's recipes for a GPU and for SuperLU rely on that, to follow each iteration's model.

@@ -66,7 +66,7 @@ A model developer who had written none of the rules ran the scripts of f0e4781's
 | W1 | A default in `os.environ` | `guarded_default*` | Passes | 9 |
 | W2 | An import reads a value | `new_worker_imports*` | Refused | 2 |
 | W3 | A module outlives a call | `next_call_takes*`, `second_import_repeats*` | Pass | 2 |
-| W4 | A cached output folder | `unfilled_output*`, `output_that_is_read_back*`, `program_writes_an_output*` | Refused. **Open if only one worker makes the name** | 5 |
+| W4 | A cached output folder | `unfilled_output*`, `output_that_is_read_back*`, `program_writes_an_output*` | Refused | 5 |
 | W5 | A stale input is touched | `touched_input*` | Passes | 4 |
 | W6 | It is linked or staged | both `stale_input*` | Pass | 4 |
 | W7 | Plug-ins, the script's text, a later round's files | `unwatched_facts*`, `caller_reads_a_later*` | Pass. A folder's mtime is condition D | 3 |
@@ -102,9 +102,32 @@ That check led to two changes:
 - `max` on integers and `operator.add` on `Counter`s were refused without `ptrace`, since they are tried. A trial in which `op` and every part of the values are Python's or numpy's own runs none of the user's code, so it now needs no tracer.
 - Rule 4 passed over what a module reads that only `fn` imports.
 
+## The scripts on code and values
+
+Every script in `tests/known_bugs/code` and `values` was run, with three from `files`. Only `recorded_warnings_are_missing`, which is about output, is left out here.
+
+| Outcome | Scripts |
+|---|---|
+| Refused by rule 5, and now a test | `changed_cached_value_without_a_pickle`, `unfilled_output_folder_differs` |
+| Refused as a write, and now a test | `cached_reader_goes_on_in_each_worker` |
+| Refused by rule 2, and now a test | `late_import_sets_its_variable_again` |
+| A: an item changes what another reads | `fn_leaves_a_list_in_a_library`, `list_that_two_librarys_objects_share_is_changed`, `iterator_undoes_a_late_change`, `op_changes_what_it_compares` |
+| A, between two calls: the first one's items fill a cache that the second one's read | `librarys_cache_serves_a_later_job` |
+| **Open:** the manual allows a fill, and promises that it lasts for one call | `cache_that_workers_filled_is_forgotten`. [A refusal was built and taken out](cached-functions.md#what-only-workers-have-cached) |
+| B: a set's order, `is` | `set_of_numbers_changes_its_order`, `item_that_lies_deep_is_not_itself` |
+| B: a library's module is pickled as its name, which drops what the script put into it | `alias_inside_a_library_is_ignored`, `class_that_a_library_hands_over_is_the_imports` |
+| C | `k7_op_wrong_only_on_later_values` |
+| D | `childs_build_is_not_compared` |
+| `ImpureFunction`, for a sound program | `entry_that_no_item_shares*`, `fill_that_keeps_no_kernels_draw*`, `late_import_registers_twice`, `lazily_imported_plug_in*`, `load_of_a_cached_dataset*`, `wave_reader*`, `op_that_only_counts*` |
+| `NotSerializable`, likewise | `late_import_fetches*`, `limit_computed_from_the_time*`, `modules_file_lock*`, `patch_is_refused*` |
+| Another error of treefold's | `call_begins_without_a_new_package` (`EnvironmentMismatch`), `module_that_rewrites*` (`JobError`), `op_that_reads_a_keys*` (`NotAssociative`), `kernel_that_adds_zeros*` (`TypeError`) |
+| Python's or a library's error, with no wrong value | `import_begins_in_another_folder` (`FileNotFoundError`), `quantity_changes_its_registry` and `result_cannot_be_resized` (`ValueError`), `unused_packages_record*` (`UnicodeDecodeError`) |
+| The right value, at a cost | `op_that_looks_up_objects*` (time), `small_equal_arrays*` (bytes), `import_makes_stray_run_folders` (empty folders) |
+
 ## What neither a rule nor a condition covers
 
-- A cached function makes up a folder's name in a job's only worker, and the script then makes up another. There is no second value to compare, short of running every fill twice.
+- A cached function makes up a name in a job's only worker, and the script then makes up another. That is refused only if the call makes an empty folder, and gives another name when it runs again at once.
+- An import that only workers make replaces a variable, and the script sets that to the same value before each call. A loop would replace it only in the first.
 - The size of a table that each round appends to, when an earlier round resumes. [A read of it is refused](files-that-items-left.md#later-rounds-rows).
 - A killed worker's buffer, if its file is also mapped or lies in the worker's `$TMPDIR`, or if a library's object around one of Python's files has no `close` or hides from the collector. This one has no script.
 

@@ -5,7 +5,8 @@ Independent model testers found most of these. Each has a script in `tests/known
 | Scripts | Cause | Lead |
 |---|---|---|
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
-| `unfilled_output_folder_differs` | A cached value is [compared between processes](cached-functions.md), and here only one has it. | None, short of running each fill twice. |
+| `cache_that_workers_filled_is_forgotten` | Workers' fills and compiled kernels never reach the caller, as the manual's recipes for a GPU and for SuperLU assume. | Tried: [compare each fill with an earlier call's](cached-functions.md#what-only-workers-have-cached). That refuses a second model that the manual promises, and misses values without a pickle, and kernels. |
+| `import_makes_stray_run_folders` | A worker's import may make folders, since other workers' imports may need them. | None. The folders stay empty. |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a section has the 8 items of a trial of `op`. | Begin with sections of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |

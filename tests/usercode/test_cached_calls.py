@@ -433,10 +433,12 @@ def test_an_item_may_not_move_a_cached_file(one_worker, tmp_path, start, read):
 
 def test_nor_one_that_setup_has_opened(one_worker):
     holder = Holder(None)
+
+    def setup():
+        holder.held = Path(__file__).open("rb")  # noqa: SIM115
+
     with refused(match="changes `holder.held`.*moves its position"):
-        one_worker.map_reduce(
-            lambda _: holder.held.read(1), max, [0], setup=lambda: setattr(holder, "held", Path(__file__).open("rb"))
-        )
+        one_worker.map_reduce(lambda _: holder.held.read(1), max, [0], setup=setup)
 
 
 def test_items_that_seek_list_it_and_a_librarys_reader_seeks_for_itself(on_both, tmp_path):

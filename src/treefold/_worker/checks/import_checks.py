@@ -79,6 +79,6 @@ def _tell() -> None:
         _untold.pop(entry, None)
         if name:
             raise InputChanged(
-                f"{quoted([name])} differs from one import of `{module}` to the next. Only workers import that module, each "
-                "for itself and for each call, where a loop would do so once. Import it in your script too."
+                f"{quoted([name])} differs from one import of `{module}` to the next. Only workers import that module, "
+                "each for itself and for each call, where a loop would do so once. Import it in your script too."
             )
