@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import pickle
+import re
 import signal
 import sys
 import threading
@@ -17,6 +18,7 @@ from treefold._worker.loading.environ import give_to_programs, reads
 from treefold._worker.logs import is_set_up_by_the_job, leaving_logs_to_the_caller
 from treefold._worker.open_files.descriptors import Handle, descriptors, new_handles
 
+_ADDRESS = re.compile(" at 0x[0-9a-f]+")
 _TIMERS = {signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF}
 """Only the user's code raises these in a worker, and no job brings their handlers."""
 _handles: list[Handle] = []
@@ -77,7 +79,8 @@ class ProcessState:
         """What the job had brought of all that has changed since. Any library's import may add a warning's filter."""
         variables = {f"os.environ[{name!r}]": repr(reads.callers.get(name)) for name in self._changed_variables()}
         names = (name for name in self._changed_settings() if name in self._jobs and name != "warnings")
-        return variables | {f"a setting of {name}": repr(pickle.loads(self._jobs[name])) for name in names}
+        texts = {name: repr(pickle.loads(self._jobs[name])) for name in names}
+        return variables | {f"a setting of {name}": _ADDRESS.sub("", text) for name, text in texts.items()}
 
     def restore(self) -> None:
         changed = self._changed_variables()
