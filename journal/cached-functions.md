@@ -41,3 +41,10 @@ A repeated call needs a tracer, so where `ptrace` is forbidden it is refused eve
 ## What only workers have cached
 
 A loop keeps the first call's entry after a global has changed, and each call's workers compute a new one: 0 for 8. The manual's recipes for a GPU and for SuperLU rely on that, to follow each iteration's model.
+
+The commit "Refuse a cached value that differs from an earlier call's" keeps workers' digests in the caller until `cache_clear()`, and the next commit takes it out.
+Clearing an empty cache leaves no trace, so it first makes the cache count a miss, by a call whose keyword is no string. That also shows a clear through a method that was bound earlier.
+
+It refused the script, and passed 87 of 88 tests of caches. The other demands that a worker's entry last for one job, and one whole program that changes a global between calls was refused too.
+It was taken out because an inversion that follows the released recipe for a GPU would fail in its second iteration, and the kind would still be open:
+it misses a value that has no pickle or holds an input, a cached property, a cache of a module that only workers import, and compiled kernels.

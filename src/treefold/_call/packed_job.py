@@ -75,7 +75,6 @@ class PackedJob:
             mapped_files=MappedFiles(stamps_on_nodes, memory, is_submitted),
             late=late,
         )
-        self.first_fills.begin(inputs.shipment.reach.originals)
         self.answers = Answers(inputs, late)
         self.delivery = Delivery(inputs, options["initial"])
         self.sections = SectionValues(inputs, self.delivery)

@@ -68,12 +68,6 @@ class Cached(NamedTuple):
             f"- If each worker is to have its own, as with a work folder or a pointer: do that, and {self._list}."
         )
 
-    def differs_from_an_earlier_call(self) -> ImpureFunction:
-        return ImpureFunction(
-            f"`{self._call}` is cached, so a loop would keep its value from an earlier job, but workers now get "
-            f"another.\n- For the new value, {self._clear}.\n- For the first one, {self.capture}"
-        )
-
     def cannot_be_compared(self) -> ImpureFunction:
         return ImpureFunction(
             f"{self.is_repeated}, and a part of your value has no pickle, so nothing shows that a worker's is the "

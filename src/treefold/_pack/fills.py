@@ -1,12 +1,9 @@
 """What workers have cached, as they tell their driver, and the driver's comparison of it."""
 
 import array
-import contextlib
 import pickle
-import weakref
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from treefold._pack.cache_entries import CACHE
 from treefold._pack.cache_refusals import Cached
 
 _MOST_KEPT, _LEAST_TOLD, _MOST_TOLD = 1 << 21, 256, 1 << 16
@@ -27,47 +24,18 @@ class Fills(NamedTuple):
     words: list[tuple[str, str]]
     """The arguments and values of the first few, for a message."""
     is_a_property: bool
-    token: int = 0
-    """That of the caller's cache, if the entries can be compared with another call's."""
 
     def encode(self) -> bytes:
         return pickle.dumps(tuple(self))
 
 
-class _Kept:
-    """What a loop would have in one of the caller's caches."""
-
-    def __init__(self, cache: Any) -> None:
-        with contextlib.suppress(TypeError):  # It counts a miss and runs no code. `cache_clear` takes the miss back.
-            cache(**{0: None})
-        self.values, self._misses = dict[int, int](), self._misses_of(cache)
-
-    def was_cleared(self, cache: Any) -> bool:
-        return self._misses_of(cache) < self._misses
-
-    def _misses_of(self, cache: Any) -> int:
-        return int((info := cache.cache_info()).misses - info.currsize)
-
-
-_kept: weakref.WeakKeyDictionary[Any, _Kept] = weakref.WeakKeyDictionary()
-
-
 class FirstFills:
-    """The first value that any worker has told for each entry, in this call or since its cache was cleared."""
+    """The first value that any worker has told for each entry."""
 
     def __init__(self) -> None:
-        self._kept: dict[int, dict[int, int]] = {}
-        self._stale: Cached | None = None
         self._values: dict[int, int] = {}
         self._words: dict[int, tuple[str, str]] = {}
         self._difference: tuple[Cached, str, str] | None = None
-
-    def begin(self, originals: dict[int, Any]) -> None:
-        for token, cache in originals.items():
-            if type(cache) is CACHE:
-                if cache not in _kept or _kept[cache].was_cleared(cache):
-                    _kept[cache] = _Kept(cache)
-                self._kept[token] = _kept[cache].values
 
     def compare(self, news: list[bytes]) -> None:
         for encoded in news:
@@ -77,8 +45,6 @@ class FirstFills:
     def check(self) -> None:
         if self._difference:
             raise Cached.differs_between_workers(*self._difference)
-        if self._stale:
-            raise self._stale.differs_from_an_earlier_call()
 
     def _add(self, encoded: bytes) -> None:
         fills = Fills(*pickle.loads(encoded))
@@ -94,5 +60,3 @@ class FirstFills:
                 other,
             )
         self._words |= words
-        if (kept := self._kept.get(fills.token)) is not None and [*map(kept.setdefault, keys, values)] != values:
-            self._stale = Cached(fills.name, "(...)")

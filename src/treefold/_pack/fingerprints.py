@@ -40,11 +40,11 @@ class Fingerprinter(Digester):
         self._token_of, self._is_in_a_library = token_of, False
         self._skips_properties, self.skipped_any = skips_properties, False
         self._parts: dict[int, tuple[bytes, Any]] = {}
-        self.saw_all, self.met_a_stranger, self.met_a_token = True, False, False
+        self.saw_all, self.met_a_stranger = True, False
         """These are of the last value. A stranger equals only itself, and no other process has it."""
 
     def take(self, value: Any) -> bytes:
-        self.saw_all, self.met_a_stranger, self.met_a_token = True, False, False
+        self.saw_all, self.met_a_stranger = True, False
         try:
             return self._walk(value, {}, {})
         except RecursionError:
@@ -57,7 +57,6 @@ class Fingerprinter(Digester):
     def _open(self, obj: Any, seen: Any, outer: Any) -> tuple[str, Any]:
         kind: Any = type(obj)
         if self._token_of and (token := self._token_of(obj)):
-            self.met_a_token = True
             return "token", (token,)
         if issubclass(kind, type):
             is_new = self._token_of and obj.__flags__ & HEAP_TYPE and not is_importable(obj)

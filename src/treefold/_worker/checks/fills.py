@@ -60,8 +60,6 @@ class _OfACache:
     values: list[bytes] = field(default_factory=list)
     words: list[tuple[str, str]] = field(default_factory=list)
     told: int = 0
-    token: int = 0
-    """The caller's, while no entry refers to an input, whose name may be another's in the next call."""
 
 
 class FillLog:
@@ -82,13 +80,11 @@ class FillLog:
         of_keys, of_values = vars(self._thread).pop("spare", None) or map(Fingerprinter, self._tokens)
         name: bytes = of_keys.take((cache, _as_compared(key)))[:_BYTES]
         digest = of_keys.saw_all and not of_keys.met_a_stranger and of_values.take(value)[:_BYTES]
-        is_of_this_call = of_keys.met_a_token or of_values.met_a_token
         self._thread.spare = of_keys, of_values
         if not digest:
             return b""
         with self._lock:
-            log = log or self._caches.setdefault(cache, _OfACache(describe(), token=cache if type(cache) is int else 0))
-            log.token *= not is_of_this_call
+            log = log or self._caches.setdefault(cache, _OfACache(describe()))
             if len(log.words) < _MOST_WORDED:
                 log.words.append((describe().arguments, shown(value)))
             log.values.append(digest)
@@ -102,8 +98,7 @@ class FillLog:
             for start in range(first, log.told, _MOST_IN_A_MESSAGE):
                 some = slice(start, min(start + _MOST_IN_A_MESSAGE, log.told))
                 keys, values = b"".join(log.keys[some]), b"".join(log.values[some])
-                fills = Fills(log.first.name, keys, values, log.words[some], not log.first.arguments, log.token)
-                news.append(fills.encode())
+                news.append(Fills(log.first.name, keys, values, log.words[some], not log.first.arguments).encode())
         return tuple(news)
 
 
