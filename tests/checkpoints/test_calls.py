@@ -1,8 +1,10 @@
 """Calls with `checkpoint=` on a real cluster: their values, errors, progress and reports."""
 
 import collections
+import contextlib
 import dataclasses
 import errno
+import fcntl
 import functools
 import gc
 import operator
@@ -19,6 +21,7 @@ import psutil
 import pytest
 
 import treefold
+from tests.checkpoints.test_losses import Gated
 from treefold._checkpoint.folder import MOST_FINISHED
 from treefold._values.compare import digest
 
@@ -176,10 +179,14 @@ def test_a_crash_names_the_calls_item(cluster, tmp_path):
 
 
 def test_progress_and_the_report_are_the_whole_calls(cluster, tmp_path):
-    seen = []
-    cluster.map_reduce(
-        lambda i: time.sleep(0.02) or i, operator.add, range(300), checkpoint=tmp_path, progress=seen.append
-    )
+    def note(progress):
+        seen.append(progress)
+        if progress.items_saved:
+            stack.enter_context(gated.opened())
+
+    seen, gated = [], Gated(tmp_path, lambda i: time.sleep(0.02) or i)
+    with contextlib.ExitStack() as stack:
+        cluster.map_reduce(gated, operator.add, range(300), checkpoint=gated.saved, progress=note)
     report = cluster.last_report
     assert {each.items for each in seen} == {300}
     assert [each.items_done for each in seen] == sorted(each.items_done for each in seen)
@@ -344,32 +351,38 @@ def test_a_disk_that_fills_up_costs_a_warning(cluster, tmp_path, monkeypatch):
     def fill(progress):
         if progress.items_saved:
             monkeypatch.setattr(os, "fsync", full)
+            stack.enter_context(gated.opened())
 
-    with warnings.catch_warnings(record=True, action="always", category=UserWarning) as caught:
-        total = cluster.map_reduce(
-            lambda i: time.sleep(0.02) or i, operator.add, range(300), checkpoint=tmp_path, progress=fill
-        )
+    gated, stack = Gated(tmp_path, lambda i: time.sleep(0.02) or i), contextlib.ExitStack()
+    with stack, warnings.catch_warnings(record=True, action="always", category=UserWarning) as caught:
+        total = cluster.map_reduce(gated, operator.add, range(300), checkpoint=gated.saved, progress=fill)
     assert total == sum(range(300))
     assert ["No space left" in str(each.message) for each in caught] == [True]
-    read = treefold.read_checkpoint(tmp_path)
+    read = treefold.read_checkpoint(gated.saved)
     assert 0 < len(read.items) < 300
     assert read.value == sum(read.items)
-    assert not list(tmp_path.glob("*/*.unfinished"))
+    assert not list(gated.saved.glob("*/*.unfinished"))
 
 
 KILLED = """
-import operator, sys, time
+import fcntl, operator, sys, time
 import numpy as np
 import treefold
 
+count = int(sys.argv[1])
+
 def migrate(shot):
+    if shot == count - 1:
+        with open("gate") as gate:
+            fcntl.flock(gate, fcntl.LOCK_SH)
     time.sleep(np.random.default_rng(shot).lognormal(-5, 1))
     return np.random.default_rng(shot).normal(size=20_000)
 
 def report(progress):
-    print(progress.items_saved, flush=True)
+    if progress.phase != "waiting":  # It may not have judged the saves yet.
+        print(progress.items_saved, flush=True)
 
-image = treefold.map_reduce(migrate, operator.add, range(int(sys.argv[1])), checkpoint="saved", progress=report)
+image = treefold.map_reduce(migrate, operator.add, range(count), checkpoint="saved", progress=report)
 np.save("image.npy", image)
 """
 
@@ -377,18 +390,19 @@ np.save("image.npy", image)
 @pytest.mark.parametrize("seed", range(2))
 def test_a_driver_that_is_killed_again_and_again_loses_nothing_that_it_reported(tmp_path, start_script, seed):
     (tmp_path / "job.py").write_text(KILLED)
-    dice, reported, kills = random.Random(seed), 0, 0
+    dice, reported = random.Random(seed), 0
     count = dice.randrange(900, 1100)
-    while not (tmp_path / "image.npy").exists():
-        process, lines = start_script(count), dice.randrange(3, 12)
-        saved = [int(line) for _, line in zip(range(lines), process.stdout, strict=False)]
-        if kills < 5:
-            process.kill()
-        said = process.communicate()[1]
-        assert process.returncode in (0, -9), said
-        assert saved[0] >= reported
-        reported, kills = saved[-1], kills + (process.returncode == -9)
-    assert kills >= 3
+    with open(tmp_path / "gate", "w") as gate:
+        for is_killed in [True] * 5 + [False]:
+            fcntl.flock(gate, fcntl.LOCK_EX if is_killed else fcntl.LOCK_UN)
+            process, lines = start_script(count), dice.randrange(3, 12)
+            saved = [int(line) for _, line in zip(range(lines), process.stdout, strict=False)]
+            if is_killed:
+                process.kill()
+            said = process.communicate()[1]
+            assert process.returncode == -9 * is_killed, said
+            assert saved[0] >= reported
+            reported = saved[-1]
     expected = treefold.serial_map_reduce(functools.partial(noise, shape=20_000), operator.add, range(count))
     assert np.load(tmp_path / "image.npy").tobytes() == expected.tobytes()
 
@@ -451,20 +465,22 @@ def test_a_call_of_only_bad_items_fails_as_it_does_without_a_checkpoint(cluster,
 
 def test_a_lost_node_is_in_the_whole_calls_report_and_the_model_travels_once(tmp_path):
     def migrate(shot):
-        time.sleep(0.02)
-        return model[:50_000] / (shot + 1)
+        (tmp_path / f"node {psutil.Process().parent().ppid()}").touch()
+        return gated(shot)
 
     def kill_a_node(progress):
         seen.append(progress)
-        if progress.items_saved >= 64 and victim:
-            os.kill(victim.pop(), signal.SIGKILL)
+        nodes = {int(each.name.split()[1]) for each in tmp_path.glob("node *")}
+        if progress.items_saved and len(nodes) == 3 and not killed:
+            assert nodes <= {child.pid for child in psutil.Process().children(recursive=True)}
+            killed.append(os.kill(min(nodes), signal.SIGKILL))
+        if killed and progress.nodes_lost:
+            stack.enter_context(gated.opened())
 
-    model, seen = noise(0, 2_000_000), []
-    with treefold.Cluster.local(nodes=3, workers=1) as cluster:
-        nodes = cluster.map_reduce(lambda _: {psutil.Process().parent().ppid()}, operator.or_, range(3))
-        assert nodes <= {child.pid for child in psutil.Process().children(recursive=True)}
-        victim = [min(nodes)]
-        image = cluster.map_reduce(migrate, operator.add, range(300), checkpoint=tmp_path, progress=kill_a_node)
+    model, seen, killed = noise(0, 2_000_000), [], []
+    gated = Gated(tmp_path, lambda shot: model[:50_000] / (shot + 1))
+    with treefold.Cluster.local(nodes=3, workers=1) as cluster, contextlib.ExitStack() as stack:
+        image = cluster.map_reduce(migrate, operator.add, range(300), checkpoint=gated.saved, progress=kill_a_node)
         report = cluster.last_report
     expected = treefold.serial_map_reduce(lambda shot: model[:50_000] / (shot + 1), operator.add, range(300))
     assert image.tobytes() == expected.tobytes()

@@ -5,6 +5,15 @@ import os
 
 import pytest
 
+import treefold
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """Among several workers, chance would decide which map the items."""
+    with treefold.Cluster.local(workers=1) as cluster:
+        yield cluster
+
 
 def workers_of(cluster, fn, folder, version):
     return cluster.map_reduce(fn, operator.or_, [version] * 64, checkpoint=folder / "saved")

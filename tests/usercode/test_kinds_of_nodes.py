@@ -74,8 +74,13 @@ def test_other_kinds_sit_out_and_start_again_once_the_callers_kind_is_lost(unlik
             if update.items_done >= 4:
                 alike.kill()
 
+        def never_ends_there(item):
+            if (value := is_callers_kind(item)) == {True} and item >= 16:
+                time.sleep(3600)
+            return value
+
         with pytest.warns(UserWarning, match="started again"):
-            assert cluster.map_reduce(is_callers_kind, operator.or_, range(32), progress=lose_it) == {False}
+            assert cluster.map_reduce(never_ends_there, operator.or_, range(32), progress=lose_it) == {False}
 
 
 @pytest.mark.filterwarnings("ignore:.*(sat the job out|started again)")
@@ -121,7 +126,7 @@ def test_the_settings_that_the_warning_gives_make_the_nodes_alike():
     settings = ["env", *shlex.split(str(caught[0].message).partition("start every node with")[2])]
     x = np.linspace(0.1, 3, 40_000, dtype=np.float32).reshape(200, 200)
     with nodes([*older, *settings], settings) as (cluster, _):
-        found = cluster.map_reduce(lambda _: time.sleep(0.05) or {(np.exp(x) @ x).tobytes()}, operator.or_, range(8))
+        found = cluster.map_reduce(lambda _: {(np.exp(x) @ x).tobytes()}, operator.or_, range(8), rebalance=False)
         assert all(node.items_mapped for node in cluster.last_report.nodes)
     assert len(found) == 1
 
