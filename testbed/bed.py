@@ -170,17 +170,15 @@ class Testbed:
 
     # Faults
 
-    def kill(self, i: int) -> None:
-        """SIGKILL everything on host i. Its kernel still resets their connections, so for a
+    def kill(self, *hosts: int) -> None:
+        """SIGKILL everything on these hosts. Their kernels still reset the connections, so for a
         loss of power call isolate(i) first."""
-        network = keeper.network_of(self._holder(i))
-        for child in self._children:  # at once, since a search of all processes takes long on a busy machine
-            if keeper.network_of(child.pid) == network:
-                child.kill()
-        keeper.kill_beside([self._holder(i)])
+        self._signal_children(hosts, signal.SIGKILL)
+        keeper.kill_beside([*map(self._holder, hosts)])
 
     def pause(self, i: int) -> None:
         """SIGSTOP everything on host i. Its kernel still accepts connections and fills buffers."""
+        self._signal_children([i], signal.SIGSTOP)
         keeper.signal_beside([self._holder(i)], signal.SIGSTOP)
 
     def resume(self, i: int) -> None:
@@ -264,6 +262,13 @@ class Testbed:
         self._in_router("ip", "-batch", "-", lines=lines)
 
     # Internals
+
+    def _signal_children(self, hosts: Iterable[int], number: int) -> None:
+        """At once, since a search of all processes takes long on a busy machine."""
+        networks = {keeper.network_of(self._holder(i)) for i in hosts}
+        for child in self._children:
+            if keeper.network_of(child.pid) in networks:
+                child.send_signal(number)
 
     def _checked(self, i: int) -> int:
         if not 0 <= i < self.hosts:

@@ -77,9 +77,9 @@ class Stage:
     def workers(self, host):
         return _children(self.zygote(host))
 
-    def kill(self, host):
-        self.ended.add(host)
-        self.bed.kill(host)
+    def kill(self, *hosts):
+        self.ended.update(hosts)
+        self.bed.kill(*hosts)
 
     def pause(self, host):
         self.paused.add(host)

@@ -76,20 +76,17 @@ def restarted(stage, victim):
 
 @fault
 def seed_killed_too(stage, victim):
-    stage.kill(victim)
-    stage.kill(SEED)
+    stage.kill(victim, SEED)
 
 
 @fault
 def all_but_one_killed(stage, victim):
-    for host in [victim, *stage.others(victim)[:-1]]:
-        stage.kill(host)
+    stage.kill(victim, *stage.others(victim)[:-1])
 
 
 @fault
 def all_restarted(stage, victim):
-    for host in [victim, *stage.others(victim)]:
-        stage.kill(host)
+    stage.kill(*stage.hosts)
     return lambda: [stage.cluster.start_node(host) for host in stage.hosts]
 
 

@@ -1,5 +1,7 @@
 """`treefold.stream` on links so slow that items run while it travels. A byte that is read early changes a checksum."""
 
+import contextlib
+import math
 import operator
 import os
 import pickle
@@ -7,6 +9,7 @@ import tempfile
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -16,19 +19,41 @@ from traced_job import Trace, wait_until
 
 import treefold
 from testbed.cluster import BedCluster, connection
+from treefold._driver.run import Run
 
 SHORT = BULK // 4
+TRICKLE_RATE = 500_000  # bytes a second, to each of the two trees
+
+
+@contextlib.contextmanager
+def held_back(cluster, trace):
+    """The driver lets a stream trickle, and stops it short of BULK / 2.
+
+    A slow link would not do: each of a worker's questions would wait in its queue while 256 KB of the stream passed.
+    """
+
+    def hold():
+        def count_and_wait(run, nbytes, count=Run._count_model):
+            count(run, nbytes)
+            due = time.monotonic() + nbytes / TRICKLE_RATE if run.tally.model_sent < 0.45 * BULK else math.inf
+            wait_until(lambda: time.monotonic() > due or not trace.has("held back"))
+
+        mock.patch.object(Run, "_count_model", count_and_wait).start()
+
+    trace.note("held back")
+    cluster.driver.run(hold)
+    yield
+    (trace.folder / "held back").unlink()
+    cluster.driver.run(lambda: mock.patch.stopall())
 
 
 def catch_mapping_early(stage, job, **options):
     """Gives the busiest relay, at a time when all nodes have begun items and none has half of the model."""
-    stage.bed.set_rate(DRIVER, MBIT // 4)  # so that a busy machine gets there in time too
-    stage.start(job, **options)
-    stage.wait_for(lambda: stage.trace.has("finished"))
-    stage.bed.set_rate(DRIVER, MBIT // 10)  # The other nodes need no further block to begin, only time to load.
-    stage.wait_for(lambda: all(stage.trace.items("started", host) for host in stage.hosts))
-    assert stage.received()[stage.hosts].max() < BULK / 2
-    stage.bed.set_rate(DRIVER, MBIT)
+    with held_back(stage.cluster, stage.trace):
+        stage.start(job, **options)
+        stage.wait_for(lambda: stage.trace.has("finished"))
+        stage.wait_for(lambda: all(stage.trace.items("started", host) for host in stage.hosts))
+        assert stage.received()[stage.hosts].max() < BULK / 2
     return max(stage.hosts, key=stage.sent().__getitem__)
 
 
@@ -42,15 +67,14 @@ def test_items_run_while_the_model_travels_once(stage, is_backwards):
 
 
 def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(stage):
-    """The stream crawls until every node waits for it. What is left of it then cannot come faster than the link."""
+    """What is left of the stream once every node waits for it cannot come faster than the link."""
     for seed in range(2):
-        stage.bed.set_rate(DRIVER, MBIT // 20)
         began, earlier = time.monotonic(), len(stage.trace.read("started"))
-        stage.start(StreamedJob(seed, item_s=0.01), read=lambda model, row: read_rows(np.asarray(model), row))
-        stage.wait_for(lambda n=earlier: {host for host, _, _ in stage.trace.read("started")[n:]} == {*stage.hosts})
-        least_s = (BULK - stage.sent()[DRIVER]) * 8 / (MBIT * 1e6)
-        time.sleep(1)  # A worker notes its start just before it begins to wait.
-        stage.bed.set_rate(DRIVER, MBIT)
+        with held_back(stage.cluster, stage.trace):
+            stage.start(StreamedJob(seed, item_s=0.01), read=lambda model, row: read_rows(np.asarray(model), row))
+            stage.wait_for(lambda n=earlier: {each[0] for each in stage.trace.read("started")[n:]} == {*stage.hosts})
+            time.sleep(1)  # A worker notes its start just before it begins to wait.
+            least_s = (BULK - stage.sent()[DRIVER]) * 8 / (MBIT * 1e6)
         report = stage.finish()
         waited_s = min(node.idle_s["streams on their way"] for node in report.nodes)
         assert least_s < waited_s < time.monotonic() - began - max(report.item_costs)
@@ -75,8 +99,7 @@ def restart(stage, host):
 def leave_only_a_late_node(stage, _):
     stage.cluster.start_node(late := len(stage.hosts) + 1)
     stage.wait_for(lambda: stage.received()[late] > 100_000)
-    for host in stage.hosts:
-        stage.kill(host)
+    stage.kill(*stage.hosts)
 
 
 def terminate(stage, host):
@@ -184,11 +207,10 @@ def in_threads(model, row):
 def test_awkward_readers(new_stage):
     stage = new_stage(2)
     for seed, read in enumerate([through_a_file, in_a_fork, in_threads]):
-        stage.bed.set_rate(DRIVER, MBIT // 8)
-        stage.start(StreamedJob(seed, True, 0, BULK // 2), read=read)
-        stage.wait_for(lambda seed=seed: len(stage.trace.read("finished")) > seed * ROWS)
-        assert stage.sent()[DRIVER] < BULK // 2
-        stage.bed.set_rate(DRIVER, MBIT)
+        with held_back(stage.cluster, stage.trace):
+            stage.start(StreamedJob(seed, True, 0, BULK // 2), read=read)
+            stage.wait_for(lambda seed=seed: len(stage.trace.read("finished")) > seed * ROWS)
+            assert stage.sent()[DRIVER] < BULK // 2
         stage.finish()
 
 
@@ -225,11 +247,10 @@ def test_a_caller_behind_a_gateway(testbed, tmp_path):
     bed, job = testbed(4, MBIT), StreamedJob(is_backwards=True, item_s=0, nbytes=BULK // 2)
     bed.cut(DRIVER, 1), bed.cut(DRIVER, 2)
     nodes, trace = BedCluster(bed, tmp_path, hosts=[1, 2], head=3), Trace(tmp_path)
-    bed.set_rate(DRIVER, MBIT // 10)
-    call = nodes.submit(job.run, trace)
-    wait_until(lambda: trace.has("finished") or call.done())
-    assert bed.bytes(DRIVER)[1] < job.nbytes
-    bed.set_rate(DRIVER, MBIT)
+    with held_back(nodes, trace):
+        call = nodes.submit(job.run, trace)
+        wait_until(lambda: trace.has("finished") or call.done())
+        assert bed.bytes(DRIVER)[1] < job.nbytes
     assert call.result()[0] == job.expected()
     assert bed.bytes(DRIVER)[1] < 1.1 * job.nbytes
 
