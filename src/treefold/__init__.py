@@ -25,10 +25,11 @@ from ._system import environment as _environment  # noqa: F401  # before the pro
 from ._system import platform as _platform
 
 if TYPE_CHECKING:
-    from ._api import accumulate, imap, last_report, map_reduce
+    from ._api import accumulate, imap, last_report, map_reduce, persist
     from ._checkpoint.reading import read_checkpoint
     from ._driver.cluster import Cluster
     from ._driver.job import Job
+    from ._driver.persisted import Persisted
     from ._ops.serial import serial_map_reduce
     from ._report.model import Progress
     from ._report.report import Report
@@ -56,6 +57,7 @@ __all__ = [
     "NotAssociative",
     "NotSerializable",
     "OutOfMemory",
+    "Persisted",
     "Progress",
     "RemoteError",
     "Report",
@@ -67,6 +69,7 @@ __all__ = [
     "imap",
     "last_report",
     "map_reduce",
+    "persist",
     "read_checkpoint",
     "serial_map_reduce",
     "stream",
@@ -77,6 +80,7 @@ _HOMES = {
     "Cluster": "._driver.cluster",
     "Collect": "._values.collect",
     "Job": "._driver.job",
+    "Persisted": "._driver.persisted",
     "Progress": "._report.model",
     "Report": "._report.report",
     "Window": "._values.window",
@@ -86,6 +90,7 @@ _HOMES = {
     "imap": "._api",
     "last_report": "._api",
     "map_reduce": "._api",
+    "persist": "._api",
     "read_checkpoint": "._checkpoint.reading",
     "serial_map_reduce": "._ops.serial",
     "stream": "._values.stream",

@@ -8,11 +8,14 @@ from typing import Any, Unpack
 from . import _worker
 from ._call.iterators import as_sequence, in_blocks
 from ._driver.call import Call, last_blocking
-from ._driver.cluster import Cluster, Item, Result, start_imap
+from ._driver.cluster import Cluster, Item, Result
+from ._driver.imap import start_imap
 from ._driver.outcome import Outcome
+from ._driver.persist import run_persist
+from ._driver.persisted import Persisted, Zipped
 from ._errors import JobTimeout
 from ._ops.accumulate import add_block, block_length, count_in_items, replace_block, with_scalars, zeros
-from ._options import NOT_FOR_IMAP, CallOptions, run_serially, shows_options, with_defaults
+from ._options import NOT_FOR_IMAP, NOT_FOR_PERSIST, CallOptions, run_serially, shows_options, with_defaults
 from ._report.report import Report
 from ._system.waiting import seconds_until
 from ._values.add import add
@@ -70,6 +73,23 @@ def imap(
     return start_imap(functools.partial(_chosen, cluster), fn, items, options)
 
 
+@shows_options(NOT_FOR_PERSIST)
+def persist(
+    fn: Callable[[Item], Result],
+    items: Iterable[Item],
+    *,
+    cluster: Cluster | str | Iterable[str] | None = None,
+    **options: Unpack[CallOptions],
+) -> Persisted[Result]:
+    """`fn(item)` for each item, left on the nodes. The `Persisted` that it gives serves as the items of later calls.
+
+    A value that is lost is computed again from the inputs as they are now, so `fn` must give the same bits each time.
+
+    cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
+    """
+    return run_persist(functools.partial(_chosen, cluster), fn, items, options)
+
+
 def accumulate(
     kernel: Callable[[Item, Any], object],
     items: Iterable[Item],
@@ -101,14 +121,17 @@ def _accumulate(
         if block != 1:
             raise ValueError("on_error needs block=1, since a kernel that fails may have half added its item")
         options["on_error"] = functools.partial(replace_block, on_error)
-    items = as_sequence(items, {"kernel": kernel}, call.deadline)
-    if not (leaves := in_blocks(items, block_length(len(items), block))):
+    held = Zipped.of(items)
+    rows = as_sequence(items, {"kernel": kernel}, call.deadline) if held is None else held
+    length = block_length(len(rows), block)
+    leaves = rows.in_blocks(length) if isinstance(rows, Zipped) else in_blocks(rows, length)
+    if not rows:
         return add(options.get("initial"), empty)
     try:
         cluster = options.pop("cluster", None)
         return _map_reduce(call, functools.partial(add_block, kernel, shape, dtype), add, leaves, cluster, options)
     except BaseException as error:
-        count_in_items(error, are_single=len(leaves) == len(items))
+        count_in_items(error, are_single=min(length, len(rows)) == 1)
         raise
 
 

@@ -94,14 +94,27 @@ NOT_FOR_IMAP = {
     **dict.fromkeys(["rebalance", "costs"], "it deals the items in order, as cores come free"),
     **dict.fromkeys(["checkpoint", "same_inputs"], "it keeps no values. To resume, pass the items that are left"),
 }
+NOT_FOR_PERSIST = {
+    **dict.fromkeys(["initial", "check_op"], "it has no op"),
+    **dict.fromkeys(["checkpoint", "same_inputs"], "its values do not outlast this process"),
+    "verify": "its values do not come to this process",
+}
 
 
 def for_imap(fn: object, options: CallOptions) -> CallOptions:
-    if refused := options.keys() & NOT_FOR_IMAP.keys():
-        raise TypeError(f"imap takes no {min(refused)}=, since {NOT_FOR_IMAP[min(refused)]}")
+    return _without_op("imap", NOT_FOR_IMAP, fn, options)
+
+
+def for_persist(fn: object, options: CallOptions) -> CallOptions:
+    return _without_op("persist", NOT_FOR_PERSIST, fn, options)
+
+
+def _without_op(call: str, not_for_it: dict[str, str], fn: object, options: CallOptions) -> CallOptions:
+    if refused := options.keys() & not_for_it.keys():
+        raise TypeError(f"{call} takes no {min(refused)}=, since {not_for_it[min(refused)]}")
     if not callable(fn):
         raise TypeError(f"fn must be callable, not {type(fn).__name__}; the order is (fn, items)")
-    given = with_defaults(options, NOT_FOR_IMAP)
+    given = with_defaults(options, not_for_it)
     check_arguments(fn, fn, given["setup"], given["on_error"])
     return given | {"check_op": False}
 

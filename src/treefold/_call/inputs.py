@@ -26,6 +26,7 @@ from treefold._pack.modules import catalogue
 from treefold._pack.packages import Builds, core_builds, search_path
 from treefold._pack.packet import Packet, payload_for
 from treefold._pack.patches import patches_in_reach
+from treefold._pack.persistence import HeldInputs
 from treefold._pack.settings import capture_settings, capture_variables, inherited_variables, take_secrets
 from treefold._pack.working_folder import standpoint
 
@@ -49,6 +50,7 @@ class PackedInputs:
         needs_copies: bool,
         mapped_files: MappedFiles,
         late: LateGlobals,
+        held: HeldInputs,
     ) -> None:
         """`source` is the items as the call was given them."""
         self.source = source
@@ -60,10 +62,11 @@ class PackedInputs:
         self.shipment = shipment = Shipment()
         shipment.reach.locate, shipment.watched = mapped_files.locate, source
 
-        parts, named = [shipment.add(self._roots(options))], {*shipment.reach.modules}
+        roots = self._roots(options) | ({"named": [*held.named]} if held.named else {})
+        parts, named = [shipment.add(roots)], {*shipment.reach.modules}
         parts += late.send_ahead(shipment, memory)
         self.modules_of_earlier_calls = shipment.reach.modules - named
-        self.pages = ItemPages(items, shipment, self.common, workers, memory, needs_copies)
+        self.pages = ItemPages(items, shipment, self.common, workers, memory, needs_copies, held.most_page_items)
         parts += self.pages.parts
 
         self.variables = inherited_variables() | capture_variables(shipment.reach.strings)
@@ -90,6 +93,7 @@ class PackedInputs:
             patches=patches_in_reach(shipment.reach, builds),
             ignored_files=IgnoredFiles.of(options["ignore_files"]),
             kept_outputs=sorted(kept_outputs),
+            persistence=held.persistence,
         )
         self.buffers = [memoryview(pickle.dumps(self.manifest)), *beside]
         settings |= self.secret_settings  # for the caller's own threads

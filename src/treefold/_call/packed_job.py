@@ -26,6 +26,7 @@ from treefold._pack.fills import FirstFills
 from treefold._pack.mapped_files import MappedFiles
 from treefold._pack.moment import InThread, Moment
 from treefold._pack.packages import by_distribution
+from treefold._pack.persistence import HeldInputs
 from treefold._pack.reach import Owner
 from treefold._pack.settings import apply_in_thread, current_folder
 from treefold._system.gpus import GPU
@@ -47,6 +48,7 @@ class PackedJob:
         deadline: float | None = None,
         in_callers_thread: InThread | None = None,
         late: LateGlobals | None = None,
+        held: HeldInputs | None = None,
     ) -> None:
         """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs."""
         check_arguments(fn, op, options["setup"], options["on_error"])
@@ -74,6 +76,7 @@ class PackedJob:
             needs_copies=self._needs_copies,
             mapped_files=MappedFiles(stamps_on_nodes, memory, is_submitted),
             late=late,
+            held=held or HeldInputs(),
         )
         self.answers = Answers(inputs, late)
         self.delivery = Delivery(inputs, options["initial"])

@@ -107,10 +107,17 @@ class ItemPages:
     """
 
     def __init__(
-        self, items: Sequence[Any], shipment: Shipment, common: list[Any], workers: int, memory: int, snapshot: bool
+        self,
+        items: Sequence[Any],
+        shipment: Shipment,
+        common: list[Any],
+        workers: int,
+        memory: int,
+        snapshot: bool,
+        most_items: int,
     ) -> None:
         self._items, self._shipment, self._snapshot = items, shipment, snapshot
-        self._memory, self._workers = memory, max(workers, 1)
+        self._memory, self._workers, self._most_items = memory, max(workers, 1), most_items
         self.parts: list[CodePart] = []
         """What the job's own pickle must be followed by, for the items' sake."""
         known = [*common, *shipment.captured]
@@ -369,6 +376,8 @@ class ItemPages:
         count, page_items, size = len(self._items), 1, self._pickle(at, at + 1).nbytes
         most = floor_power_of_two(count / (_PAGES_A_WORKER * self._workers))
         while page_items < most or (2 * size <= _MOST_INLINE_BYTES and page_items * _MANY_PAGES < count):
+            if 2 * page_items > self._most_items:
+                break
             start = min(at - at % (2 * page_items), count - 2 * page_items)
             doubled = self._pickle(start, start + 2 * page_items)
             is_full = doubled.nbytes > max(self._page_bytes, 1.1 * size) or doubled.objects > _MOST_PAGE_OBJECTS

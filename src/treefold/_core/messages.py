@@ -88,6 +88,16 @@ class Admit(Message):
     """For so long after a status, a node with no news and plenty to do may send a `Beat` instead."""
     in_order: bool = False
     """It is an `imap`, so an item's exception does not end the map of earlier items."""
+    keeps: int = 0
+    """It is a `persist`, or its repair, and this is its series."""
+    reads: list[int] = field(default_factory=list)
+    """The series whose values are its items. It then has pages, which take no bytes unless the caller adds items."""
+    values_an_item: int = 1
+    held_bytes: int = 0
+    """What those take for an item, on average."""
+
+    def values_of(self, items: Span) -> Span:
+        return items[0] * self.values_an_item, items[1] * self.values_an_item
 
 
 class Names(Message):

@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import functools
-import operator
 import os
 import secrets
 import time
@@ -36,9 +35,9 @@ from .._ops.initial import empty_result
 from .._ops.listing import in_a_list
 from .._options import (
     NOT_FOR_IMAP,
+    NOT_FOR_PERSIST,
     CallOptions,
     ProgressOption,
-    for_imap,
     name_of_job,
     run_serially,
     shows_options,
@@ -46,7 +45,6 @@ from .._options import (
 )
 from .._pack.packages import added_folders
 from .._pack.settings import note_inheritance
-from .._python.frames import without_our_frames
 from .._report.notebook import text_html
 from .._report.progress import Sink, progress_sink
 from .._report.report import Report
@@ -59,20 +57,25 @@ from .._wire.handshake import credentials
 from .._wire.protocol import CallsNeed
 from .admission import admit_for
 from .batch import ReportFiles, save_before_signals
-from .call import Call, LastReport, last_blocking
+from .call import Call, LastReport
+from .digest_check import DigestCheck
 from .ending import Ending
+from .imap import start_imap
 from .job import Job, UsersThreads
 from .known_costs import MOST_KEPT, KnownCosts, checked_costs, kind_of_call
 from .loop import CLOSED, LoopThread
 from .naming import name_blocks
+from .persist import Persisting, run_persist
+from .persisted import Persisted, Zipped
 from .preflight import Preflight
 from .printing import BRIEF_S, IMPATIENT
+from .repair import start_repair
 from .reporting import empty_report
 from .run import Run
 from .saver import Saver
 from .session import Session
 from .updates import Updates
-from .yielder import Yielder, values_in_a_worker
+from .yielder import Yielder
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -118,6 +121,7 @@ class Cluster:
         self._loop = self._resources.enter_context(contextlib.closing(LoopThread()))
         self._await = self._loop.run
         self._session = self._loop.call(Session, seeds, keys)
+        self._session.custody.start_repair = functools.partial(start_repair, weakref.WeakMethod(self._launch))
         self._resources.callback(self._loop.post, self._session.close)
         self._resources.callback(_cancel_all, self._jobs)
         try:
@@ -249,23 +253,12 @@ class Cluster:
         """`map(fn, items)` in parallel, in order and in bounded memory. See `treefold.imap`."""
         return start_imap(lambda deadline: self, fn, items, options)
 
-    def _imap(self, call: Call, fn: Any, items: Iterable[Any], given: CallOptions) -> Generator[Any, None, None]:
-        """Its first step starts the job and gives None. From then on, to drop it cancels the job."""
-        job, yielder = call.job, Yielder(call.job)
-        self._imaps.add(job)
-        updates = None if given["progress"] is False else Updates()
-        try:
-            self._start(call, fn, operator.add, items, given, updates, yielder=yielder)
-            yield None
-            yield from yielder.values()
-        except BaseException as error:
-            without_our_frames(error)
-            raise
-        finally:
-            if self._pid == os.getpid():
-                job.cancel()
-                for each in (self._last_report, last_blocking):  # until now, the loop's body would wait for it for ever
-                    each.end(job._reporter)
+    @shows_options(NOT_FOR_PERSIST)
+    def persist(
+        self, fn: Callable[[Item], Result], items: Iterable[Item], **options: Unpack[CallOptions]
+    ) -> Persisted[Result]:
+        """`fn(item)` for each item, left on the nodes as items for later calls. See `treefold.persist`."""
+        return run_persist(lambda deadline: self, fn, items, options)
 
     @property
     def last_report(self) -> Report | None:
@@ -352,6 +345,10 @@ class Cluster:
         if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
             _finish_here(call, run_serially(fn, op, items, given), updates)
             return
+        persisting: Persisting | None = items if isinstance(items, Persisting) else None
+        if isinstance(items, Persisted | Zipped):
+            persisting = Persisting(self, call, items, given)
+        items = persisting.items if persisting else items
         folder = None if given["checkpoint"] is None else CheckpointFolder(given["checkpoint"])
         if folder:
             folder.check_writable()  # before a generator is drawn or an item verified
@@ -373,7 +370,8 @@ class Cluster:
         states_on_nodes = functools.partial(self._states_on_nodes, preflight.tick)
         if yielder and (on_error := given["on_error"]) is not None:
             given = given | {"on_error": functools.partial(in_a_list, on_error)}
-        packed = (functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes) if folder else PackedJob)(
+        pack = functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes) if folder else PackedJob
+        packed = (persisting.pack if persisting else pack)(
             functools.partial(in_a_list, fn) if yielder else fn,
             op,
             items,
@@ -392,11 +390,13 @@ class Cluster:
         if policy.costs is not None and len(policy.costs) != packed.count:
             raise ValueError(f"costs has {len(policy.costs)} numbers, for {packed.count} items")
         if not packed.count:
-            _finish_here(call, None if yielder else empty_result(given["initial"]), updates)
+            _finish_here(
+                call, None if yielder or (persisting and persisting.name) else empty_result(given["initial"]), updates
+            )
             return
         folders = self._session.links.folders = added_folders()  # packing may have found more
         is_in_doubt = self._session.builds.are_in_doubt(links, needed := packed.requirements)
-        crew = () if is_in_doubt or folder else self._session.crews.likely(packed.count)
+        crew = () if is_in_doubt or folder or persisting else self._session.crews.likely(packed.count)
         asked = [link for link in links if link.facts.node in crew] or links
         if needed or is_in_doubt:
             with preflight.waiting_for("the nodes to list their libraries", packed.count, len(links)):
@@ -445,6 +445,8 @@ class Cluster:
             save_before_signals(self._session, job)
             policy = dataclasses.replace(policy, agenda=saver.agenda(), cadence=SAVES)
             admit.items_resumed = tally.items_resumed = saver.items_resumed
+        if persisting:
+            policy = persisting.prepare(packed, admit, policy)
         if yielder:
             admit.in_order, policy = True, dataclasses.replace(policy, agenda=yielder.begin(packed))
         self._launch(call, packed, admit, policy, updates, saver or yielder)
@@ -463,7 +465,7 @@ class Cluster:
         admit: Admit,
         policy: Policy,
         updates: Updates | None,
-        merger: Saver | Yielder | None,
+        merger: Saver | Yielder | DigestCheck | None,
     ) -> None:
         session, loop, jobs, blocks = self._session, self._loop, self._jobs, packed.blocks
         job, tally, deadline, is_submitted = call.job, call.tally, call.deadline, call.is_submitted
@@ -507,21 +509,6 @@ class Cluster:
         with contextlib.closing(name_blocks(admit.job, blocks, self._hashers, job.done)) as instalments:
             for names in instalments:
                 loop.post(session.named, names)
-
-
-def start_imap(
-    cluster_by: Callable[[float | None], Cluster], fn: Any, items: Iterable[Any], options: CallOptions
-) -> Generator[Any, None, None]:
-    """`cluster_by` takes the call's deadline."""
-    given = for_imap(fn, {"progress": False, **options})
-    if _worker.inside:
-        return values_in_a_worker(fn, items, given)
-
-    def start(call: Call) -> Generator[Any, None, None]:
-        next(values := cluster_by(call.deadline)._imap(call, fn, items, given))
-        return values
-
-    return Call(given["timeout"], Job()).run(start)
 
 
 def _finish_here(call: Call, result: Any, updates: Updates | None) -> None:

@@ -26,6 +26,7 @@ from .._wire.pool import Cancelled, Pool, Scope, in_background
 from .._wire.protocol import PullPiece
 from .._wire.streams import pull_value, saying_later, send_value
 from .collector import new_root
+from .digest_check import DigestCheck
 from .merger import Delivered, Merger, OtherKind
 from .saver import Saver
 from .yielder import Yielder
@@ -47,7 +48,7 @@ class Receiver:
 
     def __init__(
         self,
-        merger: Merger | Yielder,
+        merger: Merger | Yielder | DigestCheck,
         packed: PackedJob,
         coordinator: Coordinator,
         post: Callable[[Callable[[], None]], None],

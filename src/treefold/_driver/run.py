@@ -40,6 +40,7 @@ from .answer_relays import AnswerRelays
 from .builds import ask_for_builds, is_undecided, mismatches
 from .chunking import serve_chunks
 from .collector import Collector, memory_bytes
+from .digest_check import DigestCheck
 from .job import Job, as_job_error, describe_error, fail, outcome_of
 from .links import Link, Links
 from .merger import Merger
@@ -75,7 +76,7 @@ class Run:
         on_closed: Callable[["Run"], None],
         news: NodeNews,
         crews: Crews,
-        merger: Saver | Yielder | None = None,
+        merger: Saver | Yielder | DigestCheck | None = None,
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
         self._packed: PackedJob | None = packed
@@ -100,7 +101,7 @@ class Run:
         self._yet_to_end: set[NodeId] | None = None
         tally.admitted_at = time.monotonic()
         self._crews, self._needs_nodes = crews, False
-        self._crew = [] if merger else self._choose_crew()
+        self._crew = [] if merger or coordinator.admit.reads or coordinator.admit.keeps else self._choose_crew()
         """Empty if the job goes to all nodes."""
         self._connect_if_needed()
         if isinstance(merger, Saver):
@@ -348,7 +349,7 @@ class Run:
             Merger(packed, Parts(packed.count, hold, keeps_the_edge=False)), packed
         )
 
-    def _receive_with(self, merger: Merger | Yielder, packed: PackedJob) -> Receiver:
+    def _receive_with(self, merger: Merger | Yielder | DigestCheck, packed: PackedJob) -> Receiver:
         job, is_submitted = self.job, packed.is_submitted
 
         def last_step(value: Any) -> Any:

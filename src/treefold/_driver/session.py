@@ -15,6 +15,7 @@ from .._core.job.coordinator import ASSUMED_LINK_RATE
 from .._core.job.crews import Crews
 from .._core.job.uplink import Uplink
 from .._core.messages import Admit, Beat, JobId, Names, NodeId, Peer, Ping, Status
+from .._core.parcels import Holds
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, IDLE_PING_S, PEER_UNUSED_S, PING_S, QUESTION_S
 from .._errors import JobTimeout, NoNodesLeft, NotSerializable
 from .._pack.tables import forget_tables
@@ -30,6 +31,7 @@ from .._wire.protocol import (
     Busy,
     Dial,
     Filled,
+    Locate,
     Logged,
     NodeSays,
     Output,
@@ -48,6 +50,7 @@ from .._wire.protocol import (
 from .._wire.streams import answer_requests, new_buffer
 from .builds import NodeBuilds, ask_for_builds, is_undecided
 from .collector import check_room_for
+from .custody import Custody
 from .dialling import dial_as_driver
 from .heads import Heads
 from .job import Job, fail
@@ -72,7 +75,7 @@ class Session:
         self.runs: dict[JobId, Run] = {}
         self._submitted, self._awaited = JobQueue(), JobQueue()
         self._imaps = JobQueue()
-        """It has no limit, since a loop over one may be waiting for any other call."""
+        """It has no limit, since a loop over one may be waiting for any other call, and any call for a repair."""
         self._welcome_jobs = 0
         self._uplink, self._queued = Uplink(), dict[JobId, Admit]()
         self._uplink_poll: asyncio.TimerHandle | None = None
@@ -82,6 +85,7 @@ class Session:
         self.heads = Heads(self.links, self.warn)
         self.witnesses = Witnesses(self.links)
         self.node_states = NodeStates(self.links)
+        self.custody = Custody(self.links)
         self.pool = Pool(self._connect, self.links.lag)
         self._busy_at = self._pinged_at = self._loop.time()
         self._scope, self._encoders = Scope(), Threads(MOST_ENCODERS, "treefold-encode")
@@ -107,6 +111,7 @@ class Session:
                 job_queue.leave(job)
         for run in list(self.runs.values()):
             run.close()
+        self.custody.close()
         self.witnesses.tell()
         self.links.close()
         self._scope.cancel()
@@ -140,7 +145,7 @@ class Session:
 
         timer = None if deadline is None else self._loop.call_at(deadline, time_out)
         self._early_names[job_id], self._queued[job_id] = [], admit
-        job_queue = self._imaps if admit.in_order else self._submitted if is_submitted else self._awaited
+        job_queue = self._imaps if admit.in_order or admit.keeps else self._submitted if is_submitted else self._awaited
         job_queue.add(job_id, job, begin, admit.priority)
         if job.done():  # its end was posted first
             self.end(job_id)
@@ -250,6 +255,8 @@ class Session:
                 run.connected(link)
 
     def disconnected(self, link: Link, *, gone: bool) -> None:
+        if gone:
+            self.custody.gone(link.facts.node)
         for run in self.runs.values():
             with _failing(run):
                 run.disconnected(link, gone=gone)
@@ -257,6 +264,13 @@ class Session:
     def began_to_leave(self) -> None:
         if self.runs and len(self._staying()) < 2:  # Nodes that are drained together must not all go.
             self._say_alive(self.links.connected())
+
+    def doubt(self, node: NodeId) -> None:
+        """A pull from it has failed, and there may be no job to judge it. It is silent until it says anything."""
+        if link := self.links.by_node.get(node):
+            link.silent = True
+            link.wants_redial.set()
+            self.custody.decide()
 
     def awaits(self, node: NodeId) -> bool:
         return any(node in run.coordinator.members for run in self.runs.values())
@@ -275,6 +289,8 @@ class Session:
                 before, self._welcome_jobs = self._welcome_jobs, message.most_jobs
                 if message.most_jobs > before:
                     self._advance()
+            case Holds():
+                self.custody.heard(node, message)
             case Filled(job, fills) if job in self.runs:
                 with _failing(run := self.runs[job]):
                     run.compare_fills(fills)
@@ -340,7 +356,9 @@ class Session:
         for run in [run for run in self.runs.values() if run.job.done() and not run.ended]:
             self.end(run.id)  # Ctrl-C may have broken off its `cancel`
         now = self._loop.time()
-        if self.runs or self._busy_at >= self._pinged_at or now - self._pinged_at >= IDLE_PING_S:
+        if holds_values := bool(self.custody.holdings.kept):
+            self.custody.decide()
+        if self.runs or holds_values or self._busy_at >= self._pinged_at or now - self._pinged_at >= IDLE_PING_S:
             self._pinged_at = now
             self._say_alive([link for link in self.links.connected() if link.control and not link.control.backed_up])
         self.links.ask_for_members()
@@ -395,9 +413,12 @@ class Session:
                 requests = in_background_for(self._fail_all, self._pass_on, channel, source, jobs)
                 self._pass_on(source, channel, jobs)
                 requests.join()
-        elif isinstance(request, DriversRequest) and (run := self.runs.get(request.job)):
+        elif isinstance(request, DriversRequest | Locate) and (run := self.runs.get(request.job)):
             try:
-                run.serve(channel, request, self._encoders)
+                if isinstance(request, Locate):
+                    self.custody.serve(channel, request, run.coordinator.admit, lambda: run.ended)
+                else:
+                    run.serve(channel, request, self._encoders)
             except OSError:
                 raise
             except Exception as error:

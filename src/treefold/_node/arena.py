@@ -22,11 +22,12 @@ from .._core.node.commands import ValueId
 from .._core.tree import floor_power_of_two
 from .._sizes import format_size
 from .._supervision.protocol import INLINE_BYTES, MOST_FILES, Extent
+from .._system.disk_files import temporary_file
 from .._system.libc import HUGE_PAGE_BYTES, map_file, memfd_create, punch_hole, whole_pages
 from .._system.machine import free_address_space, limit
 from .._system.threads import Threads
 from .._values.arrays import Array
-from .disk import NoRoom, OnDisk, SpillFile, temporary_file
+from .disk import NoRoom, OnDisk, SpillFile
 
 SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a process may have only 65,530
 LARGEST_FILE_BYTES = 1 << 43

@@ -39,7 +39,7 @@ class Client:
         self.control: Control | None = None
         self.pool: Pool = _ClientPool(self._connect, peers)
         self._loop = asyncio.get_running_loop()
-        self.heard_at = 0.0
+        self.heard_at, self.parcel_bytes_fetched = 0.0, 0
         self._dialled: list[Channel] = []
         self._dial_changed = threading.Condition()
         self._waiting = self._asked = 0

@@ -54,6 +54,7 @@ from .._wire.protocol import (
     Offer,
     Overview,
     PeersRequest,
+    PullParcel,
     Received,
     Register,
     Request,
@@ -280,7 +281,8 @@ class _Node:
             client.pool.sweep(DRIVER_UNUSED_S)
         if self._on_demand:
             scheduler, clients = self._runtime.scheduler, self._runtime.clients
-            if scheduler.workers.busy or not all(clients[job.driver].is_silent() for job in scheduler.jobs.values()):
+            users = [*(job.driver for job in scheduler.jobs.values()), *filter(scheduler.store.parcels, clients)]
+            if scheduler.workers.busy or not all(clients[driver].is_silent() for driver in users):
                 self._on_demand.note_use()
             if self._on_demand.should_leave(has_head=self._membership.reaches_a_given_seed):
                 self.leave()
@@ -298,6 +300,8 @@ class _Node:
             channel.send(members)
         elif isinstance(request, Offer):
             channel.send(self._runtime.answer_offer(request))
+        elif isinstance(request, PullParcel):
+            self._runtime.parcels.serve(channel, request)
         elif isinstance(request, PeersRequest):
             self._runtime.serve(channel, request)
         else:
@@ -310,7 +314,7 @@ class _Node:
             if driver not in runtime.clients:
                 runtime.clients[driver] = Client(driver, hello.owner, self._peers, self._memory, runtime.chores)
             runtime.clients[driver].reconnected(control)
-            runtime.scheduler.driver_connected(driver, self._loop.time())
+            runtime.connected(driver)
 
         def look_at_files(ask: AskStamp | AskStates) -> None:
             """Not on the loop, since a file system may hang."""

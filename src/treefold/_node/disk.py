@@ -5,7 +5,6 @@ Linux reports a failed write-back only to a sync. Without one, the pages later r
 
 import errno
 import os
-import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -26,19 +25,6 @@ class NoRoom(Exception):
 
 class BadReadBack(Exception):
     """A disk has not given back what it had accepted."""
-
-
-def temporary_file() -> IO[bytes]:
-    """A batch job's $TMPDIR may exist on its first machine only. /tmp comes last, since it is often memory."""
-    reasons = []
-    for folder in filter(None, (os.environ.get("TMPDIR"), "/var/tmp", "/tmp")):
-        try:
-            return tempfile.TemporaryFile(dir=folder)
-        except OSError as error:
-            if error.errno in (errno.EMFILE, errno.ENFILE):
-                raise
-            reasons.append(f"{folder} ({error.strerror})")
-    raise OSError(f"a node cannot write to {' or '.join(reasons)}: set $TMPDIR to a folder on disk")
 
 
 def _refusal(error: OSError) -> NoRoom:

@@ -16,6 +16,7 @@ from .._core.blocks import block_sizes, digest
 from .._core.joining import padded
 from .._core.messages import DRIVER, Admit, Failure, JobId, NodeId, Peer, Round, Traffic
 from .._core.node.commands import FetchPage, FetchPiece, ValueId
+from .._core.parcels import Parcel
 from .._core.ranges import Ranges
 from .._core.stand_ins import Makers
 from .._core.timings import DRIVER_PATIENCE_S, KEEPALIVE_S
@@ -35,6 +36,7 @@ from .broadcast import Broadcast
 from .client import Client
 from .disputes import Disputes
 from .fills import FillRelay
+from .parcels import Parcels
 from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
@@ -46,6 +48,7 @@ class Events(Protocol):
     """These may be called from any thread."""
 
     node: NodeId
+    parcels: Parcels
 
     def start(self, job: JobId, work: Callable[..., object], *args: object) -> None: ...
     def inputs_ready(self, job: JobId) -> None: ...
@@ -74,6 +77,8 @@ class JobTransfers:
         self._scope, self._round_scope, self._copy_scope = Scope(), Scope(), Scope()
         self._changed = threading.Condition()
         self._pieces: dict[Span, tuple[ValueId, Makers]] = {}
+        self._parcels: dict[int, list[Parcel]] = {}
+        """By page."""
         self._striped: StripedRound | None = None
         self._likely_peers: list[Peer] = []
         self.joined_round = 0
@@ -166,6 +171,12 @@ class JobTransfers:
     def fetch_page(self, command: FetchPage) -> None:
         self._start(self._fetch_page, command, self._values.get(command.value))
 
+    def parcels_for(self, span: Span) -> list[Parcel]:
+        """Those of a map whose page has come."""
+        start, stop = self.admit.values_of(span)
+        page = self._parcels[span[0] // self.admit.page_items] if self.admit.reads else []
+        return [parcel for parcel in page if parcel.start < stop and start < parcel.stop]
+
     def fetch_piece(self, command: FetchPiece) -> None:
         outside_rounds = self._scope if command.source.id == DRIVER else self._copy_scope
         self._start(self._fetch_piece, command, self._round_scope if command.round else outside_rounds)
@@ -238,6 +249,12 @@ class JobTransfers:
         self._traffic.partials_sent += nbytes
 
     def _fetch_page(self, command: FetchPage, kept: Segment | None) -> None:
+        if self.admit.reads:
+            gather = self._events.parcels.gather
+            self._parcels[command.page] = gather(self.client, self._job, command.page, self._scope, self._keep_trying)
+            if not self.admit.page_bytes:
+                self._events.fetched(self._job, command.value, Segment(memoryview(b"")), ())
+                return
         request = PullPage(self._job, command.page, have=digest(kept.view[: kept.page_bytes]) if kept else b"")
         if not self._fetch(command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, self._keep_trying):
             assert kept

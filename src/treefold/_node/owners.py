@@ -62,7 +62,7 @@ class Owners:
         with contextlib.suppress(RuntimeError):  # the node is stopping
             self._loop.call_soon_threadsafe(deliver)
 
-    def ask(self, owner: JobId, question: Callable[[], _Answer]) -> _Answer:
+    def ask(self, owner: JobId | None, question: Callable[[], _Answer]) -> _Answer:
         """Another thread waits while the loop calls `question`."""
         answer: Future[_Answer] = Future()
 

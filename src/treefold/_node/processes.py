@@ -15,8 +15,9 @@ import msgspec
 
 from .._core.messages import JobId, Message
 from .._core.node.budget import NOISE_BYTES
-from .._core.node.commands import Task, WorkerId
+from .._core.node.commands import Task, ValueId, WorkerId
 from .._core.node.ledger import WORKER_BYTES
+from .._core.parcels import Parcel
 from .._core.position import POSITION_BYTES, WORD_BYTES, item_at, waited_s
 from .._evidence.states import Use, uses_left_in
 from .._supervision.protocol import (
@@ -28,7 +29,9 @@ from .._supervision.protocol import (
     Ask,
     Computed,
     FromWorker,
+    KeepParcel,
     Need,
+    ParcelWritten,
     Prepared,
     Raised,
     Spent,
@@ -86,6 +89,10 @@ class WorkerProcess:
         """Where it is writing its task's result."""
         self.output: Segment | None = None
         """What its task was given beforehand for a result. An array of the user's may live there."""
+        self.parcels: list[Segment] = []
+        """Those that it may be reading."""
+        self.new_parcel: tuple[ValueId, Parcel, Segment] | None = None
+        """The one that it is writing."""
         self.loaded: dict[JobId, list[Segment]] = {}
         """Holding these keeps their memory valid for as long as the worker may read it."""
         self.unloading: set[JobId] = set()
@@ -274,6 +281,12 @@ class WorkerProcess:
             return message.job in self.unloading
         if isinstance(message, Ask):
             return self.task is not None and message.job in self.loaded
+        if isinstance(message, KeepParcel):
+            nbytes = message.parcel.nbytes
+            is_sized = nbytes > INLINE_BYTES if message.inline is None else len(message.inline) == nbytes
+            return bool(self.task and is_sized and not self.new_parcel)
+        if isinstance(message, ParcelWritten):
+            return bool(self.task and self.new_parcel)
         if isinstance(message, Written):
             return bool(self.task and self.result and self.result.on_disk)
         if isinstance(message, Computed) and not 0 <= message.seconds < float("inf"):

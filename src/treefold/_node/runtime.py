@@ -16,6 +16,7 @@ from .._core.node import commands as do
 from .._core.node.commands import ValueId
 from .._core.node.inspection import inspect
 from .._core.node.scheduler import Scheduler
+from .._core.parcels import Keep
 from .._core.stand_ins import Makers
 from .._partials.joined import head
 from .._system.gpus import visible_gpus
@@ -33,6 +34,7 @@ from .client import Client
 from .job_transfers import JobTransfers
 from .offers import offer
 from .owners import Owners
+from .parcels import Parcels
 from .pythons import Pythons
 from .tasks import Tasks
 from .values import Values
@@ -62,8 +64,16 @@ class Runtime:
         self._job_opened = threading.Condition()
         self._owners = Owners(self.scheduler, self._decide, drop_idle)
         self._values = Values(self.scheduler, self._owners, self._store, self.chores)
+        self.parcels = Parcels(node, self.scheduler, self._owners, self._values.segments)
         self._tasks = Tasks(
-            self.scheduler, self._owners, self._values, self._jobs, self._store.read_only_fds, self.gpus, self.pythons
+            self.scheduler,
+            self._owners,
+            self._values,
+            self.parcels,
+            self._jobs,
+            self._store.read_only_fds,
+            self.gpus,
+            self.pythons,
         )
         # A log that nobody reads must not block the loop.
         self._logger = Threads(1, "treefold-log") if _log.isEnabledFor(logging.INFO) else None
@@ -77,12 +87,18 @@ class Runtime:
             job.close()
         self._tasks.close()
 
-    def heard(self, driver: DriverId, message: ToNode) -> None:
-        with self._owners.owned_by(None if isinstance(message, Ping | Goodbye) else message.job):
+    def heard(self, driver: DriverId, message: ToNode | Keep) -> None:
+        with self._owners.owned_by(None if isinstance(message, Ping | Goodbye | Keep) else message.job):
             self.scheduler.heard(driver, message, time.monotonic())
         if isinstance(message, Orders) and (job := self._jobs.get(message.job)):
             job.expect(message.likely_peers)
         self._owners.decide_soon()
+
+    def connected(self, driver: DriverId) -> None:
+        self.scheduler.driver_connected(driver, time.monotonic())
+        if self.scheduler.cores:
+            self.scheduler.store.connected(driver)
+            self._owners.decide_soon()
 
     def leave(self, *, is_terminated: bool) -> None:
         if not self.scheduler.departure and self._logger and self.scheduler.jobs:
@@ -124,6 +140,11 @@ class Runtime:
             "gpus": len(self.gpus),
             "gpus_in_use": len(in_use),
             "jobs": jobs,
+            "persisted": [
+                {"owner": client.owner, "caller_silent": client.is_silent(), **self.parcels.overview(client)}
+                for client in self.clients.values()
+                if scheduler.store.parcels(client.id)
+            ],
             "leaving": bool(scheduler.departure),
             **self.chronicle.overview(inspected),
         }
@@ -268,6 +289,12 @@ class Runtime:
             case do.SendBeat(driver, job_id, clock):
                 if client := self.clients.get(driver):
                     client.send(Beat(job_id, clock))
+            case do.SendHolds(driver, holds):
+                if (client := self.clients.get(driver)) and client.control:
+                    client.control.send(holds)
+            case do.FetchParcels(driver):
+                if client := self.clients.get(driver):
+                    self.parcels.copy(command, client)
             case do.StartTask(task, None):
                 self._values.add(task, self._jobs[task.job].client.storage)
             case do.StartTask(task, int(worker)):
@@ -315,7 +342,7 @@ class Runtime:
             case do.EndInterpreter(python):
                 self._tasks.end_interpreter(python)
             case do.Spill():
-                self._values.spill(command, self._jobs)
+                self._values.spill(command, self.clients | {job: each.client for job, each in self._jobs.items()})
             case do.Close(job_id):
                 if closed := self._jobs.pop(job_id, None):  # it may have failed to open
                     closed.close()
@@ -335,6 +362,8 @@ class Runtime:
 def _owner_of(command: do.Command) -> JobId | None:
     match command:
         case do.Discard() | do.EndWorker() | do.PauseWorker() | do.EndInterpreter() | do.ForgetDriver() | do.Exit():
+            return None
+        case do.SendHolds() | do.FetchParcels():
             return None
         case do.SendStatus():
             return command.status.job

@@ -9,9 +9,10 @@ import time
 from collections.abc import Iterable, Set
 
 from .._core.messages import Failure, JobId, Message
-from .._core.node.commands import Task, WorkerId
+from .._core.node.commands import Task, ValueId, WorkerId
 from .._core.node.scheduler import Scheduler
 from .._core.node.workers import SAMPLE_S
+from .._core.parcels import Parcel
 from .._core.timings import CLOSING_S
 from .._supervision.protocol import (
     CLOSE_FILES,
@@ -21,7 +22,9 @@ from .._supervision.protocol import (
     Computed,
     FromWorker,
     ImportEarly,
+    KeepParcel,
     Need,
+    ParcelWritten,
     Prepared,
     Raised,
     Spent,
@@ -39,6 +42,7 @@ from .footprint import activity
 from .job_transfers import JobTransfers
 from .launcher import Launcher
 from .owners import Owners
+from .parcels import Parcels
 from .processes import WorkerProcess
 from .pythons import Pythons
 from .values import Values
@@ -50,12 +54,14 @@ class Tasks:
         scheduler: Scheduler,
         owners: Owners,
         values: Values,
+        parcels: Parcels,
         jobs: dict[JobId, JobTransfers],
         block_fds: list[int],
         gpus: list[str],
         pythons: Pythons,
     ) -> None:
         self._scheduler, self._owners, self._values, self._jobs = scheduler, owners, values, jobs
+        self._parcels = parcels
         sweeper = Threads(2, "treefold-sweep")  # a slow disk must not hold up the giving back of memory
         self._launcher = Launcher(pythons, block_fds, sweeper, self._worker_exited, self._worker_refused)
         self._processes = self._launcher.processes
@@ -78,6 +84,12 @@ class Tasks:
 
     def run(self, task: Task, worker: WorkerId) -> None:
         job = self._jobs[task.job]
+        parcels = job.parcels_for(task.span) if task.kind == "map" else []
+        held = [segment for parcel in parcels if (segment := self._parcels.find(job.client.id, parcel))]
+        if len(held) < len(parcels):
+            self._scheduler.job_failed(task.job, Failure("broken", "it has lost persisted values of its items"))
+            self._owners.decide_soon()
+            return
         if worker not in self._processes:
             try:
                 self._start_worker(task.job, worker)
@@ -100,7 +112,9 @@ class Tasks:
         output = (_store_in(process.output), task.output_bytes) if process.output else None
         compute = Compute(task.job, task.span, places, task.most_held_bytes, task.spans, output, task.replaced)
         compute.doubted = task.doubted
-        self._send_once_checked(process, task.job, compute, itertools.chain(inputs, *operands))
+        process.parcels += held
+        compute.parcels = [(it, each.extent or bytearray(each.view)) for it, each in zip(parcels, held, strict=True)]
+        self._send_once_checked(process, task.job, compute, itertools.chain(inputs, held, *operands))
 
     def stop(self, worker: WorkerId) -> None:
         if process := self._processes.get(worker):
@@ -218,6 +232,41 @@ class Tasks:
         else:
             self._send_later(process, task.job, _store_in(result))
 
+    def _take_parcel(self, process: WorkerProcess, task: Task, message: KeepParcel | ParcelWritten) -> None:
+        """What may wait for a disk has a thread. The worker waits too, so a parcel is here before its task ends."""
+        parcels = self._parcels
+
+        def allocate(parcel: Parcel) -> None:
+            value, segment = parcels.allocate(process.client, parcel)
+            self._owners.post(None, lambda: place(value, parcel, segment))
+
+        def place(value: ValueId, parcel: Parcel, segment: Segment) -> None:
+            if process.id in self._processes:
+                process.new_parcel = value, parcel, segment
+                process.send(_store_in(segment))
+            else:
+                parcels.abandon(value)
+
+        def seal(value: ValueId, parcel: Parcel, segment: Segment) -> None:
+            try:
+                segment.seal()
+            except BaseException:
+                parcels.abandon(value)
+                raise
+            self._owners.post(None, lambda: parcels.keep(value, parcel, segment))
+            self._send_later(process, task.job, _store_in(segment))
+
+        if isinstance(message, KeepParcel) and message.inline is not None:
+            parcels.keep_inline(process.client, message.parcel, message.inline)
+        elif isinstance(message, KeepParcel):
+            self._owners.start(task.job, allocate, message.parcel)
+        elif written := process.new_parcel:
+            process.new_parcel = None
+            if written[2].on_disk:
+                self._owners.start(task.job, seal, *written)
+            else:
+                parcels.keep(*written)
+
     def _refuse_result(self, process: WorkerProcess, task: Task, error: NoRoom) -> None:
         failure = Failure("memory", f"there is no room for the value of {task.describe()}: {error}")
         self._owners.post(task.job, lambda: self._owners.refused(task.job, failure, process.id))
@@ -265,6 +314,8 @@ class Tasks:
                     self.place_result(process.id, task, message.nbytes)
                     if is_foreseen:
                         return
+                elif isinstance(message, KeepParcel | ParcelWritten):
+                    self._take_parcel(process, task, message)
                 elif isinstance(message, Written):
                     self._owners.start(task.job, self._seal_result, process, task, process.result)
                 else:
@@ -298,7 +349,7 @@ class Tasks:
             now = time.monotonic()
             self._scheduler.task_raised(process.id, process.item(), message.exception, message.passing, now)
             # Files go with the worker, whose libraries may count on them. The exception may hold an array in `output`.
-            if message.left_files or process.output:
+            if message.left_files or process.output or process.parcels:
                 self._scheduler.retire(process.id)
         else:
             if job := self._jobs.get(task.job):
@@ -314,7 +365,7 @@ class Tasks:
             if message.output_is_taken:
                 self._scheduler.retire(process.id)
             else:
-                process.output = None
+                process.output, process.parcels = None, process.parcels if process.task else []
         self._unload_ended_jobs(process)
 
     def _has_loaded(self, worker: WorkerId, job: JobId) -> bool:
@@ -347,6 +398,9 @@ class Tasks:
         if process.unfinished:
             process.client.lost_output |= dict.fromkeys(process.open_files, process.unfinished)
         self._note_open_files(process, set())
+        if process.new_parcel:
+            self._parcels.abandon(process.new_parcel[0])
+        process.parcels, process.new_parcel = [], None
         if process.task:  # Its item may get a stand-in, which a later run may resume.
             for use in process.last_uses:
                 self._scheduler.told(process.task.job, use.as_a_note())

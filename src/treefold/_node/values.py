@@ -20,8 +20,8 @@ from .._wire.channel import Channel
 from .._wire.pool import Scope
 from .arena import Segment, Storage, check_on_disk
 from .block_store import Block, BlockStore
+from .client import Client
 from .disk import BadReadBack, NoRoom
-from .job_transfers import JobTransfers
 from .owners import TRY_AGAIN_S, Owners
 
 DISK_PATIENCE_S = 5.0  # for each value of a spill that the job can do without
@@ -90,9 +90,10 @@ class Values:
         operands = {operand: self.segments[operand] for operand in task.operands}
         self._adders.submit(self._owners.work_for, task.job, self._add, task, operands, storage)
 
-    def spill(self, command: Spill, jobs: dict[JobId, JobTransfers]) -> None:
-        kept = ((job, value) for job, value in command.values if job in jobs and value in self.segments)
-        held = {value: (jobs[job].client.storage, self.segments[value]) for job, value in kept}
+    def spill(self, command: Spill, clients: dict[str, Client]) -> None:
+        """`clients` are by the values' owners."""
+        kept = ((owner, value) for owner, value in command.values if owner in clients and value in self.segments)
+        held = {value: (clients[owner].storage, self.segments[value]) for owner, value in kept}
         spill = _Spilling(command, held, self._blocks.held(command.blocks))
         if command.is_optional and self._spills:  # The disk has yet to answer for one that was given up.
             self._owners.post(None, lambda: self._settle(spill))

@@ -120,6 +120,10 @@ class Originals:
         frames, arrays = self.dump(value)
         return self.load(b"".join(frames), [bytearray(each.tobytes("A")) for each, _ in arrays])
 
+    def is_lent(self, obj: Any) -> bool:
+        """Whether an object with a token travels with its state, and arrives as a copy if that has changed."""
+        return bool(self.ownership and id(obj) in self.ownership.loans)
+
     def token_of(self, obj: Any) -> int | None:
         return self._tokens.of(self.objects).get(id(obj)) or self._local_tokens.of(self.local).get(id(obj))
 
@@ -285,7 +289,7 @@ class ResultPickler(Pickler):
             return self._reduce_without_a_token(obj, origin)
         if (token := origin.number if type(origin) is Token else originals.token_of(origin)) is None:
             return self._reduce_without_a_token(obj, origin)
-        role = _Role.LOAN if ownership and id(obj) in ownership.loans else _Role.KEY
+        role = _Role.LOAN if originals.is_lent(obj) else _Role.KEY
         role = role if origin is obj else _Role.COPY
         if role is _Role.KEY and token in originals.objects:
             return receive, ("original", token)

@@ -6,6 +6,7 @@ from treefold._pack.ignored_files import IgnoredFiles
 from treefold._pack.packages import Builds
 from treefold._pack.packet import Packet, Payload
 from treefold._pack.patches import Patch
+from treefold._pack.persistence import Persistence
 from treefold._pack.settings import Settings
 from treefold._pack.working_folder import Standpoint
 
@@ -33,6 +34,7 @@ class Manifest(NamedTuple):
     ignored_files: IgnoredFiles
     kept_outputs: list[str]
     """The files that workers of the caller's earlier calls have emptied and kept open."""
+    persistence: Persistence
 
     def streamed_buffers(self) -> list[int]:
         """By their numbers in the job, in which this is the first."""

@@ -83,9 +83,13 @@ def beside_in(message: memoryview) -> list[memoryview]:
     return [message[at : (at := at + size)] for size in pickle.loads(message[_LENGTHS.size :][:sizes_bytes])]
 
 
-def copy_memory(memory: memoryview | bytes) -> memoryview:
+def new_memory(nbytes: int) -> memoryview:
     """Aligned, since Devito and JAX use no other memory in place."""
-    room = np.empty(len(memory) + ALIGNMENT, np.uint8)
-    copy = room[-extent_of(room)[0] % ALIGNMENT :][: len(memory)].data
+    room = np.empty(nbytes + ALIGNMENT, np.uint8)
+    return room[-extent_of(room)[0] % ALIGNMENT :][:nbytes].data
+
+
+def copy_memory(memory: memoryview | bytes) -> memoryview:
+    copy = new_memory(len(memory))
     copy[:] = memory
     return copy

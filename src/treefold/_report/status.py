@@ -52,6 +52,7 @@ def format_status(nodes: Sequence[Node]) -> str:
         "\n".join(f"The head is at {as_text(head['address'])}." for head in heads),
         table(["NODE", "WORKERS BUSY", "MEMORY USED", "CACHE", "PROCESSOR"], rows),
         "\n".join(as_text(f"{node['address']} does not answer: {node['error']}") for node in nodes if "error" in node),
+        _persisted_table(live),
         _running_table(running_jobs(nodes)),
         ended_table(ended_jobs(nodes)),
     ]
@@ -68,6 +69,22 @@ def _usage(nodes: Sequence[Node]) -> list[str]:
         f"{format_size(total('memory_used_bytes'))} of {format_size(total('memory_bytes'))}",
         format_size(total("cache_bytes")),
     ]
+
+
+def _persisted_table(nodes: Sequence[Node]) -> str:
+    by_owner = defaultdict(list)
+    for held in (held for node in nodes for held in node.get("persisted", ())):
+        by_owner[held["owner"]].append(held)
+    rows = [
+        [
+            owner + " (silent)" * all(held["caller_silent"] for held in its),
+            f"{sum(held['values'] for held in its):,}",
+            *(format_size(sum(held[key] for held in its)) for key in ("bytes", "disk_bytes")),
+            str(len(its)),
+        ]
+        for owner, its in by_owner.items()
+    ]
+    return table(["PERSISTED BY", "VALUES", "SIZE", "ON DISK", "NODES"], rows) if rows else ""
 
 
 def running_jobs(nodes: Sequence[Node]) -> list[RunningJob]:

@@ -6,6 +6,7 @@ import msgspec
 
 from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import Evidence, JobId, Message
+from .._core.parcels import Parcel
 from .._core.stand_ins import StandIns
 from .._core.tree import Span
 
@@ -71,6 +72,8 @@ class Compute(Message):
     """Where a result of so many bytes is stored without asking. `fn` can make its array there."""
     replaced: tuple[Span, ...] = ()
     doubted: StandIns | None = None
+    parcels: list[tuple[Parcel, bytearray | Extent]] = msgspec.field(default_factory=list)
+    """They have the persisted values of a map's items."""
 
 
 class Unload(Message):
@@ -122,12 +125,23 @@ class Written(Message):
     """A result is in its place on disk. The node says `Store` again once the disk has it."""
 
 
+class KeepParcel(Message):
+    """If it is not `inline`, the node answers with `Store`, and `ParcelWritten` follows."""
+
+    parcel: Parcel
+    inline: bytearray | None
+
+
+class ParcelWritten(Message):
+    """If that is on disk, the node says `Store` again once the disk has it."""
+
+
 class Computed(Message):
     form: Form
     seconds: float
     inline: bytearray | None
     output_is_taken: bool = False
-    """Whether an array still lives in the task's `output`. The worker must then end before that is used again."""
+    """Whether an array still lives in the task's `output` or `parcels`. The worker must end before their reuse."""
     checking: Checking = NOT_CHECKED
     stand_ins: StandIns | None = None
     has_open_files: bool = False
@@ -153,7 +167,8 @@ class Unloaded(Message):
 
 
 ToWorker = ImportEarly | LoadJob | Compute | Store | Unload | Answer
-FromWorker = Prepared | Spent | Unfinished | Ask | Stopped | Need | Written | Computed | Raised | Unloaded
+_OfAParcel = KeepParcel | ParcelWritten
+FromWorker = Prepared | Spent | Unfinished | Ask | Stopped | Need | Written | Computed | Raised | Unloaded | _OfAParcel
 
 
 class Fork(Message):

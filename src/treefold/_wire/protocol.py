@@ -6,7 +6,8 @@ from typing import Any, Literal
 from msgspec import Struct, field
 
 from .._core.blocks import Place
-from .._core.messages import Beat, Bequest, JobId, Message, NodeId, Peer, Status, ToNode
+from .._core.messages import Beat, Bequest, DriverId, JobId, Message, NodeId, Peer, Status, ToNode
+from .._core.parcels import Holds, Keep, Parcel, Source
 from .._core.stand_ins import Makers
 from .._core.tree import Span
 from .._system.interpreter import Interpreter
@@ -271,6 +272,7 @@ class Undeliverable(Message):
 
 DriverSays = (
     ToNode
+    | Keep
     | AskMembers
     | AskOverview
     | AskStamp
@@ -282,7 +284,7 @@ DriverSays = (
     | Demand
     | Testimony
 )
-_Answer = Members | Overview | Stamp | States | Versions | Supply | WasCancelled
+_Answer = Members | Overview | Stamp | States | Versions | Supply | WasCancelled | Holds
 NodeSays = (
     Status | Beat | _Answer | Dial | Busy | Output | Logged | Warned | OpenFiles | Filled | Stopping | Undeliverable
 )
@@ -326,6 +328,29 @@ class PullPiece(Message):
     span: Span
     offset: int = 0
     only_sides: bool = False
+
+
+class Locate(Message):
+    """Answered by `Located`, once some node has each persisted value of that page's items."""
+
+    job: JobId
+    page: int
+    asker: NodeId
+    failed: list[Source]
+    """What it could not fetch of the last answer."""
+
+
+class Located(Message):
+    sources: list[Source]
+
+
+class PullParcel(Message):
+    """A node that lacks it sends no chunk."""
+
+    driver: DriverId
+    parcel: Parcel
+    offset: int = 0
+    head: bytes = b""
 
 
 class PullStripes(Message):
@@ -422,5 +447,5 @@ class Done(Message):
 
 PeersRequest = PullChunks | PullAnswer | PullPiece | PullStripes
 """What a node serves for a job."""
-Request = PeersRequest | PullPage | Relay | Register | Offer
-Reply = Chunk | StripeFrame | Elsewhere | Later | Ready | Done | Members | Held
+Request = PeersRequest | PullPage | PullParcel | Locate | Relay | Register | Offer
+Reply = Chunk | StripeFrame | Elsewhere | Later | Ready | Done | Members | Held | Located

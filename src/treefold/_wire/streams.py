@@ -17,14 +17,14 @@ from .._core.timings import KEEPALIVE_S, PATIENCE_S
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Elsewhere, Later, PullAnswer, PullPage, PullPiece, Request
+from .protocol import Chunk, Done, Elsewhere, Later, PullAnswer, PullPage, PullParcel, PullPiece, Request
 
 CHUNK_BYTES = 512 << 10
 RESUME_S = 0.02
 MOST_FRUITLESS = 5
 PASSING_ERRORS = (BadFrame, ssl.SSLError, ConnectionResetError, BrokenPipeError)
 """What damaged bytes cause, at this end or the other. A new connection may well work."""
-PullValue = PullPage | PullAnswer | PullPiece
+PullValue = PullPage | PullAnswer | PullPiece | PullParcel
 
 
 class Pulled(NamedTuple):

@@ -31,6 +31,7 @@ from treefold._worker.checks import import_checks
 from treefold._worker.checks.builds import BuildCheck
 from treefold._worker.checks.checked_job import CheckedJob
 from treefold._worker.checks.looks import Looks
+from treefold._worker.checks.persisted_items import PersistedItems
 from treefold._worker.checks.rival_writers import RivalWriters
 from treefold._worker.checks.task import Check
 from treefold._worker.copies import JobCopies
@@ -41,6 +42,7 @@ from treefold._worker.loading.gate import Flags
 from treefold._worker.loading.inputs import FileRange, Inputs, read_extents
 from treefold._worker.loading.loaded import LoadedJob
 from treefold._worker.open_files.left_open import LeftOpen
+from treefold._worker.parcelling import Keep, Parcelling
 
 _NUMBERS, _MOST_NUMBER_BYTES = {bool, int, float, complex, *np.sctypeDict.values()}, 1024
 _MOST_MESSAGES = 100
@@ -76,6 +78,7 @@ class Runner:
         position: memoryview | None = None,
         variables: bytes = b"",
         flags: Flags | None = None,
+        keep: Keep | None = None,
     ) -> None:
         """`buffers` says where each of the job's is."""
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
@@ -94,6 +97,8 @@ class Runner:
         self._copies = JobCopies(self._manifest)
         self._checked: CheckedJob | None = None
         self._has_mapped = False
+        self.persisted, self._keep = PersistedItems(), keep
+        self._parcelling: Parcelling | None = None
 
     @around_users_code
     def checking(self, workers_own: Collection[int], evidence: Check | None) -> Iterator[None]:
@@ -113,10 +118,14 @@ class Runner:
         if not self._checked:
             job = LoadedJob(self._manifest, self._variables, Inputs(self._buffers, self._flags), self._ask, self.builds)
             self._copies.loaded.append(job)
-            job.start(self._position, self.looks)
+            if self._keep and self._manifest.persistence.keeps:
+                self._parcelling = Parcelling(job, self._position, self._keep)
+                job.start(self._position, self.looks, self._parcelling.around)
+            else:
+                job.start(self._position, self.looks)
             if job.bad_items:
                 job.bad_items.verdict = functools.partial(self._verdict, job)
-            self._checked = CheckedJob(job)
+            self._checked = CheckedJob(job, self.persisted)
         return self._checked
 
     def _copy_for(self, span: Span | None = None) -> CheckedJob:
@@ -151,7 +160,8 @@ class Runner:
         else:
             mapped = span
         leaves = HeldLeaves(lambda value, span: self._encode(value, span, checked.job), most_held_bytes)
-        values = checked.fold(mapped, page, observers, leaves.hold)
+        with self._parcelling.during_a_task() if self._parcelling else contextlib.nullcontext():
+            values = checked.fold(mapped, page, observers, leaves.hold)
         for path in appending.newly_written():
             self._ask("appended", path)
         return _ending_task(leaves.encode(values, span[1]), checked.job)
@@ -171,7 +181,7 @@ class Runner:
 
     def close(self) -> bool:
         """Unload the job. False if user code has kept one of its inputs, or of its files."""
-        self._checked = None
+        self._checked = self._parcelling = None
         self.open_files.finalize_writers()
         is_released = self._copies.close()
         return self.open_files.close() and is_released

@@ -68,6 +68,7 @@ class Assignment:
         self._has_small_model = sum(admit.buffer_sizes) < SMALL_MODEL_BYTES
         self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
         self._roster, self._attempts, self._rebalance = roster, attempts, policy.rebalance
+        self._homes = {} if admit.in_order else {**policy.homes}  # in order, one node would run at a time
         self._sections, self._costs = sections, sections.costs
         self._waves = waves = Waves(admit, policy.stream_use, is_allowed=policy.rebalance)
         self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, sections, waves, admit.beat_s)
@@ -107,7 +108,8 @@ class Assignment:
         if self._laid_out:
             for taker, span in self._dealer.deals(live, now, looks_at_all=has_changed or self._had_dealt_all):
                 self._first_spans.setdefault(taker, span)
-                self._give(taker, span)
+                for items in self._give_to_their_homes([span], live):
+                    self._give(taker, items)
             self._had_dealt_all = not self._goals.undealt
             self._ask_for_the_overdue(now)
         self._order()
@@ -205,11 +207,22 @@ class Assignment:
         if self._waves.have_begun or not self._waves.are_over:  # the dealer has them
             return
         self._goals.count_as_dealt(left := [*self._goals.undealt])
+        if self._homes:
+            self._roster.has_loose_items |= bool(self._give_to_their_homes(left, live))
+            return
         slots = {member.id: member.cores for member in sorted(live, key=attrgetter("order_key"))}
         for node, span in one_span_each(costs, slots).items():
             self._first_spans[self._roster.members[node]] = span
             for items in ranges.intersect([span], left):
                 self._give(self._roster.members[node], items)
+
+    def _give_to_their_homes(self, items: Ranges, live: list[Member]) -> Ranges:
+        """Gives those that have none. Each goes home once, since it may come back for that node's slowness."""
+        for member in (member for member in live if member.id in self._homes) if self._homes else ():
+            for span in (its := ranges.intersect(items, self._homes[member.id])):
+                self._give(member, span)
+            self._homes[member.id], items = ranges.subtract(self._homes[member.id], its), ranges.subtract(items, its)
+        return items
 
     def _turned_away(self) -> Ranges:
         """The first spans of the nodes that have never admitted the job."""
@@ -297,6 +310,7 @@ class Assignment:
         if may_move and len(live) > 1 and any(member.unstarted for member in live):
             takers = {member.id for member in self._worth_using(live, [])} - {offer.taker.id for offer in self._offers}
             price_s = piece_s(live, self.link_rate)
+            self._balancer.move_s = self._admit.held_bytes / self.link_rate
             search = self._balancer.search(live, takers, price_s, 2 * look_s, now, ahead=is_looking_ahead)
             self._search = search, supplied
             self._search_on(now)

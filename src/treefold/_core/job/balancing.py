@@ -25,6 +25,8 @@ class Balancer:
         self.long: dict[NodeId, Ranges] = {}
         """The items that go before all others, by where they were found."""
         self._look_ahead_at = -inf
+        self.move_s = 0.0
+        """What it takes to fetch an item's persisted values from another node."""
 
     def looks_ahead(self, live: list[Member], now: float) -> bool:
         """Whether that is due, and enough is known to tell long items from short ones."""
@@ -54,7 +56,7 @@ class Balancer:
         slack_s, moves = max(doubt_s, SLACK_SHARE * (mapped_s + left_s)), []
         if ahead:
             self._look_ahead_at = now + max(left_s / LOOKS_AHEAD, beat_s, lead_s)
-            yield from steal(costs, loads, piece_s, lead_s=inf, slack_s=slack_s)
+            yield from steal(costs, loads, piece_s, lead_s=inf, slack_s=slack_s, move_s=self.move_s)
             self.long = find_long(costs, loads, outlook.usual_unit_s(live), piece_s)
             moves = hurry(costs, loads, self.long, piece_s, slack_s)
-        yield from moves or steal(costs, loads, piece_s, lead_s=lead_s, slack_s=slack_s)
+        yield from moves or steal(costs, loads, piece_s, lead_s=lead_s, slack_s=slack_s, move_s=self.move_s)

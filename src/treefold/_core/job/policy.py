@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from ..messages import NodeId
+from ..ranges import Ranges
 from .goals import Agenda
 from .sections import Cadence
 from .waves import StreamUse
@@ -26,6 +28,8 @@ class Policy:
     cadence: Cadence | None = None
     """With one, its goals are cut into sections."""
     stream_use: StreamUse = field(default_factory=StreamUse, compare=False)
+    homes: dict[NodeId, Ranges] = field(default_factory=dict, compare=False)
+    """Where persisted items have their values."""
 
     def __post_init__(self) -> None:
         if type(self.retries) is not int or self.retries < 0:

@@ -31,13 +31,15 @@ class Move:
 
 
 def steal(
-    costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.0, slack_s: float = 0.0
+    costs: Costs, loads: list[Load], piece_s: float, *, lead_s: float = 0.0, slack_s: float = 0.0, move_s: float = 0.0
 ) -> Iterator[Move]:
     """Nodes that will run out within `lead_s` take a span each. If that is infinite, all take the long spans that fit.
 
     Late means later than if all the work were shared evenly. A thief takes the longest span that it has room for,
     even if that is more than the victim's excess. The victim then has room itself, and steals a shorter one in its
     turn. So no node collects more than a few pieces, however few the thieves were at first. `loads` is changed.
+
+    `move_s` is what an item's values take to reach a thief. It maps the first while the others come.
     """
     even_s, record = balanced_s(loads), max(load.pieces for load in loads)
     in_time_s, ahead = even_s + max(piece_s, slack_s, LEAST_GAIN_S), lead_s == inf
@@ -70,7 +72,8 @@ def steal(
         work_s = costs.of(span) * unit_s
         if ahead and (work_s < least_s * thief.slots or 2 * length(span) <= thief.slots):
             continue
-        gain_s = victim.finish_s() - max(thief.finish_s(length(span), work_s), even_s)
+        fetched_s = length(span) * move_s + work_s / length(span) if move_s else 0.0
+        gain_s = victim.finish_s() - max(thief.finish_s(length(span), work_s) + move_s, fetched_s, even_s)
         gain_s -= max(LEAST_GAIN_S, slack_s, victim.doubt_s, thief.doubt_s)
         if gain_s <= 0 or not _pays(costs, span, victim, thief, excess, record, gain_s / piece_s):
             continue

@@ -1,7 +1,7 @@
 """Keeps a node within its memory.
 
-When memory is short it evicts cached blocks, ends idle interpreters and workers, waits for merges, moves the partials
-that wait for slow items to disk, and last leaves a core idle.
+When memory is short it evicts cached blocks, ends idle interpreters and workers, moves persisted values to disk, waits
+for merges, moves the partials that wait for slow items to disk, and last leaves a core idle.
 """
 
 from collections.abc import Iterable
@@ -13,6 +13,7 @@ from ..messages import JobId
 from .commands import Spill, Task, ValueId
 from .job import NodeJob
 from .ledger import HEADROOM, Ledger, least_bytes
+from .store import Store
 from .workers import WorkerState, WorkerTable
 
 ALLOCATION_RATE = 8e9  # bytes a second: about the most that one worker can touch
@@ -30,7 +31,10 @@ def _growth(worker: WorkerState) -> int:
 
 
 class MemoryBudget:
-    def __init__(self, usable: int, ledger: Ledger, workers: WorkerTable, jobs: dict[JobId, NodeJob]) -> None:
+    def __init__(
+        self, usable: int, ledger: Ledger, workers: WorkerTable, jobs: dict[JobId, NodeJob], store: Store
+    ) -> None:
+        self._store = store
         self._usable, self._ledger, self._workers, self._jobs = usable, ledger, workers, jobs
         self._interpreters = workers.interpreters
         self.spill: Spill | None = None
@@ -118,6 +122,8 @@ class MemoryBudget:
         if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), job, warm):
             return True
         if any(worker.ending for worker in self._workers.all.values()):
+            return False
+        if self._spill_parcels(nbytes - self.free_bytes(), job):
             return False
         at_rest = not self._workers.busy and not any(
             other.folding.running
@@ -306,6 +312,13 @@ class MemoryBudget:
         ahead = [min(STOPPING_TICKS * nbytes, MOST_STOPPING_BYTES) for nbytes in growth]
         # The headroom covers one of them, so a task that runs alone is judged by its real size.
         return sum(ahead) - min(ahead, default=0)
+
+    def _spill_parcels(self, nbytes: int, needy: NodeJob) -> bool:
+        """If that is enough, or no running task could give anything back."""
+        values = self._store.resting(self._jobs.values())
+        if values and (not self._workers.busy or sum(map(self._ledger.in_memory, values)) >= nbytes):
+            self._begin_spill(nbytes, values, set(), needy)
+        return self.spill is not None
 
     def _spill(self, nbytes: int, resting: list[NodeJob], needy: NodeJob, is_last_resort: bool) -> bool:
         for job in resting:

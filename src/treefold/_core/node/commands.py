@@ -6,6 +6,7 @@ from typing import Literal
 
 from ..blocks import BlockKey
 from ..messages import Admit, Bequest, DriverId, JobId, Peer, Round, Sources, Status, Traffic
+from ..parcels import Holds, Source
 from ..stand_ins import Makers, StandIns
 from ..tree import Span
 
@@ -102,6 +103,20 @@ class FetchPiece:
     source: Peer
     value: ValueId
     patience_s: float
+
+
+@dataclass(frozen=True)
+class FetchParcels:
+    """For no job. Each ends in the store's `stored` or `not_fetched`."""
+
+    driver: DriverId
+    sources: list[Source]
+
+
+@dataclass(frozen=True)
+class SendHolds:
+    driver: DriverId
+    holds: Holds
 
 
 @dataclass(frozen=True)
@@ -211,6 +226,7 @@ class Spill:
     """Move these to disk, and say when that is done."""
 
     values: list[tuple[JobId, ValueId]]
+    """With their jobs, or for parcels their drivers."""
     blocks: list[BlockKey]
     job: JobId
     """The one that needs the room."""
@@ -261,6 +277,8 @@ Command = (
     | FetchBlocks
     | FetchPage
     | FetchPiece
+    | FetchParcels
+    | SendHolds
     | StopCopy
     | OfferPieces
     | Prepare

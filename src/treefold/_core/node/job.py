@@ -157,6 +157,8 @@ class NodeJob:
         folding, plan = self.folding, self.folding.backlog.retry_plan
         if not self.may_map or folding.shelf.round or folding.shelf.drivers_merge.order or folding.is_copying():
             return True
+        if self.admit.reads and folding.awaits_items() and not folding.running:  # their repair may need the room
+            return False
         is_failing = plan.only_retried or (plan.acknowledged and not folding.work.returned)
         spans = (*(step.span for step in folding.running.values()), *folding.backlog.queue)
         return any(not (is_failing and ranges.contains(ranges.union(plan.retried), span)) for span in spans)

@@ -22,6 +22,7 @@ from ..messages import (
     Ping,
     ToNode,
 )
+from ..parcels import Keep
 from ..ranges import Ranges
 from ..stand_ins import Makers, StandIns
 from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, NO_NODES_S, RECONNECT_S, UNAIDED_S, YIELD_S
@@ -48,6 +49,7 @@ from .job import NodeJob
 from .ledger import Ledger, usable_bytes
 from .needs import KnownNeeds
 from .reports import Reports
+from .store import FREE_SHARE, Store
 from .workers import WorkerTable
 
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
@@ -65,7 +67,8 @@ class Scheduler:
         self._commands: list[Command] = []
         self.workers = WorkerTable(max(64, 8 * workers), self._commands)
         self.ledger = Ledger(self.usable, self._commands, self.workers.mapped_blocks)
-        self.budget = MemoryBudget(self.usable, self.ledger, self.workers, self.jobs)
+        self.store = Store(self.ledger, self._commands)
+        self.budget = MemoryBudget(self.usable, self.ledger, self.workers, self.jobs, self.store)
         self._admission = Admission(workers, self.usable, self.ledger, self.budget)
         self._gpus = Gpus(gpus, self.usable, self.workers)
         self._dispatch = Dispatch(workers, self._gpus, self.workers, self.budget, self._commands)
@@ -92,6 +95,7 @@ class Scheduler:
     def leave(self, now: float, *, is_terminated: bool) -> None:
         """Hand over all finished work, and exit."""
         self.departure = self.departure or Departure(self.workers, now)
+        self.store.leave(now)
         if is_terminated:
             self.departure.terminate(now)
 
@@ -101,10 +105,12 @@ class Scheduler:
         self._heard_at[driver], self._forget_at[driver] = now, now + FORGET_S
         self._lost_at.pop(driver, None)
 
-    def heard(self, driver: DriverId, message: ToNode, now: float) -> None:
+    def heard(self, driver: DriverId, message: ToNode | Keep, now: float) -> None:
         self.driver_connected(driver, now)
         if isinstance(message, Goodbye):
             self._forget_at[driver] = now
+        elif isinstance(message, Keep):
+            self.store.obey(driver, message)
         elif isinstance(message, Ping):
             for job in list(self.jobs.values()):
                 if job.driver == driver and job.id not in message.jobs:
@@ -162,6 +168,12 @@ class Scheduler:
         on_disk = self._place(self.ledger.reserve(job_id, 0), nbytes)
         job.answer_bytes += 0 if on_disk else nbytes
         return not on_disk
+
+    def place_parcel(self, driver: DriverId, nbytes: int) -> tuple[ValueId, bool]:
+        """See `Store.reserve`."""
+        working_bytes = max((job.working_bytes for job in self.jobs.values() if job.admitted), default=0)
+        free_bytes = self.budget.free_bytes() - max(working_bytes, int(FREE_SHARE * self.usable))
+        return self.store.reserve(driver, nbytes, min(free_bytes, self.ledger.most_bytes // 2 - self.ledger.used_bytes))
 
     def fetched(self, job_id: JobId, value: ValueId, nbytes: int, makers: Makers = ()) -> bool:
         """A page or a piece has come. False if it is no longer wanted."""
@@ -395,11 +407,13 @@ class Scheduler:
         self._reports.count_waiting(ready, now)
         for job in self.jobs.values():
             self._keep_up(job, now)
+        self.store.report()
         self._reports.send_due(now)
         if departure := self.departure:  # every job is asked, since its wait begins when it first is
             self._commands += departure.offers(self._unaided.values(), now)
             jobs = [job for job in self.jobs.values() if job.driver not in lost]
             is_needed = sum(departure.is_needed_by(job, self._heard_at[job.driver], now) for job in jobs)
+            is_needed += self.store.is_needed(now)
             if not (is_needed or any(departure.awaits_heir(job, self._heard_at[job.driver], now) for job in jobs)):
                 self._commands.append(Exit())
         commands = self._commands[:]
@@ -541,5 +555,6 @@ class Scheduler:
         del self._forget_at[driver]
         self._streamed.pop(driver, None)
         self._needs.forget(driver)
+        self.store.forget(driver)
         self.ledger.forget_cached(f"{driver} ".encode())
         self._commands.append(ForgetDriver(driver, [(job.admit, now - job.asked_at) for job in jobs]))

@@ -15,6 +15,7 @@ from treefold._worker.checks.background_work import waiting_for_background_work
 from treefold._worker.checks.item_writes import ItemWrites
 from treefold._worker.checks.left_variables import LeftVariables
 from treefold._worker.checks.patches import refusing_patches
+from treefold._worker.checks.persisted_items import PersistedItems
 from treefold._worker.checks.precision import checking_precision
 from treefold._worker.checks.purity import Purity
 from treefold._worker.checks.task import CheckedTask
@@ -24,7 +25,8 @@ from treefold._worker.loading.loaded import LoadedJob
 
 
 class CheckedJob:
-    def __init__(self, job: LoadedJob) -> None:
+    def __init__(self, job: LoadedJob, persisted: PersistedItems) -> None:
+        self._persisted, self._columns = persisted, job.manifest.persistence.reads
         self.job, self._item_writes = job, ItemWrites(job)
         self._items, self.purity = Items(job, self._item_writes.turn_to), Purity(job, self._item_writes)
         self._mapped: ranges.Ranges = []
@@ -72,6 +74,7 @@ class CheckedJob:
             with (
                 job.repeating_refusals(),
                 self._item_writes.checking(task, ends_the_page=not self._items.unused),
+                self._persisted.giving(task, job, self._columns) if self._columns else contextlib.nullcontext(),
                 job.handles.checking(has_setup=bool(job.roots["setup"])),
                 precision if manifest.check_fn else contextlib.nullcontext(),
             ):
@@ -86,6 +89,8 @@ class CheckedJob:
 
     def _repeats(self, task: CheckedTask) -> bool:
         """It only shapes a refusal's advice."""
+        if self._columns:
+            return False
         folder = self.job.folder
         try:
             first = {span: digest(value) for span, value in task.values.items()}

@@ -86,7 +86,8 @@ class LoadedJob(Originals):
         self.part_count, self.roots = 0, dict[str, Any]()
         self._own_ids = 0, set[int]()
 
-    def start(self, position: memoryview, looks: Looks) -> None:
+    def start(self, position: memoryview, looks: Looks, around: Callable[[Any], Any] = lambda fn: fn) -> None:
+        """`around` wraps `fn` and `on_error`."""
         manifest = self.manifest
         try:
             size_thread_pools(manifest.threads)
@@ -105,9 +106,10 @@ class LoadedJob(Originals):
         except BaseException as error:
             note_place(error, "loading fn, op and the modules that they use")
             raise
-        fn, op, initial = devices.watching(self.roots["fn"]), self.roots["op"], self.roots.get("initial", NO_INITIAL)
+        fn, op = around(devices.watching(self.roots["fn"])), self.roots["op"]
+        initial = self.roots.get("initial", NO_INITIAL)
         retried = (*MAY_BE_THE_NODES, *self.roots.get("retry_on", ()))
-        self.bad_items = BadItems(self.roots["on_error"], retried) if "on_error" in self.roots else None
+        self.bad_items = BadItems(around(self.roots["on_error"]), retried) if "on_error" in self.roots else None
         self.repeated.has_stand_ins = bool(self.bad_items)
         self.folder = Folder(fn, op, initial, manifest.check_op, self.bad_items, position)
         self.ownership = self.folder.ownership

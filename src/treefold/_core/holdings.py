@@ -1,0 +1,270 @@
+"""All that a driver has persisted: which values nodes keep, which they copy, and which are mapped again.
+
+Tell it what happened, then call `decide` and carry out the commands.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import count
+
+from . import ranges
+from .messages import DRIVER, NodeId, Peer
+from .parcels import Holds, Keep, Parcel, SeriesId, Source
+from .ranges import Ranges
+from .series import Series, homes
+from .tree import Span, ceil_power_of_two
+
+SHORTEST_CHAIN, LONGEST_CHAIN = 3, 8
+COPY_TIMES = 8
+"""Values get a second copy once a repair would take the longest chain of calls, or the shortest if those took so
+many times as long as the copy will. See journal/persist.md."""
+STRETCHES_A_NODE = 4  # its copies go to so many others, which then share its items
+MOST_TRIES = 3  # at one parcel's copy
+
+
+@dataclass(frozen=True)
+class SendKeep:
+    node: NodeId
+    keep: Keep
+
+
+@dataclass(frozen=True, eq=False)
+class Repair:
+    """Map these items again, and then call `repaired`. There is one at a time."""
+
+    series: Series
+    items: Ranges
+
+
+@dataclass(frozen=True)
+class CancelRepair:
+    """`repaired` is still due."""
+
+    repair: Repair
+
+
+Command = SendKeep | Repair | CancelRepair
+
+
+class Holdings:
+    def __init__(self) -> None:
+        self.kept: dict[SeriesId, Series] = {}
+        """Those whose values nodes may have. Other ancestors are known only to their children."""
+        self._ids = count(1)
+        self._nodes: Mapping[NodeId, str] = {}
+        """The addresses of those that answer."""
+        self._leaving: dict[NodeId, int] = {}
+        """With the serial of the last `Holds`, or 0 once that has been answered."""
+        self._keeps = defaultdict[NodeId, Keep](Keep)
+        self._cut: set[tuple[NodeId, NodeId]] = set()
+        """The first has failed to pull from the second."""
+        self._copying: dict[Parcel, tuple[NodeId, NodeId]] = {}
+        self._tries = Counter[Parcel]()
+        self._wanted: dict[SeriesId, Series] = {}
+        """Somebody has asked for a value of these that no node has."""
+        self._repair: Repair | None = None
+        self._served: list[Series] = []
+        """Those that were wanted when it began."""
+        self._is_cancelled = self._has_news = self._may_lack_copies = False
+
+    # The caller's events
+
+    def begin(self, items: int, name: str, parents: Sequence[Series], user: object) -> Series:
+        series = Series(next(self._ids), items, name, parents, {user})
+        self.kept[series.id] = series
+        return series
+
+    def finish(self, series: Series, digests: bytes, seconds: float, link_rate: float) -> None:
+        series.digests, series.seconds, series.has_handle = digests, seconds, True
+        for parcel in [parcel for parcel in series.holders if not series.counts(parcel)]:
+            self._drop(series, parcel, series.holders[parcel])
+        values = sum(parcel.stop - parcel.start for parcel in series.holders)
+        series.nbytes = sum(parcel.nbytes for parcel in series.holders) * series.count // max(values, 1)
+        chain = {each: steps for each, steps in series.since_the_last_copies().items() if not each.has_had_two}
+        calls, chain_s = 1 + max(chain.values()), sum(each.seconds for each in chain)
+        copy_s = series.nbytes / max(len(self._nodes), 1) / link_rate
+        is_long = calls >= LONGEST_CHAIN or (calls >= SHORTEST_CHAIN and chain_s >= COPY_TIMES * copy_s)
+        series.wants_two = is_long and len(self._staying()) > 1 and not any(each.wants_two for each in chain)
+        self._has_news = self._may_lack_copies = True
+
+    def release(self, series: Series, user: object) -> None:
+        """With None for `user`, it is the program that lets go."""
+        series.users.discard(user)
+        series.has_handle &= user is not None
+        self._has_news = True
+
+    def homes(self, read: Iterable[Series], block: int) -> dict[NodeId, Ranges]:
+        return homes(read, {*self._staying()}, block)
+
+    def locate(self, read: Iterable[Series], span: Span, asker: NodeId) -> list[Source] | None:
+        """Parcels that have all those values. None if some are lost, which sets off their repair."""
+        found: list[Source] = []
+        for series in read:
+            left = [(span[0], min(span[1], series.count))]
+            for parcel in sorted(series.touching(left[0]), key=lambda each: (asker not in series.holders[each], each)):
+                if ranges.touching(left, parcel.span) and (source := self._source(series.holders[parcel], asker)):
+                    found.append((parcel, source))
+                    left = ranges.subtract(left, [parcel.span])
+            if left:
+                if series.users and series.id not in self._wanted:
+                    self._wanted[series.id], self._has_news = series, True
+                return None
+        return found
+
+    def not_fetched(self, asker: NodeId, parcel: Parcel, source: Peer) -> None:
+        """The next try goes through the driver. After that the copy counts as lost."""
+        if (series := self.kept.get(parcel.series)) and source.id in series.holders.get(parcel, ()):
+            if source.via_driver or source.id == asker or (asker == DRIVER and (asker, source.id) in self._cut):
+                self._drop(series, parcel, [source.id])
+                self._has_news = self._may_lack_copies = True
+            self._cut.add((asker, source.id))
+
+    def repaired(self, *, has_failed: bool) -> list[Series]:
+        """It gives those that it has failed for. They are tried again when they are next asked for."""
+        assert self._repair
+        series, self._repair, self._served, self._has_news = self._repair.series, None, [], True
+        failed = [each for each in self._wanted.values() if has_failed and self._needs([each]).get(series)]
+        for each in failed:
+            del self._wanted[each.id]
+        return failed
+
+    # The nodes' events
+
+    def note_nodes(self, answering: Mapping[NodeId, str]) -> None:
+        if answering != self._nodes:
+            self._nodes, self._has_news, self._may_lack_copies = answering, True, True
+            self._stop_copies(lambda node: node not in answering)
+
+    def heard(self, node: NodeId, holds: Holds) -> None:
+        if holds.is_whole:
+            self._forget(node, but={*holds.added})
+        if holds.is_leaving:
+            self._leaving[node], self._may_lack_copies = holds.serial, True
+            self._copying = {parcel: ends for parcel, ends in self._copying.items() if ends[0] != node}
+        for parcel in holds.added:
+            if (series := self.kept.get(parcel.series)) and (not series.digests or series.counts(parcel)):
+                series.add(parcel, node)
+            else:
+                self._keeps[node].drop.append(parcel)
+            self._end_copy(parcel, node, has_failed=False)
+        for parcel in holds.lacking:
+            if (series := self.kept.get(parcel.series)) and node in series.holders.get(parcel, ()):
+                series.remove(parcel, node)
+                self._has_news = self._may_lack_copies = True
+            self._end_copy(parcel, node, has_failed=True)
+
+    def gone(self, node: NodeId) -> None:
+        self._forget(node, but=set())
+        self._leaving.pop(node, None)
+        self._keeps.pop(node, None)
+
+    # Decisions
+
+    def decide(self) -> list[Command]:
+        commands: list[Command] = []
+        if self._may_lack_copies:
+            self._may_lack_copies = False
+            self._plan_copies()
+        if self._has_news:
+            self._has_news = False
+            needs = self._needs([each for each in self._wanted.values() if each.users])
+            self._wanted = {key: series for key, series in self._wanted.items() if series.users and needs[series]}
+            commands += self._plan_repair(needs)
+            self._keep_only(needs)
+        keeps, self._keeps = self._keeps, defaultdict(Keep)
+        return [*(SendKeep(node, keep) for node, keep in keeps.items()), *commands]
+
+    def _needs(self, wanted: list[Series]) -> dict[Series, Ranges]:
+        """What has to be mapped again for these. It has their parents too, even where nothing of those is lost."""
+        needs = {series: series.missing(self._nodes) for series in wanted}
+        pending = {series.id: series for series in wanted}
+        while pending:  # A child is younger than its parents.
+            series = pending.pop(max(pending))
+            for parent in series.parents if needs[series] else ():
+                lost = ranges.intersect(needs[series], parent.missing(self._nodes))
+                needs[parent], pending[parent.id] = ranges.union(needs.get(parent, ()), lost), parent
+        return needs
+
+    def _plan_repair(self, needs: dict[Series, Ranges]) -> list[Command]:
+        """The oldest goes first. One that has lost its own inputs would wait for the repair behind it."""
+        if repair := self._repair:
+            lost = (ranges.intersect(repair.items, parent.missing(self._nodes)) for parent in repair.series.parents)
+            if self._is_cancelled or (any(series.users for series in self._served) and not any(lost)):
+                return []
+            self._is_cancelled = True
+            return [CancelRepair(repair)]
+        if not (oldest := min(filter(needs.get, needs), key=lambda series: series.id, default=None)):
+            return []
+        self._repair, self._served, self._is_cancelled = Repair(oldest, needs[oldest]), [*self._wanted.values()], False
+        return [self._repair]
+
+    def _keep_only(self, needs: Iterable[Series]) -> None:
+        used = [series for series in self.kept.values() if series.is_used]
+        starts = (each for series in used for each in series.since_the_last_copies() if each.wants_two)
+        repaired = [self._repair.series, *self._repair.series.parents] if self._repair else []
+        earlier, self.kept = self.kept, {series.id: series for series in (*used, *starts, *needs, *repaired)}
+        for series in (series for series in earlier.values() if series.id not in self.kept):
+            series.wants_two = series.has_had_two = False
+            for parcel in [*series.holders]:
+                self._drop(series, parcel, series.holders[parcel])
+
+    def _plan_copies(self) -> None:
+        staying, owed = self._staying(), set[NodeId]()
+        for series in (each for each in self.kept.values() if each.wants_two or self._leaving):
+            least, is_short = min(1 + series.wants_two, len(staying)), False
+            stretch = ceil_power_of_two(max(series.count // (STRETCHES_A_NODE * max(len(staying), 1)), 1))
+            for parcel, holders in series.holders.items():
+                if sum(node not in self._leaving for node in holders) >= least or self._tries[parcel] >= MOST_TRIES:
+                    continue
+                if parcel not in self._copying:
+                    # The choice depends on the items alone, so values that are zipped stay together.
+                    takers = [node for node in staying if node not in holders]
+                    taker = takers[parcel.start // stretch % len(takers)]
+                    if not (source := self._source(holders, taker)):
+                        continue
+                    self._copying[parcel] = taker, source.id
+                    self._keeps[taker].fetch.append((parcel, source))
+                is_short = True
+                owed.update(holders)
+            if series.wants_two and not (is_short or series.has_had_two):
+                series.has_had_two = self._has_news = True
+        for node, serial in self._leaving.items():
+            if serial and node not in owed:
+                self._keeps[node].may_leave_after, self._leaving[node] = serial, 0
+
+    def _end_copy(self, parcel: Parcel, node: NodeId, *, has_failed: bool) -> None:
+        if (ends := self._copying.get(parcel)) and ends[0] == node:
+            del self._copying[parcel]
+            if has_failed:
+                self._cut.add(ends)
+                self._tries[parcel] += 1
+            self._may_lack_copies |= not self._copying
+
+    def _stop_copies(self, is_away: Callable[[NodeId], bool]) -> None:
+        self._copying = {parcel: ends for parcel, ends in self._copying.items() if not any(map(is_away, ends))}
+
+    def _staying(self) -> list[NodeId]:
+        return sorted(node for node in self._nodes if node not in self._leaving)
+
+    def _source(self, holders: list[NodeId], asker: NodeId) -> Peer | None:
+        if asker in holders:
+            return Peer(asker)
+        answering = (node for node in holders if node in self._nodes)
+        if (node := min(answering, key=lambda node: (asker, node) in self._cut, default=None)) is None:
+            return None
+        return Peer(node, self._nodes[node], via_driver=asker != DRIVER and (asker, node) in self._cut)
+
+    def _drop(self, series: Series, parcel: Parcel, nodes: list[NodeId]) -> None:
+        self._tries.pop(parcel, None)
+        for node in [*nodes]:
+            series.remove(parcel, node)
+            self._keeps[node].drop.append(parcel)
+
+    def _forget(self, node: NodeId, but: set[Parcel]) -> None:
+        for series in self.kept.values():
+            for parcel in [each for each, holders in series.holders.items() if node in holders and each not in but]:
+                series.remove(parcel, node)
+        self._stop_copies(node.__eq__)
+        self._cut = {ends for ends in self._cut if node not in ends or ends[0] == DRIVER}
+        self._has_news = self._may_lack_copies = True

@@ -1,0 +1,139 @@
+"""Carries out what `_core/holdings` decides. It lives on the session's event loop, but for `serve`."""
+
+import asyncio
+import contextlib
+import functools
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import CancelledError, Future
+
+from .._call.recipes import RecipeFile
+from .._core.holdings import CancelRepair, Holdings, Repair, SendKeep
+from .._core.messages import Admit, NodeId
+from .._core.parcels import Holds, Source
+from .._core.ranges import Ranges
+from .._core.series import Series
+from .._core.tree import Span
+from .._errors import JobError
+from .._wire.channel import Channel
+from .._wire.pool import Cancelled
+from .._wire.protocol import Locate, Located
+from .._wire.streams import saying_later
+from .job import Job, describe_error
+from .links import Links
+
+LOOK_S = 0.05  # at which nodes answer, while somebody waits for a lost value
+
+
+class Custody:
+    def __init__(self, links: Links) -> None:
+        self._links, self.holdings, self._loop = links, Holdings(), asyncio.get_running_loop()
+        self.start_repair: Callable[[Repair, dict[NodeId, Ranges], Job[object]], None] = lambda *_: None
+        self._repair_job: Job[object] | None = None
+        self._errors: dict[Series, tuple[float, BaseException]] = {}
+        """How the last repair of each has failed, and when."""
+
+    @functools.cached_property
+    def recipes(self) -> RecipeFile:
+        return RecipeFile()
+
+    def close(self) -> None:
+        self.holdings = Holdings()
+        if job := self._repair_job:
+            job.cancel()
+        if "recipes" in vars(self):
+            self.recipes.close()
+
+    def heard(self, node: NodeId, holds: Holds) -> None:
+        if self.holdings.kept or holds.added or holds.is_leaving:
+            self.holdings.heard(node, holds)
+            self.decide(looks_at_nodes=holds.is_whole or holds.is_leaving)
+
+    def gone(self, node: NodeId) -> None:
+        self.holdings.gone(node)
+        self.decide()
+
+    def use(self, read: Sequence[Series], user: object) -> None:
+        for series in read:
+            if not series.has_handle:  # by another thread, just now
+                raise ValueError(f"the values of {series.name} have been released")
+            series.users.add(user)
+
+    def release(self, series: Sequence[Series], user: object) -> None:
+        for each in series:
+            self.holdings.release(each, user)
+        self._errors = {each: error for each, error in self._errors.items() if each.users}
+        self.decide()
+
+    def decide(self, *, looks_at_nodes: bool = True) -> None:
+        links = self._links.by_node
+        if looks_at_nodes:
+            self.holdings.note_nodes({node: link.facts.address for node, link in links.items() if not link.silent})
+        for command in self.holdings.decide():
+            match command:
+                case SendKeep(node, keep) if node in links:
+                    links[node].send(keep)
+                case Repair():
+                    self._repair(command)
+                case CancelRepair() if self._repair_job:
+                    self._repair_job.cancel()
+
+    async def locate(
+        self, read: Sequence[Series], span: Span, asker: NodeId, failed: list[Source], is_over: Callable[[], bool]
+    ) -> list[Source]:
+        """It waits for any repair."""
+        asked_at = time.monotonic()
+        for parcel, source in failed:
+            self.holdings.not_fetched(asker, parcel, source)
+        while not is_over():
+            for at, error in (self._errors[series] for series in read if series in self._errors):
+                if at >= asked_at:
+                    raise error
+            if (sources := self.holdings.locate(read, span, asker)) is not None:
+                return sources
+            self.decide()
+            await asyncio.sleep(LOOK_S)
+        raise Cancelled
+
+    def serve(self, channel: Channel, request: Locate, admit: Admit, is_over: Callable[[], bool]) -> None:
+        async def locate() -> list[Source]:
+            if not self.holdings.kept.keys() >= {*admit.reads}:  # its job has just ended
+                raise Cancelled
+            read, first = [self.holdings.kept[series] for series in admit.reads], request.page * admit.page_items
+            span = admit.values_of((first, first + admit.page_items))
+            return await self.locate(read, span, request.asker, request.failed, is_over)
+
+        try:
+            with saying_later(channel):
+                sources = asyncio.run_coroutine_threadsafe(locate(), self._loop).result()
+        except (RuntimeError, CancelledError):
+            if is_over():  # the cluster has been closed
+                raise Cancelled from None
+            raise
+        channel.send(Located(sources))
+
+    def _repair(self, repair: Repair) -> None:
+        holdings = self.holdings
+
+        def repaired(error: BaseException | None) -> None:
+            self._repair_job = None
+            for series in holdings.repaired(has_failed=error is not None):
+                assert error
+                self._errors[series] = time.monotonic(), _as_a_loss(error, series, repair.series)
+            self.decide()
+
+        def tell(job: Future[object]) -> None:
+            with contextlib.suppress(RuntimeError):  # the cluster has been closed
+                self._loop.call_soon_threadsafe(repaired, None if job.cancelled() else job.exception())
+
+        self._repair_job = job = Job[object]()
+        job.add_done_callback(tell)
+        self.start_repair(repair, holdings.homes(repair.series.parents, 1), job)
+
+
+def _as_a_loss(error: BaseException, wanted: Series, mapped: Series) -> JobError:
+    again = "computing them again" if mapped is wanted else f"computing those of its ancestor {mapped.name} again"
+    kind, why = (type(error), str(error)) if isinstance(error, JobError) else (JobError, describe_error(error))
+    loss = kind(f"values of {wanted.name} were lost, and {again} failed: {why}")
+    loss.__cause__ = error
+    return loss

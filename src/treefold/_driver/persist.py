@@ -1,0 +1,143 @@
+"""What a call does if it persists its values, or if its items are persisted ones. It runs in the caller's thread."""
+
+import dataclasses
+import functools
+import operator
+import sys
+import time
+from collections.abc import Callable, Iterable
+from typing import Any, Protocol
+
+from .. import _worker
+from .._call.packed_job import PackedJob
+from .._call.recipes import Recipe, RecordedJob
+from .._core.job.coordinator import ASSUMED_LINK_RATE
+from .._core.job.policy import Policy
+from .._core.messages import Admit, NodeId
+from .._core.ranges import Ranges
+from .._core.series import Series
+from .._core.tree import floor_power_of_two
+from .._options import CallOptions, for_persist, name_of_job
+from .._pack.persistence import HeldInputs, Persistence
+from .._wire.pool import in_background
+from .call import Call
+from .outcome import Outcome
+from .persisted import Connection, Persisted, Zipped
+from .repair import FirstRun
+
+PAGE_BYTES, PAGES_A_WORKER, MOST_PAGE_ITEMS = 8 << 20, 4, 8192
+
+
+class Persisting:
+    """`Cluster._start` gets it in the place of the items."""
+
+    def __init__(self, cluster: Connection, call: Call, items: Iterable[Any], given: CallOptions) -> None:
+        self._cluster, self._custody, self._call = cluster, cluster._session.custody, call
+        self._zipped, self.items = Zipped.of(items), items
+        """What the caller sends."""
+        self._read = self._zipped.series_on(cluster) if self._zipped is not None else []
+        for option in ("checkpoint", "verify") if self._zipped is not None else ():
+            if given.get(option):
+                raise ValueError(f"{option}= cannot be used with a Persisted, whose values {_WHY_NOT[option]}")
+        self._columns = None
+        if self._zipped is not None:
+            self._columns, self.items = self._zipped.for_workers()
+        self.name, self.user = "", object()
+        """With a name, the call's values are kept."""
+        self.series: Series | None = None
+        self._launched: tuple[RecordedJob, Admit, Policy, Outcome[None]] | None = None
+
+    def pack(self, *arguments: Any, workers: int, **options: Any) -> PackedJob:
+        loop, read = self._cluster._loop, self._read
+        self._call.job.add_done_callback(lambda _: loop.post(self._custody.release, read, self.user))
+        self._homes = loop.call(self._begin)
+        named = [each for series in read for each in series.recipe.recipe.named.values()]
+        page_items = MOST_PAGE_ITEMS
+        if read:
+            count = -(-read[0].count // self._block)
+            page_items = min(PAGE_BYTES // max(self._item_bytes, 1), count // (PAGES_A_WORKER * max(workers, 1)))
+        self._page_items = floor_power_of_two(max(min(page_items, MOST_PAGE_ITEMS), 1))
+        make = functools.partial(RecordedJob, loop.call(lambda: self._custody.recipes)) if self.name else PackedJob
+        persistence = Persistence(self.series.id if self.series else 0, self._columns)
+        held = HeldInputs(persistence, named, self._page_items if read else sys.maxsize)
+        return make(*arguments, workers=workers, held=held, **options)
+
+    def prepare(self, packed: PackedJob, admit: Admit, policy: Policy) -> Policy:
+        if self._read:
+            admit.reads, admit.values_an_item = [series.id for series in self._read], self._block
+            admit.page_items, admit.held_bytes = admit.page_items or self._page_items, self._item_bytes
+        if self.series and isinstance(packed, RecordedJob):
+            admit.keeps, self.series.count, job = self.series.id, packed.count, self._call.job
+            saved = Outcome[None]()
+            in_background(saved.settle, packed.save_blocks, lambda: job.done() and _has_failed(job))
+            self._launched = packed, admit, dataclasses.replace(policy, costs=None), saved
+        return dataclasses.replace(policy, homes=self._homes) if policy.rebalance else policy
+
+    def finish(self, digests: bytes) -> Persisted[Any]:
+        if not (self.series and self._launched):  # there are no items
+            return Persisted(self._cluster, None, self.name)
+        packed, admit, policy, saved = self._launched
+        saved.result()
+        self.series.recipe = FirstRun(Recipe(packed), admit, policy)
+        persisted = Persisted[Any](self._cluster, self.series, self.name)
+        self._cluster._loop.call(self._finish, self.series, digests)
+        return persisted
+
+    def end(self) -> None:
+        """However the call has ended."""
+        self._cluster._loop.post(lambda: self._custody.release([self.series] if self.series else [], self.user))
+
+    @property
+    def _block(self) -> int:
+        return (self._columns and self._columns.block) or 1
+
+    @property
+    def _item_bytes(self) -> int:
+        return self._block * sum(series.nbytes // series.count for series in self._read)
+
+    # On the loop
+
+    def _begin(self) -> dict[NodeId, Ranges]:
+        self._custody.use(self._read, self.user)
+        if self.name:
+            self.series = self._custody.holdings.begin(0, self.name, self._read, self.user)
+        self._custody.decide()
+        return self._custody.holdings.homes(self._read, self._block)
+
+    def _finish(self, series: Series, digests: bytes) -> None:
+        seconds, link_rate = time.monotonic() - self._call.tally.called_at, self._cluster._session.link_rate
+        self._custody.holdings.finish(series, digests, seconds, link_rate or ASSUMED_LINK_RATE)
+
+
+_WHY_NOT = {
+    "checkpoint": "do not outlast this process. Load the data in fn instead",
+    "verify": "are not in this process. Verify a call on plain items instead",
+}
+
+
+def _has_failed(job: Outcome[Any]) -> bool:
+    return job.cancelled() or job.exception() is not None
+
+
+class Mapper(Connection, Protocol):
+    def _map_reduce(self, call: Call, fn: Any, op: Any, items: Any, options: CallOptions) -> Any: ...
+
+
+def run_persist(
+    cluster_by: Callable[[float | None], Mapper], fn: Any, items: Iterable[Any], options: CallOptions
+) -> Persisted[Any]:
+    """`cluster_by` takes the call's deadline."""
+    given = for_persist(fn, options)
+    if _worker.inside:
+        raise RuntimeError("persist cannot be called inside fn. Make a list there")
+
+    def work(call: Call) -> Persisted[Any]:
+        cluster = cluster_by(call.deadline)
+        persisting = Persisting(cluster, call, items, given)
+        persisting.name = f"persist({name_of_job(fn, given) or getattr(fn, '__name__', '...')})"
+        try:
+            return persisting.finish(cluster._map_reduce(call, fn, operator.add, persisting, given))
+        finally:
+            persisting.end()
+
+    return Call(given["timeout"]).run(work)

@@ -1,0 +1,221 @@
+"""`treefold.Persisted`, and what its `zip` gives. Their methods run in the caller's threads."""
+
+import dataclasses
+import operator
+import os
+import weakref
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, Generic, NoReturn, Protocol, Self, TypeVar, overload
+
+from .._call.iterators import as_sequence, in_blocks
+from .._core.messages import DRIVER
+from .._core.parcels import Parcel, Source
+from .._core.series import Series
+from .._core.timings import HEIRS_PATIENCE_S
+from .._core.tree import Span
+from .._errors import NotSerializable
+from .._pack.identity import Originals
+from .._pack.packet import new_memory
+from .._pack.persistence import Columns, ValueCodec
+from .._partials.parcels import tiling, unpack
+from .._report.words import count
+from .._sizes import format_size
+from .._wire.pool import Scope, in_background
+from .._wire.protocol import PullParcel
+from .._wire.streams import pull_value
+from .loop import LoopThread
+from .outcome import Outcome
+from .session import Session
+
+FETCHED_BYTES, MOST_FETCHED = 8 << 20, 8192
+"""A loop fetches so much at a time."""
+_STAYS = "a Persisted cannot be captured or sent. Pass it as the items, alone or through its zip"
+Value = TypeVar("Value")
+
+
+class Connection(Protocol):
+    """What these need of a `Cluster`."""
+
+    _session: Session
+    _loop: LoopThread
+
+    def _check_open(self) -> None: ...
+
+
+class Persisted(Generic[Value]):
+    """The values that `treefold.persist` has left on the nodes. Pass it as the items of any call on the same cluster.
+
+    Indexing it, or looping over it, fetches copies. The values are freed by `release`, at the end of a `with` block, or
+    when this object is collected.
+    """
+
+    def __init__(self, cluster: Connection, series: Series | None, name: str) -> None:
+        """Call `treefold.persist` to get one."""
+        self._cluster, self._series, self._name = cluster, series, name
+        custody, held = cluster._session.custody, [series] if series else []
+        self._release = weakref.finalize(self, _post, os.getpid(), cluster._loop, custody.release, held, None)
+        self._release.atexit = False
+        self._count = series.count if series else 0
+
+    def release(self) -> None:
+        """Free the values, once the calls that are using them have ended. It may be repeated."""
+        self._release()
+        self._series = None
+
+    def zip(self, *others: Iterable[Any]) -> "Zipped":
+        """Tuples of its values and those of other `Persisted` or plain sequences, as items. It fetches nothing."""
+        return Zipped([self]).zip(*others)
+
+    def __len__(self) -> int:
+        return self._count
+
+    @overload
+    def __getitem__(self, at: int) -> Value: ...
+    @overload
+    def __getitem__(self, at: slice) -> list[Value]: ...
+    def __getitem__(self, at: int | slice) -> Value | list[Value]:
+        self._check_usable()
+        if not isinstance(at, slice):
+            if not -len(self) <= (index := operator.index(at)) < len(self):
+                raise IndexError(f"{self._name} has {count(len(self), 'value')}, so none at {index}")
+            return self[index : index + 1 or None][0]
+        indexes = range(len(self))[at]
+        return [*self._fetch((indexes.start, indexes.stop))] if indexes.step == 1 else [self[each] for each in indexes]
+
+    def __iter__(self) -> Iterator[Value]:
+        self._check_usable()
+        return self._fetch((0, len(self)))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def __repr__(self) -> str:
+        size = format_size(self._series.nbytes if self._series else 0) if self._release.alive else "released"
+        return f"<treefold.Persisted of {self._name}: {count(len(self), 'value')}, {size}>"
+
+    def __reduce__(self) -> NoReturn:
+        raise NotSerializable(_STAYS)
+
+    def _check_usable(self) -> None:
+        if not self._release.alive:
+            raise ValueError(f"the values of {self._name} have been released")
+        self._cluster._check_open()
+
+    def _fetch(self, span: Span) -> Iterator[Value]:
+        self._check_usable()
+        if span[0] < span[1] and (series := self._series):
+            loop, custody, user, pid = self._cluster._loop, self._cluster._session.custody, object(), os.getpid()
+            try:
+                loop.call(custody.use, [series], user)
+                yield from self._in_steps(series, span)
+            finally:
+                _post(pid, loop, custody.release, [series], user)
+
+    def _in_steps(self, series: Series, span: Span) -> Iterator[Value]:
+        step = max(min(FETCHED_BYTES * series.count // max(series.nbytes, 1), MOST_FETCHED), 1)
+        (originals := Originals()).objects = series.recipe.recipe.named
+        pulled: dict[Parcel, memoryview] = {}
+        for start in range(span[0], span[1], step):
+            self._cluster._check_open()
+            part, outcome = (start, min(start + step, span[1])), Outcome[dict[Parcel, memoryview]]()
+            scope = Scope()  # Ctrl-C must find this thread outside the pool of connections.
+            try:
+                in_background(outcome.settle, self._pull, series, part, pulled, scope)
+                pulled = outcome.result()
+            except KeyboardInterrupt:
+                in_background(scope.cancel)
+                raise
+            for parcel, its_part in tiling(pulled, part):
+                yield from unpack(parcel, pulled[parcel], its_part, ValueCodec(originals))
+
+    def _pull(
+        self, series: Series, span: Span, had: dict[Parcel, memoryview], scope: Scope
+    ) -> dict[Parcel, memoryview]:
+        session, failed = self._cluster._session, list[Source]()
+        while True:
+            sources = self._cluster._loop.run(
+                session.custody.locate([series], span, DRIVER, failed, scope.cancelled.is_set)
+            )
+            had, failed = {parcel: had[parcel] for parcel, _ in sources if parcel in had}, []
+            for parcel, source in (each for each in sources if each[0] not in had):
+                request = PullParcel(session.links.driver, parcel)
+                try:
+                    stored = pull_value(session.pool, source, request, HEIRS_PATIENCE_S, scope, new_memory).value
+                except OSError:
+                    scope.check()
+                    self._cluster._loop.post(session.doubt, source.id)
+                    stored = memoryview(b"")
+                if not stored:
+                    failed = [(parcel, source)]
+                    break
+                had[parcel] = stored
+            else:
+                return had
+
+
+@dataclasses.dataclass(frozen=True, eq=False, repr=False)
+class Zipped:
+    """Columns of one length, of which at least the first is a `Persisted`."""
+
+    _columns: list[Any]
+    _is_zipped: bool = True
+    _block: int = 0
+
+    @classmethod
+    def of(cls, items: object) -> "Zipped | None":
+        return cls([items], False) if isinstance(items, Persisted) else items if isinstance(items, Zipped) else None
+
+    def zip(self, *others: Iterable[Any]) -> "Zipped":
+        """With further columns."""
+        if any(isinstance(each, Zipped) for each in others):
+            raise TypeError("zip takes a Persisted or a plain sequence for each column, as in a.zip(b, c)")
+        columns = [each if isinstance(each, Persisted) else as_sequence(each, {}) for each in others]
+        if any(len(each) != len(self) for each in columns):
+            raise ValueError(f"zip needs equal lengths, not {', '.join(map(str, map(len, [self, *columns])))}")
+        (zipped := Zipped([*self._columns, *columns])).series_on(self._columns[0]._cluster)
+        return zipped
+
+    def __len__(self) -> int:
+        return len(self._columns[0])
+
+    def __getitem__(self, at: int | slice) -> Any:
+        row = [each[at] for each in self._columns]
+        return [*zip(*row, strict=True)] if isinstance(at, slice) else tuple(row)
+
+    def __iter__(self) -> Iterator[tuple[Any, ...]]:
+        return zip(*self._columns, strict=True)
+
+    def __repr__(self) -> str:
+        names = (each._name if isinstance(each, Persisted) else "a sequence" for each in self._columns)
+        return f"<zip of {', '.join(names)}: {count(len(self), 'item')}>"
+
+    def __reduce__(self) -> NoReturn:
+        raise NotSerializable(_STAYS)
+
+    def in_blocks(self, length: int) -> "Zipped":
+        return dataclasses.replace(self, _block=length)
+
+    def series_on(self, cluster: Connection) -> list[Series]:
+        """Each once. It raises unless all can be used there."""
+        for each in (held := [each for each in self._columns if isinstance(each, Persisted)]):
+            each._check_usable()
+            if each._cluster is not cluster:
+                raise ValueError(f"the values of {each._name} are on another cluster, or another connection to it")
+        return [*dict.fromkeys(each._series for each in held if each._series)]
+
+    def for_workers(self) -> tuple[Columns, Sequence[Any]]:
+        """With the items that the caller sends."""
+        series = [each._series if isinstance(each, Persisted) else None for each in self._columns]
+        plain = [each for each in self._columns if not isinstance(each, Persisted)]
+        sent = [*zip(*plain, strict=True)] if len(plain) > 1 else plain[0] if plain else range(len(self))
+        names = {each.id: each.name for each in series if each}
+        columns = Columns([each.id if each else None for each in series], names, self._is_zipped, self._block)
+        return columns, in_blocks(sent, self._block) if self._block else sent
+
+
+def _post(pid: int, loop: LoopThread, *call: Any) -> None:
+    if pid == os.getpid():
+        loop.post(*call)

@@ -1,0 +1,48 @@
+"""The job that maps a series' lost items again, from its recipe."""
+
+import functools
+import secrets
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+import msgspec
+
+from .._call.recipes import Recipe, RepeatedJob
+from .._core import ranges
+from .._core.holdings import Repair
+from .._core.job.costs import ItemTimes
+from .._core.job.policy import Policy
+from .._core.messages import Admit, NodeId
+from .._core.ranges import Ranges
+from .._wire.pool import in_background_for
+from .call import Call
+from .digest_check import DigestCheck
+from .job import Job, fail
+
+
+class FirstRun(NamedTuple):
+    """A series' `recipe`."""
+
+    recipe: Recipe
+    admit: Admit
+    policy: Policy
+
+
+Homes = dict[NodeId, Ranges]
+Launch = Callable[[Call, RepeatedJob, Admit, Policy, None, DigestCheck], None]
+
+
+def start_repair(launch_if_open: Callable[[], Launch | None], repair: Repair, homes: Homes, job: Job[Any]) -> None:
+    if launch := launch_if_open():
+        in_background_for(functools.partial(fail, job), _launch, launch, repair, homes, job)
+
+
+def _launch(launch: Launch, repair: Repair, homes: Homes, job: Job[Any]) -> None:
+    recipe, admit, policy = repair.series.recipe
+    check = DigestCheck(repair, packed := RepeatedJob(recipe))
+    admit = msgspec.structs.replace(admit, job=secrets.token_hex(6), name=f"repair of {admit.name or 'persist'}")
+    admit.items_resumed = admit.count - ranges.size(repair.items)
+    job.id, job.name, call = admit.job, admit.name, Call(None, job)
+    call.tally.item_times = ItemTimes(admit.count)
+    launch(call, packed, admit, replace(policy, agenda=check.agenda(), homes=homes, away_since={}), None, check)

@@ -1,0 +1,95 @@
+"""Persisted values as bytes, and back. Each is pickled by itself, so any parcel that has it gives the same.
+
+A parcel is a table with a row for each value, and then the values.
+"""
+
+import pickle
+from collections.abc import Callable, Iterable, Sequence
+from itertools import accumulate
+from typing import Any, NamedTuple
+
+import numpy as np
+from blake3 import blake3
+
+from treefold._core.blocks import DIGEST_BYTES, digest
+from treefold._core.parcels import Parcel, SeriesId
+from treefold._core.tree import Span
+from treefold._partials.encoding import decode
+from treefold._partials.pickled import Codec, PickledValue
+from treefold._values import compare
+from treefold._values.arrays import aligned
+
+_ROW_BYTES = 16
+_BARE = {int, bool, str, bytes, type(None), float, *(np.dtype(code).type for code in "?bhilqBHILQefdFD")}
+
+
+class Encoded(NamedTuple):
+    digest: bytes
+    """Equal, in any process, for values with the same bits."""
+    stored: bytes | PickledValue
+    """The second refers to the value's arrays."""
+    is_bare: bool
+    """Whether `pickle.loads` is enough for it."""
+    nbytes: int
+
+    def detached(self) -> "Encoded":
+        if isinstance(self.stored, bytes):
+            return self
+        self.stored.write_into(memoryview(copy := bytearray(self.nbytes)))
+        return self._replace(stored=bytes(copy))
+
+
+def encode_value(value: Any, codec: Codec) -> Encoded:
+    if type(value) in _BARE and value == value:
+        stored = pickle.dumps(value)
+        return Encoded(blake3(stored).digest(DIGEST_BYTES), stored, True, len(stored))
+    pickled = PickledValue(value, "", codec)
+    if is_plain_array(value) and value.dtype.char not in "gG":  # A long double has arbitrary bytes behind it.
+        name = digest(memoryview(f"{value.dtype.str}{value.shape}".encode()), value.ravel().view(np.uint8).data)
+    else:
+        name = bytes.fromhex(compare.digest(value))
+    return Encoded(name, pickled, False, pickled.form.nbytes)
+
+
+def is_plain_array(value: Any) -> bool:
+    return type(value) is np.ndarray and value.dtype.kind in "biufc"
+
+
+def pack(series: SeriesId, start: int, values: Sequence[Encoded]) -> tuple[Parcel, Callable[[memoryview], None]]:
+    """The parcel, and what writes it."""
+    are_bare = all(value.is_bare for value in values)
+    sizes = [value.nbytes if are_bare else aligned(value.nbytes) for value in values]
+    *starts, nbytes = accumulate(sizes, initial=aligned(_ROW_BYTES * len(values)))
+    table = np.array([starts, [value.nbytes * (-1 if value.is_bare else 1) for value in values]], np.int64).T.tobytes()
+
+    def write(out: memoryview) -> None:
+        out[: len(table)] = table
+        for at, (_, stored, _, size) in zip(starts, values, strict=True):
+            if isinstance(stored, bytes):
+                out[at : at + size] = stored
+            else:
+                stored.write_into(out[at : at + size])
+
+    name = digest(memoryview(b"".join(value.digest for value in values)))
+    return Parcel(series, start, start + len(values), name, nbytes), write
+
+
+def unpack(parcel: Parcel, stored: memoryview, span: Span, codec: Codec) -> list[Any]:
+    """Those of its values. Their arrays lie over `stored`."""
+    table = np.frombuffer(stored, np.int64, 2 * (span[1] - span[0]), _ROW_BYTES * (span[0] - parcel.start))
+    return [
+        pickle.loads(stored[at : at - size]) if size < 0 else decode(stored[at : at + size], codec)
+        for at, size in table.reshape(-1, 2).tolist()
+    ]
+
+
+def tiling(parcels: Iterable[Parcel], span: Span) -> list[tuple[Parcel, Span]]:
+    """Which values to take from each, in order. They may have some in common."""
+    found, reached = [], span[0]
+    for parcel in sorted(parcels):
+        if parcel.start <= reached < (stop := min(parcel.stop, span[1])):
+            found.append((parcel, (reached, stop)))
+            reached = stop
+    if reached != span[1]:
+        raise LookupError(f"no parcel has value {reached}")
+    return found

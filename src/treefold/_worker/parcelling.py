@@ -1,0 +1,54 @@
+"""A worker's side of `persist`: it hands `fn`'s values to its node, in parcels."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from treefold._core.parcels import Parcel
+from treefold._pack.persistence import ValueCodec
+from treefold._partials.parcels import Encoded, encode_value, pack
+from treefold._python.contexts import around_users_code
+from treefold._worker.loading.loaded import LoadedJob
+
+PARCEL_BYTES, LARGE_VALUE_BYTES = 1 << 20, 256 << 10
+"""A large value is a parcel by itself, which spares it a copy."""
+MOST_VALUES = 8192
+Keep = Callable[[Parcel, Callable[[memoryview], None]], None]
+"""It takes what writes the parcel."""
+
+
+class Parcelling:
+    def __init__(self, job: LoadedJob, position: memoryview, keep: Keep) -> None:
+        self._job, self._position, self._keep = job, position, keep
+        self._codec: ValueCodec | None = None
+        self._values: list[Encoded] = []
+        self._start = self._nbytes = 0
+
+    def around(self, function: Callable[..., Any]) -> Callable[..., bytes]:
+        return lambda *arguments: self._add(function(*arguments))
+
+    @around_users_code
+    def during_a_task(self) -> Iterator[None]:
+        self._values, self._nbytes, self._codec = [], 0, None
+        yield
+        self._flush()
+        if self._codec and self._codec.named:
+            self._job.ask("named", sorted(self._codec.named))
+        self._codec = None
+
+    def _add(self, value: Any) -> bytes:
+        """It is encoded at once, since `fn` may fill the same buffer again."""
+        self._codec = self._codec or ValueCodec(self._job)
+        encoded, index = encode_value(value, self._codec), self._position[0] - 1
+        if (is_large := encoded.nbytes >= LARGE_VALUE_BYTES) or index != self._start + len(self._values):
+            self._flush()
+            self._start = index
+        self._values.append(encoded if is_large else encoded.detached())
+        self._nbytes += encoded.nbytes
+        if is_large or self._nbytes >= PARCEL_BYTES or len(self._values) == MOST_VALUES:
+            self._flush()
+        return encoded.digest
+
+    def _flush(self) -> None:
+        if values := self._values:
+            start, self._start, self._values, self._nbytes = self._start, self._start + len(values), [], 0
+            self._keep(*pack(self._job.manifest.persistence.keeps, start, values))
