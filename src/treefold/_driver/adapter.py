@@ -119,7 +119,7 @@ class Adapter:
 def _use(row: _Row) -> NodeUse:
     """What it has done for a silent caller does not keep a node, or a closed laptop would keep hundreds."""
     is_in_use = any(job["running"] or (job["items_done"] and not job["caller_silent"]) for job in row["jobs"])
-    is_in_use |= any(not held["caller_silent"] for held in row["persisted"])
+    is_in_use |= any(not held["caller_silent"] for held in row.get("persisted", ()))
     return NodeUse(row["workers"], row["gpus"], is_in_use, row["idle_s"], row["leaving"])
 
 
