@@ -36,3 +36,8 @@ spare new workers, but would not keep two running jobs apart (reasoned). loguru'
 
 **Cost.** A handler that is tied to a thread, or is meant to raise into `fn`, must be installed in `setup=`. A log file no longer has the node's name in each line, unless its format asks for it.
 5,000 records from 3 workers to a file took 420, 417 and 412 ms at f0e4781, and now take 299, 316 and 252. Those are alternating runs, each the median of three calls, on four cores of a machine with a load of about 60 on 32.
+
+**Files and pipes.** The process's own streams counted as the console, so `python script.py >rows.csv` got no row of 8 as it was printed. Now only a terminal does. A batch job's log loses its tags and folding, on both streams, since `2>dead.txt` holds rows as well.
+The node also altered text: it replaced bytes that were not UTF-8, ended each task's last line, and broke lines at 64 KiB. It now sends bytes, keeps lines of 8 MiB whole, and ends a line only for a worker that has died.
+
+**Warnings** travel as records, whether or not the caller records them, since a submitted job may be running before `catch_warnings` begins. The caller does not filter them again, or it would undo a filter that `fn` sets.

@@ -104,7 +104,7 @@ That check led to two changes:
 
 ## The scripts on code and values
 
-Every script in `tests/known_bugs/code` and `values` was run, with three from `files`. Only `recorded_warnings_are_missing`, which is about output, is left out here.
+Every script in `tests/known_bugs/code` and `values` was run, with three from `files`. `recorded_warnings_are_missing` has been [mended](logs-in-the-caller.md), and is left out here.
 
 | Outcome | Scripts |
 |---|---|
@@ -129,7 +129,6 @@ Every script in `tests/known_bugs/code` and `values` was run, with three from `f
 - A cached function makes up a name in a job's only worker, and the script then makes up another. That is refused only if the call makes an empty folder, and gives another name when it runs again at once.
 - An import that only workers make replaces a variable, and the script sets that to the same value before each call. A loop would replace it only in the first.
 - The size of a table that each round appends to, when an earlier round resumes. [A read of it is refused](files-that-items-left.md#later-rounds-rows).
-- A killed worker's buffer, if its file is also mapped or lies in the worker's `$TMPDIR`, or if a library's object around one of Python's files has no `close` or hides from the collector. This one has no script.
 
 ## Older checkpoints
 

@@ -23,6 +23,25 @@ Weighed and not built:
 A later call is refused before it empties the file, since the paths travel in its manifest. Two workers of one call are found after their first tasks, so that call's output is damaged, and it fails.
 Only Python's `open`, h5py and segyio are seen, and only zarr 3.
 
+## Updates
+
+Items that each added a key to one shelf lost keys, with no error. They now ask the same question. netCDF4, `dbm.ndbm` and an HDF5 file that proves to be unlocked ask as they open for updating. `dbm.dumb` asks at its first change, since readers seldom pass `"r"` to `shelve.open`.
+For Python's `open`, `"r+"` alone cannot be refused, since items may fill their own slots in a volume. A change of the file's size is refused, which covers zip and tar archives.
+A user's own lock makes such a job right, but nothing shows which file a lock guards, so that job needs `ignore_files=`.
+Reading a file and then writing it anew with `"w"` is not seen. One item there changes what another reads, which is the contract's condition A.
+
+## Programs
+
+A program under `&` was killed with its worker. The task now waits for the worker's new children and orphans. A worker that has had no child since it last looked pays four system calls a task.
+
+Pools and servers never end, so something must tell them from work. Weighed and not built:
+- Wait only while it computes. `sleep 1; echo` and an upload both rest.
+- Spare one that listens on a socket. `mpirun` does.
+- Wait only at the job's end. A kill would then lose output that the result vouches for.
+
+So a program is spared only if `setup` started it, or if it reads a pipe that the worker keeps open, which a script's exit would close too.
+Every child of `multiprocessing` has such a pipe, so a `Process` that the user starts is noted as a thread is. What is left: a program with pipes both ways is killed, and does not get to see its input end.
+
 ## Threads
 
 Python's exit joins threads and pools, and a worker may be killed once its task counts. So the task waits. Waiting only at the job's end would keep the overlap

@@ -15,8 +15,8 @@ one kept a C library's gzip file open while its worker was killed, and in the ot
 | Close a loser's files in mid-item, when its stack and its writer's lists look idle (f0e4781) | It lost rows that [left no gap](bugs/batch-in-a-local-was-lost.md), and made one sound job wait for over 100 s. |
 | **Count every file that is not known to be flushed, end only between items, and offer `ignore_files=`** | Chosen. A prototype refused 12 of 93 test rows. |
 
-A job with no output must still survive any worker. So only a regular file that has a name and is open for writing counts, unless it is mapped, or lies in the
-worker's temporary folder, a library's cache or Python's installation. Tests kill a checkpointed job's worker while it keeps each other kind of descriptor,
+A job with no output must still survive any worker. So only a regular file that has a name and is open for writing counts, unless it lies in
+a library's cache or Python's installation. Tests kill a checkpointed job's worker while it keeps each other kind of descriptor,
 and after it has used torch with a `DataLoader`, JAX, numba, Devito and an h5py reader. CUDA was not run.
 
 ## What building it showed
@@ -43,4 +43,13 @@ A task that leaves no file open does no new work. The second row is within that 
 | `abs` (300 calls) | 17.3, 19.5, 16.5 | 18.7, 16.7, 17.4 |
 | Appends to a log that it keeps open (20 calls) | 36.2, 31.0, 20.8 | 34.6, 34.7, 29.2 |
 
-Still unseen: a buffer in an object around one of Python's files, if that object has no `close` or hides from the cycle collector, and one of a file that is also mapped.
+## Four exemptions that lost output
+
+| At first spared | Now |
+|---|---|
+| Any file that is also mapped | Each `mmap` object explains one opening of its file, and a further one counts. Duplicates are told from openings by flipping `O_NONBLOCK`, which they share. |
+| The worker's `$TMPDIR` | It counts, since `fn` may return paths there. Only a bare descriptor from `mkstemp` does not: Python opened it, and many programs never close it. |
+| A library's object with no `close` | It counts if it has a `flush` or a `__del__`. To count every holder would fail jobs that keep a `csv.writer` (reasoned). |
+| A holder that hides from the collector | It shows in the reference count of the file, or of its bound method. |
+
+A library's object with none of `close`, `flush` and `__del__` is still taken to hold nothing back.

@@ -25,7 +25,8 @@ def submit_and_keep(cluster, *args, **options):
 def start_a_child(trace, item):
     if len(trace.read("finished")) < 8:
         return
-    trace.note("children", subprocess.Popen(["sleep", "600"]).pid)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}  # as for a server, which no task waits for
+    trace.note("children", subprocess.Popen(["sleep", "600"], **pipes).pid)
 
 
 ENDINGS = {

@@ -3,7 +3,10 @@ import logging
 import operator
 import os
 import re
+import subprocess
+import sys
 import time
+import warnings
 
 import numpy as np
 import pytest
@@ -35,6 +38,41 @@ def test_prints_and_logs_have_arrived_when_the_call_returns(cluster, capsys, cap
     assert {line.partition("] ")[2] for line in errors.splitlines()} == {f"native {index}" for index in range(20)}
     assert sorted(int(message.split()[-1]) for message in caplog.messages) == list(range(20))
     assert {record.node for record in caplog.records} <= set(cluster.address.split(","))
+
+
+ROWS = r"""
+import logging, os, sys, treefold
+logging.basicConfig(stream=sys.stdout, format="%(message)s")
+def fn(shot):
+    print("dead", "x" * 200_000, sep="\r\n", flush=True)
+    logging.error("logged")
+    return os.write(1, b"\xff\n") + os.write(2, b"no end,")
+with treefold.Cluster.local(workers=2) as cluster:
+    cluster.map_reduce(fn, max, range(4))
+"""
+
+
+def test_what_is_printed_to_a_pipe_arrives_unaltered():
+    done = subprocess.run([sys.executable, "-c", ROWS], capture_output=True, check=True)
+    assert sorted(done.stdout.split(b"\n")) == sorted([b"dead\r", b"x" * 200_000, b"logged", b"\xff"] * 4 + [b""])
+    assert done.stderr.count(b"no end,") == 4 and b"no end,\n" not in done.stderr[:-8]
+
+
+def test_workers_warnings_are_recorded_as_the_callers_are(cluster, capsys):
+    class DeadTrace(RuntimeWarning):
+        pass
+
+    def fn(shot):
+        with warnings.catch_warnings(record=True) as own:
+            warnings.warn("kept by fn", stacklevel=1)
+        warnings.warn(f"trace {shot}", DeadTrace, stacklevel=1)
+        return len(own)
+
+    with warnings.catch_warnings(record=True, action="always") as caught:
+        assert cluster.map_reduce(fn, operator.add, range(4)) == 4
+    found = sorted((str(each.message), each.category, each.filename) for each in caught)
+    assert found == [(f"trace {shot}", DeadTrace, __file__) for shot in range(4)]
+    assert "trace" not in capsys.readouterr().err
 
 
 def test_the_bar_ends_full(cluster, capsys, monkeypatch):

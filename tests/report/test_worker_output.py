@@ -41,6 +41,7 @@ def test_no_count_is_lost_among_many_distinct_lines(capsys):
 def test_an_ascii_or_closed_stream_does_not_fail_the_job(monkeypatch):
     monkeypatch.setattr(sys, "stdout", io.TextIOWrapper(io.BytesIO(), encoding="ascii"))
     monkeypatch.setattr(sys, "__stdout__", sys.stdout)
+    sys.stdout.isatty = lambda: True
     OutputPrinter().write("n1", 1, "5 µs\n")
     assert sys.stdout.buffer.getvalue() == b"[n1] 5 \\xb5s\n"
     sys.stdout.close()

@@ -1,11 +1,17 @@
 """Writes that are safe in a loop only because one process makes them, and waits for them."""
 
+import dbm.dumb
+import fcntl
 import functools
 import importlib
+import multiprocessing
 import operator
 import os
+import shelve
+import subprocess
 import threading
 import time
+import zipfile
 
 import numpy as np
 import pytest
@@ -82,6 +88,117 @@ def test_items_may_not_share_a_zarr_chunk(cluster, tmp_path, shards):
     with pytest.raises(treefold.ImpureFunction, match="two items write to parts of the Zarr chunk"):
         fill(create(tmp_path / "shared", chunks=(1, 8) if shards else (4, 8), shards=shards))
     assert fill(create(tmp_path / "own", chunks=(1, 8))) == 80
+
+
+def add_to_a_shelf(path, shot):
+    with shelve.Shelf(dbm.dumb.open(path)) as shelf:
+        shelf[f"shot{shot}"] = shot
+
+
+def add_to_netcdf(path, shot):
+    with importlib.import_module("netCDF4").Dataset(path, "a", format="NETCDF3_CLASSIC") as file:
+        file.setncattr(f"shot{shot}", shot)
+
+
+def add_to_unlocked_hdf5(path, shot):
+    with importlib.import_module("h5py").File(path, "a", locking=False) as file:
+        file[f"shot{shot}"] = shot
+
+
+def add_to_a_zip(path, shot):
+    with zipfile.ZipFile(path, "a") as file:
+        file.writestr(f"shot{shot}", "")
+
+
+def add_to_hdf5(path, shot):
+    with importlib.import_module("h5py").File(path, "a") as file:
+        file[f"shot{shot}"] = shot
+
+
+def fill_a_slot(path, shot):
+    with open(path, "r+b") as file:
+        file.seek(shot)
+        file.write(b"1")
+
+
+def in_turns(update, folder):
+    def fn(shot):
+        meet(folder)
+        with open(folder / "lock", "a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            update(f"{folder}/picks", shot)
+        return shot
+
+    return fn
+
+
+@pytest.mark.parametrize("update", [add_to_a_shelf, add_to_netcdf, add_to_unlocked_hdf5, add_to_a_zip])
+def test_two_workers_may_update_one_file_only_if_it_is_listed(cluster, tmp_path, update):
+    pytest.importorskip("netCDF4"), pytest.importorskip("h5py")
+    update(f"{tmp_path}/picks", 9)
+    with pytest.raises(treefold.ImpureFunction, match=f"items in two workers update {tmp_path}/picks"):
+        cluster.map_reduce(in_turns(update, tmp_path), operator.add, range(4), on_error=lambda *_: 0)
+    (listed := tmp_path / "listed").mkdir()
+    assert cluster.map_reduce(in_turns(update, listed), operator.add, range(4), ignore_files=[listed]) == 6
+
+
+def test_they_may_read_a_shelf_that_they_open_for_updating(cluster, tmp_path):
+    add_to_a_shelf(path := f"{tmp_path}/picks", 9)
+
+    def look_up(_):
+        meet(tmp_path)
+        with shelve.Shelf(dbm.dumb.open(path)) as shelf:
+            return shelf["shot9"]
+
+    assert cluster.map_reduce(look_up, operator.add, range(4)) == 36
+
+
+def test_they_may_fill_slots_or_use_a_library_that_locks(cluster, tmp_path):
+    (tmp_path / "picks").write_bytes(b"0000")
+    cluster.map_reduce(in_turns(fill_a_slot, tmp_path), operator.add, range(4))
+    assert (tmp_path / "picks").read_bytes() == b"1111"
+    h5py = pytest.importorskip("h5py")
+    (locked := tmp_path / "locked").mkdir()
+    add_to_hdf5(locked / "picks", 9)
+    cluster.map_reduce(in_turns(add_to_hdf5, locked), operator.add, range(4))
+    with h5py.File(locked / "picks") as file:
+        assert len(file) == 5
+
+
+def test_a_task_lasts_until_its_programs_are_done(one_worker, tmp_path):
+    def touch(name):
+        return f"sleep 0.2; touch {tmp_path}/{name}"
+
+    def shoot(shot):
+        if shot == 0:
+            os.system(f"({touch('orphan')}) &")
+        elif shot == 1:
+            subprocess.Popen(touch("session"), shell=True, start_new_session=True)
+        else:
+            multiprocessing.get_context("fork").Process(target=os.system, args=[touch("fork")]).start()
+        return shot
+
+    for shot, name in enumerate(["orphan", "session", "fork"]):
+        one_worker.map_reduce(shoot, max, [shot])
+        assert (tmp_path / name).exists()
+
+
+def test_a_program_that_never_ends_must_wait_at_a_pipe_or_come_from_setup():
+    def start(**options):
+        return subprocess.Popen(["sleep", "600"], **options)
+
+    @functools.cache
+    def servants():
+        return start(stdin=subprocess.PIPE, stdout=subprocess.PIPE), multiprocessing.get_context("fork").Pool(1)
+
+    def impatient(_):
+        vars(importlib.import_module("treefold._worker.checks.background_work"))["LONGEST_WAIT_S"] = 0
+        return start().pid
+
+    with treefold.Cluster.local(workers=1) as cluster:
+        assert cluster.map_reduce(lambda _: len(servants()), max, range(3), setup=start, scratch=True) == 2
+        with pytest.raises(treefold.JobError, match=r"fn left `.*` running.*setup="):
+            cluster.map_reduce(impatient, max, [0], scratch=True)
 
 
 def test_a_task_lasts_until_its_threads_are_done(cluster, write_module, tmp_path):

@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import csv
 import ctypes
 import functools
 import importlib
@@ -61,11 +62,37 @@ class Printer(list):
         print(*self, file=self.file)
 
 
+@functools.cache
+def own_mapped_file(folder):
+    """SQLite keeps the open transaction in its own memory."""
+    database = sqlite3.connect(f"{folder}/{os.getpid()}")
+    database.executescript("pragma journal_mode = memory; create table rows (item)")
+    return database, np.memmap(f"{folder}/{os.getpid()}", mode="r")
+
+
+@functools.cache
+def own_hidden_writer(folder):
+    """As compiled code would hold it."""
+    write = open(f"{folder}/{os.getpid()}", "wb").write  # noqa: SIM115
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(write))
+    return write
+
+
+@functools.cache
+def own_writer_without_close(folder):
+    kind = type("Batches", (), {"__module__": "numpy", "flush": lambda _: None})
+    (writer := kind()).file = open(f"{folder}/{os.getpid()}", "wb")  # noqa: SIM115
+    return writer
+
+
 own_printer = functools.cache(Printer)
 UNKNOWN_BUFFERS = {
     "a C library's": lambda folder, item: own_zlib_file(folder).put(b"%d " % item),
     "a Python library's": lambda folder, item: own_wave(folder).writeframesraw(bytes([item])),
     "a finalizer that prints": lambda folder, item: own_printer(folder).append(item),
+    "of a mapped file": lambda folder, item: own_mapped_file(folder)[0].execute("insert into rows values (1)").rowcount,
+    "hidden from the collector": lambda folder, item: own_hidden_writer(folder)(b"1"),
+    "with no close": lambda folder, item: own_writer_without_close(folder).file.write(b"1"),
 }
 
 
@@ -73,6 +100,12 @@ UNKNOWN_BUFFERS = {
 def test_a_job_fails_if_an_unknown_buffer_went_with_its_worker(one_worker, folder, kind):
     fn = killed_once_in_the_last(UNKNOWN_BUFFERS[kind], folder)
     with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
+        one_worker.map_reduce(fn, operator.add, range(6), **IN_ORDER)
+
+
+def test_so_it_does_if_the_file_is_in_the_workers_temporary_folder(one_worker, folder):
+    fn = killed_once_in_the_last(lambda _, item: own_zlib_file(tempfile.gettempdir()).put(b"%d " % item), folder)
+    with pytest.raises(treefold.JobError, match=r"\.gz.*Close each file in the item"):
         one_worker.map_reduce(fn, operator.add, range(6), **IN_ORDER)
 
 
@@ -112,6 +145,9 @@ NO_OUTPUT = {
     "memfd": lambda _: ctypes.CDLL(None).memfd_create(b"kernel", 0),
     "deleted": deleted,
     "temporary": lambda _: tempfile.mkstemp(),
+    "named temporary": lambda _: tempfile.NamedTemporaryFile(),  # noqa: SIM115
+    "table": lambda inputs: csv.writer(open(inputs / "table", "a")),  # noqa: SIM115
+    "mapped array": lambda inputs: np.memmap(inputs / "model", mode="r+"),
     "memory map": lambda inputs: mmap.mmap(os.open(inputs / "model", os.O_RDWR), 0),
     "reader": lambda inputs: os.open(inputs / "model", os.O_RDONLY),
     "read-only database": lambda inputs: sqlite3.connect(f"file:{inputs}/model?mode=ro", uri=True),

@@ -40,7 +40,7 @@ class Printing:
         def show_it() -> None:
             self._shown_bytes += size_of(output)
             if isinstance(output, Output):
-                self._printer.write(node, output.stream, output.text)
+                self._printer.write(node, output.stream, output.text.decode(errors="surrogateescape"))
             else:
                 try:
                     self._printer.log(node, output.record)

@@ -297,7 +297,7 @@ class Session:
             case Undeliverable(job, why) if job in self.runs:
                 self.runs[job].fail(NotSerializable(f"between the caller and node {address}, {why}"))
             case Undeliverable("", why):
-                self.printing.show(address, Output(2, f"treefold: {why}\n"))
+                self.printing.show(address, Output(2, f"treefold: {why}\n".encode()))
             case Busy(lag_s):
                 for run in self.runs.values():
                     run.coordinator.lags(node, lag_s)

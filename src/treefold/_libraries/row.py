@@ -23,8 +23,9 @@ class WorkerFacts(NamedTuple):
     fetch_globals: Callable[[Iterable[str]], None]
     """It puts those of these names that exist into the globals of the user's functions that are running."""
     before_emptying: Callable[[str | bytes], None]
+    before_updating_a_file: Callable[[str | bytes], None]
     before_updating_a_chunk: Callable[[str, str], None]
-    """These two raise if that would undo another worker's write. A chunk has a name, and its store a place."""
+    """These three raise if that would undo another worker's write. A chunk has a name, and its store a place."""
 
 
 class GlobalGenerator(NamedTuple):

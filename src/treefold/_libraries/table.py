@@ -17,7 +17,7 @@ from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_s
 from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
 from treefold._libraries.expressions import adapt_numexpr, adapt_pandas
 from treefold._libraries.extensions import accessors, hdf5_filters
-from treefold._libraries.file_events import adapt_h5py, adapt_segyio
+from treefold._libraries.file_events import adapt_dumb_dbm, adapt_h5py, adapt_ndbm, adapt_netcdf, adapt_segyio
 from treefold._libraries.flags import get_flags, reduce_flags, set_flags
 from treefold._libraries.jax import mark_of_jax_array, recipe_of_jax_function, reduce_jax_array
 from treefold._libraries.lazy import never_written
@@ -352,6 +352,10 @@ TABLE = {
     "concurrent": Library(lazy={"Executor": never_written}),
     "logging": Library(fixed_classes=("Logger",)),
     "polars": Library(reducers={"DataFrame": reduce_polars_frame, "Series": reduce_polars_series}),
-    "netCDF4": Library(handles=dict.fromkeys(("Dataset", "Group", "Variable"), open_files.reopen_netcdf)),
+    "netCDF4": Library(
+        handles=dict.fromkeys(("Dataset", "Group", "Variable"), open_files.reopen_netcdf), on_import=adapt_netcdf
+    ),
+    "dbm.dumb": Library(on_import=adapt_dumb_dbm),
+    "dbm.ndbm": Library(on_import=adapt_ndbm),
 }
 _KERNEL_FINDERS = [row.recipe_of for row in TABLE.values() if row.recipe_of]

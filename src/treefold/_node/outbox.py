@@ -29,7 +29,7 @@ class Outbox:
 
     def add(self, message: Output | Logged) -> None:
         if self._bytes > MOST_KEPT_BYTES and self._is_silent():
-            self._dropped_lines += message.text.count("\n") if isinstance(message, Output) else 1
+            self._dropped_lines += message.text.count(b"\n") if isinstance(message, Output) else 1
             return
         self._number += 1
         message.number = self._number
@@ -42,7 +42,8 @@ class Outbox:
             self._bytes -= size_of(self._kept.popleft())
         if self._dropped_lines and not self._is_silent():
             count, self._dropped_lines = self._dropped_lines, 0
-            self.add(Output(2, f"treefold: {count:,} lines of output were dropped while the caller was silent\n"))
+            note = f"treefold: {count:,} lines of output were dropped while the caller was silent\n"
+            self.add(Output(2, note.encode()))
         self._wake()
 
     def send_again(self) -> None:

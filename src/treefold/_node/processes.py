@@ -47,7 +47,7 @@ from .arena import Segment
 from .client import Client
 from .footprint import Gauge, orphans_bytes
 
-LONGEST_LINE = 64 << 10
+READ_BYTES, LONGEST_LINE = 64 << 10, 8 << 20
 TAIL_BYTES = 2000
 LONGEST_LOG_BYTES = 1 << 20
 IDLE_MEASURE_S = 0.5
@@ -207,15 +207,18 @@ class WorkerProcess:
         """A crash is explained only by what its own task wrote."""
         self._tail = b""
 
-    def flush_output(self) -> None:
+    def flush_output(self, ending: bytes = b"") -> None:
         """So that what a task printed reaches the driver before its result does."""
         for stream in self._pipes:
-            self._read_output(stream, flush=True)
+            self._read_output(stream)
+            if rest := self._unfinished_lines[stream]:
+                self._unfinished_lines[stream] = b""
+                self.client.outbox.add(Output(stream, rest + ending))
         self._read_logs()
 
     def close(self, code: int) -> str:
         """Says how it ended."""
-        self.flush_output()
+        self.flush_output(ending=b"\n")  # Half a row must not run into another worker's.
         if self._gauge:
             self._gauge.close()
         self._loop.remove_writer(self._socket)
@@ -322,16 +325,16 @@ class WorkerProcess:
                 return
             self.client.outbox.add(Logged(record))
 
-    def _read_output(self, stream: int, flush: bool = False) -> None:
+    def _read_output(self, stream: int) -> None:
         data = b""
         with contextlib.suppress(BlockingIOError):
-            if not (data := os.read(self._pipes[stream], LONGEST_LINE)):
+            if not (data := os.read(self._pipes[stream], READ_BYTES)):
                 self._loop.remove_reader(self._pipes[stream])
         if stream == 2:
             self._tail = _NOT_THE_USERS.sub(b"", self._tail + data)[-TAIL_BYTES:]
         data = self._unfinished_lines[stream] + data
         cut = data.rfind(b"\n") + 1
-        cut = len(data) if flush or len(data) - cut > LONGEST_LINE else cut
+        cut = len(data) if len(data) - cut > LONGEST_LINE else cut
         self._unfinished_lines[stream] = data[cut:]
         if lines := _NOT_THE_USERS.sub(b"", data[:cut]):
-            self.client.outbox.add(Output(stream, lines.decode(errors="replace").removesuffix("\n") + "\n"))
+            self.client.outbox.add(Output(stream, lines))

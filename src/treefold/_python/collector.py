@@ -1,5 +1,6 @@
 """Runs the cycle collector, holds it off, and cuts the references that it cannot."""
 
+import collections
 import contextlib
 import ctypes
 import gc
@@ -42,6 +43,19 @@ def closable(is_innermost: Callable[[Any], object]) -> list[Any]:
             left = [each for each in left if id(each) not in parts]
         layer = [each for each in left if id(each) not in found and any(id(part) in found for part in fields(each))]
     return [*reversed(found.values())]
+
+
+def compiled_methods_of(objects: list[Any]) -> list[Any]:
+    """Those that are bound to one of them."""
+    return [each for each in gc.get_referrers(*objects) if issubclass(type(each), types.BuiltinMethodType)]
+
+
+def is_held_unseen(objects: list[Any], also_seen: object) -> bool:
+    """Whether one has more references than the collector finds, as from compiled code. It looks at no frozen object."""
+    holders = {id(each): each for each in (*gc.get_referrers(*objects), also_seen, objects)}
+    seen = collections.Counter(map(id, gc.get_referents(holders, *holders.values())))
+    counts = [*map(sys.getrefcount, objects)]  # Each has one more, as the argument.
+    return any(count - 1 > seen[key] for key, count in zip(map(id, objects), counts, strict=True))
 
 
 def _types_of(objects: list[Any]) -> Iterable[type]:

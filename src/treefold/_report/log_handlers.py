@@ -5,6 +5,7 @@ import logging
 import os
 import sys
 from collections.abc import Iterator
+from typing import Any
 
 from treefold._pack.packages import is_library_module, top_of
 
@@ -25,9 +26,21 @@ def target_of(logger: logging.Logger, handler: logging.Handler) -> str:
     return f"{logger.name}:{type(handler).__qualname__}:{handler.get_name()}"
 
 
+def is_watched(stream: Any) -> bool:
+    """Whether it is a console that the shell has not pointed at a file or a pipe, where each line may be a row."""
+    with contextlib.suppress(AttributeError, ValueError):
+        if is_the_processes_own(stream):
+            return bool(stream.isatty())
+    return is_the_console(stream)
+
+
+def is_the_processes_own(stream: object) -> bool:
+    return stream is sys.__stdout__ or stream is sys.__stderr__
+
+
 def is_the_console(stream: object) -> bool:
     """A library may have put its own in its place, as a notebook does. A file, a buffer or a user's object is none."""
-    if stream is None or stream is sys.__stdout__ or stream is sys.__stderr__:
+    if stream is None or is_the_processes_own(stream):
         return stream is not None
     home = type(stream).__module__
     is_standard = stream is sys.stdout or stream is sys.stderr

@@ -1,4 +1,4 @@
-"""Workers' prints and log records in the caller. Only its console gets them tagged by node, with repeats folded."""
+"""Workers' prints and log records in the caller. Only a terminal gets them tagged by node, with repeats folded."""
 
 import contextlib
 import copy
@@ -12,9 +12,10 @@ from collections.abc import Callable, Hashable
 from contextvars import Context, copy_context
 from dataclasses import dataclass, field
 from logging.handlers import BaseRotatingHandler
+from typing import Any
 
-from treefold._report import log_contexts, loguru_files
-from treefold._report.log_handlers import is_the_console, loggers_from, target_of
+from treefold._report import log_contexts, loguru_files, workers_warnings
+from treefold._report.log_handlers import is_the_processes_own, is_watched, loggers_from, target_of
 from treefold._report.log_records import Assembler, SentRecord
 from treefold._report.progress import bars_hidden
 from treefold._report.written_files import before_writing
@@ -53,10 +54,11 @@ class OutputPrinter:
 
     def write(self, node: str, stream: int, text: str) -> None:
         before_writing(file := sys.stdout if stream == 1 else sys.stderr)
-        if file is not None and not is_the_console(file):
+        if file is not None and not is_watched(file):
             with bars_hidden():  # It may lead to the console too.
-                file.write(text)
+                _write_as_it_is(file, text)
             return
+        text = text.encode(errors="surrogateescape").decode(errors="replace")
         with self._lock:
             for line in text.removesuffix("\n").split("\n"):
                 self._fold(node, (stream, line), functools.partial(_print_line, stream, line.removesuffix("\r")))
@@ -70,6 +72,8 @@ class OutputPrinter:
                 loguru_files.write(sent.fields["name"], sent.fields["msg"])
             elif sent.fields["name"] == loguru_files.RECORD:
                 loguru_files.emit(sent.load())
+            elif sent.fields["name"] == workers_warnings.RECORD:
+                workers_warnings.show(sent.load(), functools.partial(self.write, node, 2))
             else:
                 log_contexts.made_of(sent.context).run(self._handle, node, sent)
         except BaseException as error:
@@ -96,7 +100,7 @@ class OutputPrinter:
                 continue
             if not isinstance(handler, BaseRotatingHandler):  # That is meant to drop old records.
                 before_writing(getattr(handler, "stream", None))
-            if is_the_console(getattr(handler, "stream", None)):
+            if is_watched(getattr(handler, "stream", None)):
                 extras = frozenset(each for each in sent.fields.items() if each[0] not in _NO_EXTRAS)
                 identity = id(handler), record.name, record.levelno, record.getMessage(), record.exc_text, extras
                 show = functools.partial(_show, handler, record, copy_context())
@@ -129,6 +133,19 @@ class OutputPrinter:
         if shown.repeats:
             origin = shown.nodes.pop() if len(shown.nodes) == 1 else f"{len(shown.nodes)} nodes"
             shown.emit(origin, f" [{shown.repeats:,} more times]" if shown.repeats > 1 else "")
+
+
+def _write_as_it_is(file: Any, text: str) -> None:
+    if not is_the_processes_own(file):
+        file.write(text.encode(errors="surrogateescape").decode(errors="replace"))
+        return
+    with contextlib.suppress(BrokenPipeError, ValueError):  # It is closed, as under `| head`.
+        try:
+            file.write(text)
+        except UnicodeEncodeError:
+            file.flush()
+            file.buffer.write(text.encode(errors="surrogateescape"))
+        file.flush()
 
 
 def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:

@@ -142,7 +142,7 @@ class Busy(Message):
 
 class Output(Message):
     stream: int
-    text: str
+    text: bytes
     number: int = 0
     """Numbers rise, so that what is sent again on a new connection is shown once."""
 

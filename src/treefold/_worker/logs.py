@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 
 from treefold._pack.packages import is_library_module, top_of
 from treefold._python.frames import callers
-from treefold._report import log_contexts, loguru_files
+from treefold._report import log_contexts, loguru_files, workers_warnings
 from treefold._report.log_handlers import is_the_console, loggers_from, target_of
 from treefold._report.log_records import SentRecord
 from treefold._report.output import CAPTURES_WARNINGS, DISABLED, DISABLED_UP_TO, HANDLED
@@ -66,6 +66,7 @@ def forward_logging(send: Callable[[SentRecord], None]) -> None:
             _make_parents_with_levels()
         return logger
 
+    workers_warnings.forward(_send_unless_importing)
     logging.Logger.addHandler = _add_and_note_a_handler  # type: ignore[method-assign]
     logging.Logger.setLevel = _set_and_note_a_level  # type: ignore[method-assign]
     logging.Logger.callHandlers = call_the_callers_too  # type: ignore[method-assign,assignment]

@@ -1,14 +1,16 @@
-"""A task lasts until the work that it has given to threads is done.
+"""A task lasts until the work that it has given to threads and other processes is done.
 
-Python's exit would wait for that work. A worker may be killed as soon as its task counts.
+That work would outlast a loop, or Python's exit would wait for it. A worker may be killed once its task counts.
 """
 
 import concurrent.futures
 import contextlib
 import functools
 import threading
+import time
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
+from multiprocessing.process import BaseProcess
 from typing import Any
 
 from treefold._errors import JobError
@@ -16,23 +18,46 @@ from treefold._pack.packages import is_library_module
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._worker.checks import import_guard
+from treefold._worker.checks.left_programs import LeftPrograms, command_of
 
 LONGEST_WAIT_S = 20
 _futures: set[Future[Any]] = set()
+_processes: list[BaseProcess] = []
+_programs = LeftPrograms()
 
 
 @around_users_code
 def waiting_for_background_work() -> Iterator[None]:
-    _note_futures()
+    _install()
     _futures.clear()
-    before = {*threading.enumerate()}
+    _processes.clear()
+    before, programs_before = {*threading.enumerate()}, _programs.running()
     yield
     while (threads := [*filter(_is_the_tasks, {*threading.enumerate()} - before)]) or _futures:
         if not (_ends(threads[0]) if threads else _any_ends(_futures.copy())):
             raise JobError(
-                f"fn left work to a thread, and it had not ended {LONGEST_WAIT_S} s later. It would be lost with the "
-                "worker. Wait for it in the item, or give it to a thread with daemon=True if it need not end."
+                f"fn left work to a thread or a pool, and it had not ended {LONGEST_WAIT_S} s later. It would be lost "
+                "with the worker. Wait for it in the item, or give it to a thread with daemon=True if it need not end."
             )
+    _wait_for_processes(programs_before)
+
+
+def _wait_for_processes(before: set[int]) -> None:
+    began = time.monotonic()
+    while left := _programs.unattended(before) + [each.pid for each in _processes if _is_alive(each) and each.pid]:
+        if (waited_s := time.monotonic() - began) > LONGEST_WAIT_S:
+            raise JobError(
+                f"fn left `{command_of(left[0])}` running, and it had not ended {LONGEST_WAIT_S} s later. It would be "
+                "killed with the worker. Wait for it in the item, or start it in setup= if it need not end."
+            )
+        time.sleep(0.001 + waited_s / 20)
+    _processes.clear()
+
+
+def _is_alive(process: BaseProcess) -> bool:
+    with contextlib.suppress(ValueError):  # It is closed.
+        return process.is_alive()
+    return False
 
 
 def _is_the_tasks(thread: threading.Thread) -> bool:
@@ -58,8 +83,23 @@ def _any_ends(futures: set[Future[Any]]) -> bool:
 
 
 @functools.cache
-def _note_futures() -> None:
-    submit: Any = ThreadPoolExecutor.submit
+def _install() -> None:
+    _note_futures(ThreadPoolExecutor)
+    _note_futures(ProcessPoolExecutor)
+    start = BaseProcess.start
+
+    @functools.wraps(start)
+    def start_and_note(self: BaseProcess) -> None:
+        """Each has a pipe from the worker, so only this tells it from a pool's."""
+        start(self)
+        if not (self.daemon or is_library_module(next(callers())[0]) or import_guard.current()):
+            _processes.append(self)
+
+    BaseProcess.start = start_and_note  # type: ignore[method-assign]
+
+
+def _note_futures(executor: Any) -> None:
+    submit = executor.submit
 
     @functools.wraps(submit)
     def submit_and_note(self: Any, /, *arguments: Any, **options: Any) -> Future[Any]:
@@ -69,4 +109,4 @@ def _note_futures() -> None:
             future.add_done_callback(_futures.discard)  # It holds its result, which may be large.
         return future
 
-    ThreadPoolExecutor.submit = submit_and_note  # type: ignore[method-assign]
+    executor.submit = submit_and_note

@@ -1,7 +1,8 @@
 """Refuses a write that is safe in a loop only because one process makes it.
 
 Two workers that empty a file and keep it open write over each other. So do two that each write a part of one Zarr
-chunk, since zarr stores the whole. The caller knows who came first.
+chunk, since zarr stores the whole, and two that update a file with an index or add to its end. The caller knows who
+came first.
 """
 
 import contextlib
@@ -33,11 +34,14 @@ class RivalWriters:
         self._emptied_by: dict[str, int] = {}
         self._kept: dict[Handle, tuple[str, int]] = {}
         """The path and item of each file that was emptied and left open, until something is written to it."""
+        self._sizes: dict[str, tuple[int, int]] = {}
+        """Of each file that this task has opened with "r+", as it then was, and the item."""
+        self._updated: set[str] = set()
         self._refusal: ImpureFunction | None = None
 
     @around_users_code
     def checking(self) -> Iterator[None]:
-        RivalWriters.current, self._emptied_by, self._refusal = self, {}, None
+        RivalWriters.current, self._emptied_by, self._sizes, self._refusal = self, {}, {}, None
         try:
             yield
         finally:
@@ -63,6 +67,26 @@ class RivalWriters:
             path, item = self._kept.pop(each)
             if self._has_a_rival("first_to_keep_open", path, place_of(each.status), item):
                 self._refuse(f"two workers have emptied {path}, since the job {_KEPT_OPEN}")
+        for path, (size, item) in self._sizes.items():
+            with contextlib.suppress(FileNotFoundError):
+                if os.path.getsize(path) != size:  # Items may fill their own slots in a file that keeps its size.
+                    self.before_updating_a_file(path, item)
+
+    def note_size(self, path: str, size: int) -> None:
+        self._sizes.setdefault(path, (size, self._position[0]))
+
+    def before_updating_a_file(self, path: str, item: int | None = None) -> None:
+        """It may not exist yet."""
+        path, item = os.path.realpath(path), self._position[0] if item is None else item
+        if path in self._updated or self._manifest.ignored_files.matches(path):
+            return
+        if os.path.isdir(folder := os.path.dirname(path)):
+            if self._has_a_rival("first_to_write", path, place_of(os.stat(folder)), item):
+                self._refuse(
+                    f"items in two workers update {path}, so they could undo each other's writes. Only read it, "
+                    "return the values and write them after the job. If your own lock guards it, use ignore_files=."
+                )
+            self._updated.add(path)
 
     def before_updating_a_chunk(self, chunk: str, place: str) -> None:
         if self._has_a_rival("first_to_write", chunk, place, self._position[0]):
@@ -87,6 +111,16 @@ os.register_at_fork(after_in_child=lambda: setattr(RivalWriters, "current", None
 def before_emptying(path: Any) -> None:
     if RivalWriters.current and not isinstance(path, int):
         RivalWriters.current.before_emptying(os.path.abspath(os.fsdecode(path)))
+
+
+def before_updating_a_file(path: Any) -> None:
+    if RivalWriters.current:
+        RivalWriters.current.before_updating_a_file(os.fsdecode(path))
+
+
+def after_opening_to_update(path: Any, fd: int) -> None:
+    if RivalWriters.current and not isinstance(path, int):
+        RivalWriters.current.note_size(os.path.abspath(os.fsdecode(path)), os.fstat(fd).st_size)
 
 
 def before_updating_a_chunk(chunk: str, place: str) -> None:

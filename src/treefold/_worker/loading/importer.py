@@ -171,7 +171,11 @@ class _Finder(importlib.abc.MetaPathFinder):
             forward_loguru()
 
     def _facts(self) -> WorkerFacts:
-        writes = rival_writers.before_emptying, rival_writers.before_updating_a_chunk
+        writes = (
+            rival_writers.before_emptying,
+            rival_writers.before_updating_a_file,
+            rival_writers.before_updating_a_chunk,
+        )
         return WorkerFacts(self.nodes_temp_folder, self._is_as_sent, namespaces.fetch_for_callers, *writes)
 
     def _is_as_sent(self, path: str) -> bool:

@@ -2,14 +2,19 @@
 
 import contextlib
 import fcntl
+import io
+import mmap
 import os
 import stat
 import sys
 from collections.abc import Container
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import numpy as np
+
+from treefold._python import collector
 from treefold._system.descriptors import is_open_as
-from treefold._system.memory_maps import memory_maps
+from treefold._system.memory_maps import MemoryMap, memory_maps
 
 _NOT_DATA = ("/proc/", "/sys/", f"{sys.prefix}/lib/")
 Descriptors = dict[int, os.stat_result]
@@ -50,14 +55,48 @@ def is_new(fd: int, status: os.stat_result, before: Descriptors) -> bool:
 
 
 def new_handles(before: Descriptors, now: Descriptors) -> list[Handle]:
-    """Sockets, and files of data. A memory map has nothing to lose, and is left out."""
+    """Sockets, and files of data. A memory map has nothing to lose, so its descriptors are left out."""
     new = {fd: status for fd, status in now.items() if is_new(fd, status, before)}
-    mapped = {each.path for each in memory_maps()} if new else ()
-    handles = []
+    handles = {}
     for fd, status in new.items():
         with contextlib.suppress(OSError):
             handle, path = Handle(fd, status, fcntl.fcntl(fd, fcntl.F_GETFL)), os.readlink(f"/proc/self/fd/{fd}")
-            is_data = status.st_nlink and not path.startswith(_NOT_DATA) and path not in mapped
+            is_data = status.st_nlink and not path.startswith(_NOT_DATA)
             if stat.S_ISSOCK(status.st_mode) or (handle.is_a_file() and is_data):
-                handles.append(handle)
-    return handles
+                handles[handle] = path
+    maps = memory_maps() if handles else []
+    of_maps = {
+        handle
+        for path in {each.path for each in maps}.intersection(handles.values())
+        for handle in _of_maps([each for each in handles if handles[each] == path], path, maps)
+    }
+    return [each for each in handles if each not in of_maps]
+
+
+def _of_maps(handles: list[Handle], path: str, maps: list[MemoryMap]) -> list[Handle]:
+    """Of one mapped file. Each `mmap` object explains one opening of it. Any further one may have a buffer."""
+    if all(map(Handle.only_reads, handles)):
+        return handles
+    everything = collector.instances_that(lambda kind: issubclass(kind, mmap.mmap | io.FileIO))
+    starts = [np.frombuffer(each, "B").ctypes.data for each in everything if _is_open(each, mmap.mmap)]
+    count = sum(start in each.addresses for each in maps if each.path == path for start in starts)
+    is_explained = _count_openings(handles[0].status) <= count
+    pythons = {each.fileno() for each in everything if _is_open(each, io.FileIO)}
+    return [each for each in handles if each.only_reads() or (is_explained and each.fd not in pythons)]
+
+
+def _is_open(file: Any, kind: type) -> bool:
+    return issubclass(type(file), kind) and not file.closed
+
+
+def _count_openings(file: os.stat_result) -> int:
+    """Duplicates share their flags, and this one means nothing for a file."""
+    fds = [fd for fd, status in descriptors().items() if os.path.samestat(status, file)]
+    flags, count = {fd: fcntl.fcntl(fd, fcntl.F_GETFL) for fd in fds}, 0
+    for fd in fds:
+        if fcntl.fcntl(fd, fcntl.F_GETFL) == flags[fd]:
+            fcntl.fcntl(fd, fcntl.F_SETFL, flags[fd] ^ os.O_NONBLOCK)
+            count += 1
+    for fd in fds:
+        fcntl.fcntl(fd, fcntl.F_SETFL, flags[fd])
+    return count

@@ -69,7 +69,7 @@ class Pipeline:
     def _forks(self) -> list[int]:
         """The worker's, as in a `Pool`, that keep the pipe open."""
         own, found = Path("/proc/self/cmdline").read_bytes(), []
-        for each in _descendants(os.getpid()):
+        for each in descendants_of(os.getpid()):
             with contextlib.suppress(OSError):
                 if Path(f"/proc/{each}/cmdline").read_bytes() == own and any(
                     _link(each, int(fd.name)) == f"pipe:[{self._pipe.st_ino}]" and fd.lstat().st_mode & stat.S_IWUSR
@@ -122,12 +122,16 @@ def _of_threads(process: int, name: str) -> Iterator[bytes]:
                 yield (thread / name).read_bytes()
 
 
-def _descendants(process: int) -> list[int]:
-    children = [int(each) for text in _of_threads(process, "children") for each in text.split()]
-    return children + [each for child in children for each in _descendants(child)]
+def children_of(process: int) -> list[int]:
+    return [int(each) for text in _of_threads(process, "children") for each in text.split()]
+
+
+def descendants_of(process: int) -> list[int]:
+    children = children_of(process)
+    return children + [each for child in children for each in descendants_of(child)]
 
 
 def _is_at_work(process: int) -> bool:
     """Whether it, or a program that it has started, computes or waits for a disk."""
-    states = (text for each in (process, *_descendants(process)) for text in _of_threads(each, "stat"))
+    states = (text for each in (process, *descendants_of(process)) for text in _of_threads(each, "stat"))
     return any(text.rpartition(b")")[2].split()[:1] in ([b"R"], [b"D"]) for text in states)

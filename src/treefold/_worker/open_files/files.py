@@ -5,7 +5,9 @@ import contextlib
 import functools
 import io
 import logging
+import os
 import sys
+import tempfile
 import weakref
 from typing import Any
 
@@ -14,10 +16,12 @@ from treefold._python.references import total_references
 from treefold._system.libc import flush_c_streams
 from treefold._tracing import write_guard
 from treefold._worker.checks import import_guard, rival_writers
+from treefold._worker.open_files.descriptors import is_new
 from treefold._worker.open_files.fed_programs import watch_pipe
 
 _open = open
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
+_made_by_mkstemp: dict[int, os.stat_result] = {}
 
 
 class _TrackedOpen:
@@ -30,6 +34,8 @@ class _TrackedOpen:
             if "w" in mode:
                 rival_writers.before_emptying(file)
             opened = _open(file, mode, *arguments, **options)
+            if "r" in mode and "+" in mode:
+                rival_writers.after_opening_to_update(file, opened.fileno())
         if "a" in mode and type(opened) is io.TextIOWrapper:
             opened.reconfigure(line_buffering=True)  # A full buffer may end in mid-row, where another appends.
         if opened.writable():
@@ -52,6 +58,19 @@ def count_holders() -> int:
 def install() -> None:
     builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
     write_guard.flushers.append(flush_all)
+    make = vars(tempfile)["_mkstemp_inner"]
+
+    def make_and_note(*arguments: Any) -> Any:
+        fd, path = make(*arguments)
+        _made_by_mkstemp[fd] = os.fstat(fd)
+        return fd, path
+
+    vars(tempfile)["_mkstemp_inner"] = make_and_note
+
+
+def is_from_mkstemp(fd: int, status: os.stat_result) -> bool:
+    """Python has opened it, with no buffer. Many programs want only the name, and never close it."""
+    return not is_new(fd, status, _made_by_mkstemp)
 
 
 def flush_all() -> None:

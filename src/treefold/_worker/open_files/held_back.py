@@ -3,6 +3,7 @@
 import contextlib
 import io
 import os
+import sys
 import tempfile
 import weakref
 from typing import Any, NamedTuple
@@ -38,12 +39,12 @@ class HeldBack(NamedTuple):
 
 
 def outputs_among(handles: list[Handle]) -> list[Handle]:
-    """The worker's own temporary folder is work space, and libraries can make their caches again."""
+    """Libraries can make their caches again."""
     if not (written := [each for each in handles if not each.only_reads() and each.is_open()]):
         return []
     variables = os.environ.copy()  # To read one by name would count as a use.
     folders = {name: os.path.realpath(variables[name]) for name in cache_folders.VARIABLES if variables.get(name)}
-    spared = f"{os.path.realpath(tempfile.gettempdir())}/", *cache_folders.cache_starts(folders, ())
+    spared = tuple(cache_folders.cache_starts(folders, [os.path.realpath(tempfile.gettempdir())]))
     return [each for each in written if not each.path().startswith(spared)]
 
 
@@ -51,12 +52,14 @@ def held_back_among(outputs: list[Handle]) -> dict[Handle, HeldBack]:
     holders = holders_of(outputs, with_libraries=False)
     plain, layers = [each for each in holders if type(each) in FLUSHED], [*filter(_is_buffering, holders)]
     is_opaque = bool(writing_finalizers(outputs, holders)) or any(map(_is_an_unknown_writer, holders))
+    is_opaque = is_opaque or (bool(plain) and _has_a_writer_without_close(plain))
     if (layers or is_opaque) and 1 < len(outputs) <= _MOST_TOLD_APART:
         return {handle: held for each in outputs for handle, held in held_back_among([each]).items()}
     files.flush_from_now_on(plain)
     if is_opaque:
         return {each: HeldBack(each.path()) for each in outputs}
     pythons = {each.fileno() for each in plain if type(each) is io.FileIO}
+    pythons |= {each.fd for each in outputs if files.is_from_mkstemp(each.fd, each.status)}
     found = {each: HeldBack(each.path(), (*map(weakref.ref, plain + layers),)) for each in outputs if layers}
     return found | {each: HeldBack(each.path(), is_bare=True) for each in outputs if each.fd not in pythons}
 
@@ -87,6 +90,26 @@ def _is_an_unknown_writer(holder: Any) -> bool:
     """A library's object around a file may write to it as it is closed."""
     modules = [str(kind.__module__) for kind in type(holder).__mro__ if "close" in vars(kind)]
     return not _is_buffering(holder) and any(is_library_module(each) and not passes_writes_on(each) for each in modules)
+
+
+def _has_a_writer_without_close(plain: list[Any]) -> bool:
+    """A library's object that holds one of these files or a method of it, and can flush or has a `__del__`.
+
+    Or anything that hides from the collector: it still counts among the references.
+    """
+    ids = {*map(id, plain)}
+    methods = collector.compiled_methods_of(plain)
+    ids.update(map(id, methods))
+    writers = collector.instances_that(_may_write_without_close)
+    if any(id(part) in ids for each in writers for part in collector.fields(each)):
+        return True
+    return collector.is_held_unseen(plain + methods, also_seen=vars(sys))
+
+
+def _may_write_without_close(kind: type) -> bool:
+    modules = [str(each.__module__) for each in kind.__mro__ if {"__del__", "flush"} & vars(each).keys()]
+    is_a_writer = any(is_library_module(each) and not passes_writes_on(each) for each in modules)
+    return is_a_writer and not any("close" in vars(each) for each in kind.__mro__)
 
 
 def _is_buffering(holder: Any) -> bool:

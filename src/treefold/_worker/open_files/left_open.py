@@ -107,8 +107,8 @@ class LeftOpen:
             collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
             self._fortran_runtimes = fortran.runtimes()
         count, self._holder_count = self._holder_count, files.count_holders()
-        self.new_outputs = outputs_among(new)
-        outputs = self.new_outputs if count == self._holder_count else outputs_among(self._files)
+        outputs = outputs_among(new if count == self._holder_count else self._files)
+        self.new_outputs = [each for each in outputs if each in new]
         ignored = [each for each in outputs if self._ignored.matches(each.path())]
         for group in filter(None, (ignored, [each for each in outputs if each not in ignored])):
             self._buffered |= held_back_among(group)
