@@ -29,12 +29,13 @@ MAY_IMPORT = {
     "_wire": {"_core", "_native"},
     "_supervision": {"_core", "_wire"},
     "_tracing": {"_supervision", *PYTHON},
-    "_node": {"_core", "_evidence", "_libraries", "_partials", "_supervision", "_values", "_wire"},
-    "_call": USERS_CODE,
+    "_node": {"_core", "_evidence", "_libraries", "_partials", "_storage", "_supervision", "_values", "_wire"},
+    "_storage": {"_partials", *VALUES},
+    "_call": {"_storage", *USERS_CODE},
     "_checkpoint": {"_call", "_evidence", "_report", *USERS_CODE},
     "_worker": {"_evidence", "_report", "_supervision", "_tracing", "_wire", *USERS_CODE},
     "_launch": {"_core", "_report", "_wire"},
-    "_driver": {"_call", "_checkpoint", "_evidence", "_launch", "_report", "_wire", "_worker", *USERS_CODE},
+    "_driver": {"_call", "_checkpoint", "_evidence", "_launch", "_report", "_storage", "_wire", "_worker", *USERS_CODE},
     "_demo": {"_values"},
 }
 PURE = {"bisect", "collections", "dataclasses", "enum", "functools", "heapq", "itertools", "math", "msgspec"}

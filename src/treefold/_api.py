@@ -51,7 +51,8 @@ def _map_reduce(
     options: CallOptions,
 ) -> Result:
     if _worker.inside:  # the outer job has the cores already
-        result: Result = run_serially(fn, op, items, with_defaults(options))
+        call.open_out(given := with_defaults(options), fn=fn, op=op)
+        result: Result = call.stored(run_serially(fn, op, items, given))
         return result
     return _chosen(cluster, call.deadline)._map_reduce(call, fn, op, items, options)
 
@@ -121,12 +122,15 @@ def _accumulate(
         if block != 1:
             raise ValueError("on_error needs block=1, since a kernel that fails may have half added its item")
         options["on_error"] = functools.partial(replace_block, on_error)
+    call.open_out(options, kernel=kernel)
+    if call.out and "initial" not in options:
+        call.out.check(empty)
     held = Zipped.of(items)
     rows = as_sequence(items, {"kernel": kernel}, call.deadline) if held is None else held
     length = block_length(len(rows), block)
     leaves = rows.in_blocks(length) if isinstance(rows, Zipped) else in_blocks(rows, length)
     if not rows:
-        return add(options.get("initial"), empty)
+        return call.stored(add(options.get("initial"), empty))
     try:
         cluster = options.pop("cluster", None)
         return _map_reduce(call, functools.partial(add_block, kernel, shape, dtype), add, leaves, cluster, options)

@@ -25,6 +25,9 @@ class CallOptions(TypedDict, total=False):
     """Each has its type, its default and its line of `help()`."""
 
     initial: Annotated[Any, NO_INITIAL, "the result is `op(initial, root)`, or `initial` itself if there are no items."]
+    out: Annotated[
+        Any, None, "an array, such as Zarr's, that gets the result and is returned. Or, for a tuple, `(None, array)`."
+    ]
     progress: Annotated[
         ProgressOption, None, "True, False, or a callback that takes a `Progress`. None is a bar, if there is a screen."
     ]
@@ -91,12 +94,14 @@ _OPTIONS = {name: get_args(annotation) for name, annotation in inspect.get_annot
 _DEFAULTS = {name: default for name, (_, default, _) in _OPTIONS.items()}
 NOT_FOR_IMAP = {
     **dict.fromkeys(["initial", "check_op"], "it has no op"),
+    "out": "it has no sum to store. Write each value in the loop",
     **dict.fromkeys(["rebalance", "costs"], "it deals the items in order, as cores come free"),
     **dict.fromkeys(["checkpoint", "same_inputs"], "it keeps no values. To resume, pass the items that are left"),
 }
 NOT_FOR_PERSIST = {
     **dict.fromkeys(["initial", "check_op"], "it has no op"),
     **dict.fromkeys(["checkpoint", "same_inputs"], "its values do not outlast this process"),
+    "out": "its values stay on the nodes",
     "verify": "its values do not come to this process",
 }
 

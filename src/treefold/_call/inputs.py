@@ -29,6 +29,7 @@ from treefold._pack.patches import patches_in_reach
 from treefold._pack.persistence import HeldInputs
 from treefold._pack.settings import capture_settings, capture_variables, inherited_variables, take_secrets
 from treefold._pack.working_folder import standpoint
+from treefold._storage.parts import Expected
 
 _LARGEST_UNTRIED_INITIAL_BYTES = 4096
 
@@ -51,6 +52,7 @@ class PackedInputs:
         mapped_files: MappedFiles,
         late: LateGlobals,
         held: HeldInputs,
+        expected: Expected | None = None,
     ) -> None:
         """`source` is the items as the call was given them."""
         self.source = source
@@ -94,6 +96,7 @@ class PackedInputs:
             ignored_files=IgnoredFiles.of(options["ignore_files"]),
             kept_outputs=sorted(kept_outputs),
             persistence=held.persistence,
+            out=expected,
         )
         self.buffers = [memoryview(pickle.dumps(self.manifest)), *beside]
         settings |= self.secret_settings  # for the caller's own threads

@@ -29,6 +29,7 @@ from treefold._pack.packages import by_distribution
 from treefold._pack.persistence import HeldInputs
 from treefold._pack.reach import Owner
 from treefold._pack.settings import apply_in_thread, current_folder
+from treefold._storage.out import Out
 from treefold._system.gpus import GPU
 from treefold._system.waiting import Readers
 
@@ -49,6 +50,7 @@ class PackedJob:
         in_callers_thread: InThread | None = None,
         late: LateGlobals | None = None,
         held: HeldInputs | None = None,
+        out: Out | None = None,
     ) -> None:
         """`workers` and the largest node's `memory` shape the pages. A submitted job's caller may edit the inputs."""
         check_arguments(fn, op, options["setup"], options["on_error"])
@@ -58,6 +60,7 @@ class PackedJob:
         self.notes: set[bytes] = set()
         """What nodes have told of their workers."""
         self.first_fills = FirstFills()
+        self.out = out
 
         sequence = as_sequence(items, {"fn": fn, "op": op, "on_error": options["on_error"]}, deadline)
         self.moment = Moment(in_callers_thread)
@@ -77,6 +80,7 @@ class PackedJob:
             mapped_files=MappedFiles(stamps_on_nodes, memory, is_submitted),
             late=late,
             held=held or HeldInputs(),
+            expected=out.expected if out else None,
         )
         self.answers = Answers(inputs, late)
         self.delivery = Delivery(inputs, options["initial"])
@@ -183,4 +187,5 @@ class PackedJob:
 
     def finish(self, load: Callable[[Op], Any]) -> Any:
         self.check()
-        return self.delivery.finish(load, self.bad_items())
+        out, result = self.out, self.delivery.finish(load, self.bad_items())
+        return out.finish(result) if out else result

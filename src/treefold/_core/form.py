@@ -6,7 +6,9 @@ from operator import xor
 
 from msgspec import Struct
 
+from . import ranges
 from .stand_ins import Makers
+from .tree import Span, tile
 
 
 class Joinable(Struct, frozen=True, array_like=True):
@@ -49,6 +51,17 @@ class Form(Struct, frozen=True, array_like=True):
 
 def making_of(forms: Iterable[Form]) -> int:
     return reduce(xor, (form.making for form in forms), 0)
+
+
+def remade(old: dict[Span, Form], new: dict[Span, Form]) -> tuple[list[Span], list[Span]]:
+    """Of two sets of pieces that tile one span, those where items have been mapped again. A copy is not among them."""
+    tilings, found = [(sorted(forms), forms) for forms in (old, new)], (list[Span](), list[Span]())
+    for span in tile([*old, *new], max(new)[1], min(new)[0]) or ():
+        before, after = ({each: forms[each] for each in ranges.touching(spans, span)} for spans, forms in tilings)
+        if making_of(before.values()) != making_of(after.values()):
+            found[0].extend(before)
+            found[1].extend(after)
+    return found
 
 
 class Checking(Struct, frozen=True, array_like=True):

@@ -95,6 +95,8 @@ class Admit(Message):
     values_an_item: int = 1
     held_bytes: int = 0
     """What those take for an item, on average."""
+    box_bytes: int = 0
+    """If not 0, the result goes to storage, in boxes of at most this size."""
 
     def values_of(self, items: Span) -> Span:
         return items[0] * self.values_an_item, items[1] * self.values_an_item
@@ -141,6 +143,8 @@ class Round(Struct, array_like=True):
     """Spans below its merges that have no value. The merge with one is the other operand, unchanged."""
     goal: Span | None = None
     """None if that is the whole job."""
+    stores: bool = False
+    """The driver asks for the sum box by box, and no flow travels as such. See `job/storing`."""
 
     def concerns(self, span: Span) -> bool:
         return self.goal is None or self.goal[0] <= span[0] < self.goal[1]

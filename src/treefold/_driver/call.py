@@ -9,12 +9,16 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from .. import _worker
+from .._ops.initial import NO_INITIAL
+from .._options import CallOptions
 from .._pack.moment import InThread
 from .._python.collector import resuming_collections
 from .._python.frames import without_our_frames
 from .._report.report import Report
+from .._storage.out import Out
 from .._system.waiting import Readers
 from .batch import next_report_file, save_report
+from .collector import memory_bytes
 from .job import Job, Reporter, describe_error
 from .reporting import Tally, empty_report
 
@@ -55,6 +59,7 @@ class Call:
         self.deadline: float | None = None
         self.report_file: Path | None = None
         self.readers = Readers()
+        self.out: Out | None = None
         self.in_callers_thread: InThread | None = None
         self.last_reports = [] if self.is_submitted else [last_blocking]
         """Those that are to have its report."""
@@ -81,6 +86,8 @@ class Call:
             resume_collections()
             is_going_on, self.job._reporter.error = False, describe_error(error)
             without_our_frames(error)
+            if self.out:
+                self.out.close(error)
             raise
         finally:
             try:
@@ -91,6 +98,21 @@ class Call:
             except BaseException:  # Ctrl-C, perhaps for the second time
                 self._end()
                 raise
+
+    def open_out(self, options: CallOptions, **holders: Any) -> None:
+        """`holders` are the call's inputs, by name."""
+        if options.get("out") is not None and not self.out:
+            self.out = Out(options["out"], options.get("retry_on", ()))
+            self.out.refuse_if_held_by(**holders, initial=options.get("initial"))
+            in_the_way = ["initial"] * (options.get("initial", NO_INITIAL) is not NO_INITIAL)
+            in_the_way += ["checkpoint"] * (options.get("checkpoint") is not None)
+            self.out.choose_route(in_the_way, memory_bytes())
+            self.job._out = self.out if self.is_submitted else None
+            self.out.open()
+
+    def stored(self, result: Any) -> Any:
+        """For a result that no job has made."""
+        return self.out.finish(result) if self.out else result
 
     def _end(self) -> None:
         """It may be repeated."""
@@ -104,6 +126,8 @@ class Call:
         for each in self.last_reports:
             each.end(reporter)
         self.readers.close()
+        if self.out:
+            self.out.close()
         self.let_go()
         if self.report_file:  # here, since a forked child ends without waiting for anything
             save_report(reporter, self.report_file)

@@ -74,6 +74,7 @@ from .reporting import empty_report
 from .run import Run
 from .saver import Saver
 from .session import Session
+from .storer import box_bytes_for
 from .updates import Updates
 from .yielder import Yielder
 
@@ -342,6 +343,7 @@ class Cluster:
         policy = Policy(given["rebalance"], given["speculate"], given["retries"], checked_costs(given["costs"]))
         policy = dataclasses.replace(policy, replaces=given["on_error"] is not None)
         self._check_open()
+        call.open_out(given, fn=fn, op=op)
         if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
             _finish_here(call, run_serially(fn, op, items, given), updates)
             return
@@ -383,6 +385,7 @@ class Cluster:
             deadline=call.deadline,
             in_callers_thread=call.in_callers_thread,
             late=self._late_globals(kind_of_call(fn, None, 0)),
+            out=call.out,
         )
         call.readers = packed.readers
         if not is_submitted:
@@ -412,6 +415,7 @@ class Cluster:
         admit.environment += b":%d" % self._session.builds.upgrades
         admit.user, admit.caller = self._session.links.user, self._session.links.driver
         admit.evidence = packed.evidence
+        admit.box_bytes = box_bytes_for(call.out, extent.memory)
         admit.kind = hash(kind_of_call(fn, None, 0))
         if admit.streamed:
             policy = dataclasses.replace(policy, stream_use=self._stream_use(admit.kind))
@@ -512,6 +516,7 @@ class Cluster:
 
 
 def _finish_here(call: Call, result: Any, updates: Updates | None) -> None:
+    result = call.stored(result)
     call.job._reporter.set_result(empty_report)
     call.job.set_result(result if call.is_submitted else lambda: result)
     if updates:

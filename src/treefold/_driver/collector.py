@@ -67,7 +67,9 @@ class Collector:
         on_root: Callable[[CollectRoot, memoryview, Makers], None],
         on_broken: Callable[[int, NodeId | None], None],
         on_error: Callable[[BaseException], None],
+        store: Callable[[CollectRoot, Scope], tuple[memoryview, memoryview]] | None = None,
     ) -> None:
+        self._store = store
         self._in_background = functools.partial(in_background_for, on_error)
         self._job, self._pool, self._on_root, self._on_broken = job, pool, on_root, on_broken
         self._scope, self._lock = Scope(), threading.Lock()
@@ -97,7 +99,7 @@ class Collector:
 
     def close(self) -> None:
         self._scope.cancel()
-        self._thread, self._root = None, memoryview(b"")
+        self._thread, self._root, self._store = None, memoryview(b""), None
 
     def _collect(self, plan: CollectRoot, scope: Scope, earlier: threading.Thread | None) -> None:
         if earlier:
@@ -107,11 +109,12 @@ class Collector:
         part = plan.part
         try:
             scope.check()
-            root = (
-                Pulled(self._collect_striped(plan, scope), plan.makers)
-                if part.chunk_bytes
-                else self._collect_whole(plan, scope)
-            )
+            if part.stores:
+                root = Pulled(self._collect_stored(plan, scope), plan.makers)
+            elif part.chunk_bytes:
+                root = Pulled(self._collect_striped(plan, scope), plan.makers)
+            else:
+                root = self._collect_whole(plan, scope)
         except OSError:
             self._on_broken(part.id, None)
             return
@@ -131,12 +134,12 @@ class Collector:
             flow = part.inbound[number]
             self._pull_piece(part, flow, _into(places[flow.span]), scope)
 
-        _share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_STREAMS), scope)
+        share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_STREAMS), scope)
         return Pulled(root, plan.makers)
 
     def _pull_piece(self, part: Round, flow: Flow, allocate: Callable[[int], memoryview], scope: Scope) -> Pulled:
         try:
-            request = PullPiece(self._job, flow.span, only_sides=bool(part.chunk_bytes))
+            request = PullPiece(self._job, flow.span, only_sides=bool(part.chunk_bytes or part.stores))
             piece = pull_value(self._pool, flow.peer, request, part.patience_s, scope, allocate)
         except OSError:
             self._on_broken(part.id, flow.peer.id)
@@ -144,6 +147,18 @@ class Collector:
         with self._lock:
             self.received_bytes += len(piece.value)
         return piece
+
+    def _collect_stored(self, plan: CollectRoot, scope: Scope) -> memoryview:
+        if not (store := self._store):  # it has been closed
+            raise Cancelled
+        (root, room), starts = store(plan, scope), [*accumulate((size for _, size in plan.sides), initial=0)]
+
+        def pull(number: int) -> None:
+            place = _into(room[starts[number] : starts[number + 1]])
+            self._pull_piece(plan.part, plan.sides[number][0], place, scope)
+
+        share_out(pull, len(plan.sides), min(len(plan.sides), UNPACED_STREAMS), scope)
+        return root
 
     def _collect_striped(self, plan: CollectRoot, scope: Scope) -> memoryview:
         """The arrays come in stripes, and meanwhile each piece's sides come straight from its node."""
@@ -158,7 +173,7 @@ class Collector:
                 place = _into(root[starts[number - 1] : starts[number]])
                 self._pull_piece(plan.part, plan.sides[number - 1][0], place, scope)
 
-        _share_out(pull, 1 + len(sizes), 1 + min(len(sizes), UNPACED_STREAMS), scope)
+        share_out(pull, 1 + len(sizes), 1 + min(len(sizes), UNPACED_STREAMS), scope)
         return root
 
     def _root_for(self, part: Round, nbytes: int) -> memoryview:
@@ -211,7 +226,7 @@ class Collector:
             self._chunks += frame.bounds
 
 
-def _share_out(work: Callable[[int], None], count: int, most_threads: int, scope: Scope) -> None:
+def share_out(work: Callable[[int], None], count: int, most_threads: int, scope: Scope) -> None:
     """Call `work` with each number below `count`. The first exception is raised once all threads have ended."""
     numbers = iter(range(count))
     errors: list[BaseException] = []

@@ -14,6 +14,7 @@ from .._report.lines import describe
 from .._report.model import Progress
 from .._report.notebook import bar_html, text_html
 from .._report.report import Report
+from .._storage.out import Out
 from .._system.waiting import Latch
 from .outcome import Outcome
 
@@ -78,6 +79,8 @@ class Job(Outcome[Result]):
         self.id = self.name = ""
         """As in `treefold status`."""
         self._progress: Progress | None = None
+        self._out: Out | None = None
+        """That of a submitted job, which is closed before the job is seen to have ended."""
         # To the base class it stays pending, which is what lets it be cancelled.
         self.add_done_callback(lambda job: job.cancelled() and job.set_running_or_notify_cancel())
 
@@ -85,12 +88,25 @@ class Job(Outcome[Result]):
         self._settle(functools.partial(super().set_result, result))
 
     def set_exception(self, exception: BaseException | None) -> None:
-        self._settle(functools.partial(super().set_exception, exception))
+        self._settle(functools.partial(super().set_exception, exception), exception)
 
-    def _settle(self, put: Callable[[], None]) -> None:
+    def cancel(self) -> bool:
+        """False if it is over, or has begun to write its result to `out=`."""
+        if (out := self._out) and not self.done():
+            if not out.call_off():
+                return False
+            out.close()
+        return super().cancel()
+
+    def _settle(self, put: Callable[[], None], error: BaseException | None = None) -> None:
         """The user's callbacks get a thread that Python waits for. It starts before the main one can wake and end."""
 
+        def close_out() -> None:
+            if self._out:
+                self._out.close(error)
+
         def put_and_see_it_through() -> None:
+            close_out()
             with contextlib.suppress(InvalidStateError):  # cancelled meanwhile
                 put()
             for latch in self._afterwards:
@@ -102,6 +118,7 @@ class Job(Outcome[Result]):
             with contextlib.suppress(RuntimeError):  # no thread can start
                 self._threads.start(put_and_see_it_through, holds_up_exit=True)
                 return
+        close_out()
         put()
 
     def running(self) -> bool:

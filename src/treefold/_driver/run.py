@@ -48,6 +48,7 @@ from .news import NodeNews
 from .printing import Printing
 from .receiver import Receiver
 from .saver import Saver
+from .storer import Storer
 from .yielder import Yielder
 
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
@@ -88,7 +89,10 @@ class Run:
         self._flush_output, self._on_closed, self._news = flush_output, on_closed, news
         self._loop = asyncio.get_running_loop()
         self._scope, self._encoder = Scope(), Encoder()
-        self._collector = Collector(self.id, pool, self._collected, self._collection_broke, self.fail)
+        out = packed.out if coordinator.admit.box_bytes else None
+        self._storer = Storer(self.id, pool, packed, out, self._collection_broke, self._refuse) if out else None
+        store = self._storer.store if self._storer else None
+        self._collector = Collector(self.id, pool, self._collected, self._collection_broke, self.fail, store)
         self._receiver: Receiver | None = None
         """Once the job has sections."""
         self._relays = AnswerRelays(coordinator.members)
@@ -228,6 +232,8 @@ class Run:
         self._crews.release(self.id)
         self._scope.cancel()
         self._collector.close()
+        self._collector.received_bytes += self._storer.received_bytes if self._storer else 0
+        self._storer = None
         self._packed, self._blocks = None, []
         members = self.coordinator.members.values()
         self._yet_to_end = {member.id for member in members if member.live}
@@ -304,6 +310,9 @@ class Run:
         if job := getattr(self, "job", None):
             fail(job, error)
 
+    def _refuse(self, error: BaseException) -> None:
+        self.settle(functools.partial(_raise, error))
+
     def _count_model(self, nbytes: int) -> None:
         self.tally.model_sent += nbytes
 
@@ -325,16 +334,17 @@ class Run:
 
     def _collected(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
         if plan.goal.span == self.coordinator.goals.whole and not self._receiver:
-            self._take_root(value, makers)
+            self._take_root(value, makers, self._storer if plan.storing else None)
         elif packed := self._packed:
             self._check_kinds(packed)
             self._post(functools.partial(self._take_section, plan, value, makers))
 
-    def _take_root(self, root: memoryview, makers: Makers) -> None:
+    def _take_root(self, root: memoryview, makers: Makers, storer: Storer | None = None) -> None:
         def deliver(packed: PackedJob) -> Any:
             errors = self.coordinator.attempts.stand_ins.errors_in(makers)
             packed.delivery.note_bad_items(self.coordinator.goals.whole, errors)
             self.tally.result_bytes, self.tally.bad_items = len(root), packed.bad_items()
+            self.tally.result_bytes += storer.note_delivery() if storer else 0
             return packed.deliver(root)
 
         self._finish(deliver)
@@ -463,6 +473,8 @@ class Run:
         self._links.check_output(self.id, has_ended=False)
         self._printing.check_handlers(self.id)
         self.coordinator.reduction.collected(*self._collector.progress(), now)
+        if self._storer:
+            self._storer.tell(self.coordinator.reduction, now)
         if self.coordinator.safekeeping.is_on:
             self.coordinator.safekeeping.drivers_memory = memory_bytes()
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
@@ -478,7 +490,7 @@ class Run:
                 case CollectRoot(_, part):
                     self._kinds_warning = self.coordinator.kinds.warning()
                     holder = self.coordinator.members[part.inbound[0].peer.id].heard.status
-                    root = holder.root if holder and not (part.chunk_bytes or part.goal) else b""
+                    root = holder.root if holder and not (part.chunk_bytes or part.goal or part.stores) else b""
                     if holder and root:
                         makers = dict(holder.pieces)[0, self.coordinator.admit.count].makers
                         command = dataclasses.replace(command, makers=makers)

@@ -283,7 +283,8 @@ class Session:
                     run.coordinator.heard_beat(node, message, time.monotonic())
             case Status() if message.job in self.runs:
                 with _failing(run := self.runs[message.job]):
-                    if message.state != "ended":  # before a round is planned, in which nodes would go through it all
+                    # Before a round is planned, in which nodes would go through it all.
+                    if message.state != "ended" and not run.coordinator.admit.box_bytes:
                         check_room_for(message.work.dense_bytes)
                     run.heard(node, message)
                 before, self._welcome_jobs = self._welcome_jobs, message.most_jobs

@@ -27,7 +27,7 @@ from .._supervision.protocol import LoadJob
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope, dial_ahead
-from .._wire.protocol import Later, PeersRequest, PullAnswer, PullChunks, PullPage, PullPiece
+from .._wire.protocol import BoxRequest, Later, PeersRequest, PullAnswer, PullChunks, PullPage, PullPiece
 from .._wire.streams import PASSING_ERRORS, pull_value, send_value
 from .arena import Segment, Storage, check_on_disk, parts_of
 from .arrivals import Arrivals
@@ -37,11 +37,13 @@ from .client import Client
 from .disputes import Disputes
 from .fills import FillRelay
 from .parcels import Parcels
+from .storing_round import StoringRound
 from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
 TINY_BYTES = 512
 Found = TypeVar("Found")
+Joined = TypeVar("Joined", StripedRound, StoringRound)
 
 
 class Events(Protocol):
@@ -80,6 +82,7 @@ class JobTransfers:
         self._parcels: dict[int, list[Parcel]] = {}
         """By page."""
         self._striped: StripedRound | None = None
+        self._storing: StoringRound | None = None
         self._likely_peers: list[Peer] = []
         self.joined_round = 0
         """The last round whose flows have started here."""
@@ -147,14 +150,23 @@ class JobTransfers:
         with self._changed:
             self._round_scope.cancel()
             self._traffic.arrivals = {}
-            self._round_scope, self._striped = Scope(self._traffic.arrivals), None
-            if plan and not plan.chunk_bytes:
+            self._round_scope, self._striped, self._storing = Scope(self._traffic.arrivals), None, None
+            if plan and not (plan.chunk_bytes or plan.stores):
                 self.joined_round = plan.id
+            elif plan and plan.stores and all(span in self._pieces for span in plan.pieces):
+                self._join_storing(plan)
         # A node that has had to start the job afresh lacks its pieces, and the driver is about to learn that.
         if plan and plan.chunk_bytes and all(span in self._pieces for span in plan.pieces):
             self._start(
                 self._join_round, plan, {span: self._pieces[span][0] for span in plan.pieces}, self._round_scope
             )
+
+    def _join_storing(self, plan: Round) -> None:
+        pieces, pool = {span: self._pieces[span][0] for span in plan.pieces}, self.client.pool
+        on_broken, scope = functools.partial(self._flow_broke, plan.id), self._round_scope
+        self._storing = StoringRound(self._job, plan, pieces, self._values, pool, scope, self._traffic, on_broken)
+        self.joined_round = plan.id
+        self._changed.notify_all()
 
     def _join_round(self, plan: Round, pieces: dict[Span, ValueId], scope: Scope) -> None:
         """Not on the loop, because it takes a while if the values are huge."""
@@ -208,8 +220,10 @@ class JobTransfers:
                 check_on_disk(parts, _keeping_alive(channel))
                 views = [stored_sides(parts[0].view)] if request.only_sides else _in_a_row(parts)
                 send_value(channel, views, request, self._count_sent, piece, makers)
+            elif isinstance(request, BoxRequest):
+                self._await(lambda: self._round(self._storing, request.round), channel).serve(channel, request)
             else:
-                self._await(lambda: self._round(request.round), channel).serve(channel, request)
+                self._await(lambda: self._round(self._striped, request.round), channel).serve(channel, request)
 
     def close(self) -> None:
         self._scope.cancel()
@@ -222,10 +236,10 @@ class JobTransfers:
                 self._arrivals.close()
             self._arrivals = None  # it refers to this, and a cycle would keep the blocks
 
-    def _round(self, round_id: int) -> StripedRound | None:
-        if self._striped and self._striped.plan.id > round_id:
+    def _round(self, current: Joined | None, round_id: int) -> Joined | None:
+        if current and current.plan.id > round_id:
             raise Cancelled
-        return self._striped if self._striped and self._striped.plan.id == round_id else None
+        return current if current and current.plan.id == round_id else None
 
     def _await(self, find: Callable[[], Found | None], channel: Channel) -> Found:
         while True:

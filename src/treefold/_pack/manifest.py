@@ -1,6 +1,6 @@
 """What the caller and its workers exchange beside pickles. It all loads without any of the user's code."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from treefold._pack.ignored_files import IgnoredFiles
 from treefold._pack.packages import Builds
@@ -35,6 +35,8 @@ class Manifest(NamedTuple):
     kept_outputs: list[str]
     """The files that workers of the caller's earlier calls have emptied and kept open."""
     persistence: Persistence
+    out: Any = None
+    """A `_storage.parts.Expected`, if the nodes are to sum into storage."""
 
     def streamed_buffers(self) -> list[int]:
         """By their numbers in the job, in which this is the first."""

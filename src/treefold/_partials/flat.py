@@ -190,6 +190,18 @@ def read_flat(layout: Layout, partial: memoryview, codec: Codec) -> Any:
     return unflatten(codec.load(partial[places.skeleton], []), lambda word: next(arrays if word == _ARRAY else scalars))
 
 
+def array_paths(layout: Layout, header: memoryview, codec: Codec) -> list[tuple[Any, ...]]:
+    """The keys that lead to each of its arrays."""
+
+    def below(skeleton: Skeleton) -> list[tuple[Any, ...]]:
+        if not isinstance(skeleton, tuple):
+            return [()] * (skeleton == _ARRAY)
+        _, keys, children = skeleton
+        return [(keys[at] if keys else at, *path) for at, child in enumerate(children) for path in below(child)]
+
+    return below(codec.load(header[places_of(layout).skeleton], []) if layout.skeleton_bytes else _ARRAY)
+
+
 def _read(stored: memoryview, leaf: ArrayLeaf) -> Any:
     array = read_array(stored, leaf)
     return tensor_over(array, is_on_gpu=leaf.is_on_gpu) if leaf.is_tensor else array

@@ -90,7 +90,7 @@ def runs_of_window(window: Window) -> Runs:
     tables, parts, offset = [np.zeros((3, 0), np.int64)], [np.zeros(0, window.dtype)], 0
     for low, _, data in window._boxes.values():
         first = sum(map(mul, low, strides))
-        tables.append(_rows(data.shape, window.shape) + np.array([[first], [first], [offset]]))
+        tables.append(rows_of_box(data.shape, window.shape) + np.array([[first], [first], [offset]]))
         parts.append(data.ravel())
         offset += data.size
     if len(parts) == 2:
@@ -104,7 +104,7 @@ def _inner_axis(box: Index, shape: Index) -> int:
 
 
 @lru_cache(maxsize=16)
-def _rows(box: Index, shape: Index) -> Array:
+def rows_of_box(box: Index, shape: Index) -> Array:
     """The table of a box at the origin. The axes that it fills are part of its runs."""
     inner, starts = _inner_axis(box, shape), np.zeros(1, np.int64)
     for axis in range(inner):

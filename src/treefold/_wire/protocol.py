@@ -6,6 +6,7 @@ from typing import Any, Literal
 from msgspec import Struct, field
 
 from .._core.blocks import Place
+from .._core.grid import Box, Grid, Stage
 from .._core.messages import Beat, Bequest, DriverId, JobId, Message, NodeId, Peer, Status, ToNode
 from .._core.parcels import Holds, Keep, Parcel, Source
 from .._core.stand_ins import Makers
@@ -366,6 +367,41 @@ class PullStripes(Message):
     """Each frame is announced by a `Ready`."""
 
 
+class Survey(Message):
+    """Answered by `Surveyed`, the piece's header, and the boxes that it touches in its arrays' grids."""
+
+    job: JobId
+    round: int
+    span: Span
+    grids: list[Grid]
+
+
+class PullRuns(Message):
+    """Answered by the table of a piece's runs in a box, and their elements."""
+
+    job: JobId
+    round: int
+    span: Span
+    array: int
+    box: Box
+
+
+class SumBox(Message):
+    """Answered by `Summed` and, if there is no `stage`, the box's elements."""
+
+    job: JobId
+    round: int
+    goal: Span
+    like: Span
+    """Any piece of the node's own."""
+    array: int
+    box: Box
+    pieces: list[tuple[Span, Peer]]
+    """Those that touch the box, in order."""
+    absent: list[Span]
+    stage: Stage | None = None
+
+
 class Offer(Message):
     """Answered by `Held`."""
 
@@ -434,6 +470,22 @@ class Later(Message):
     """The sender is alive, but has nothing to send yet."""
 
 
+class Working(Message):
+    """The sender is at the request, which may take as long as a disk does."""
+
+
+class Surveyed(Message):
+    pass
+
+
+class Summed(Message):
+    flags: int = 0
+    units: list[int] | None = None
+    """Those that have a file, which has been synced. None if the box is not staged."""
+    is_broken: bool = False
+    """It could not get an operand."""
+
+
 class Ready(Message):
     """In a paced stream: the next frame is at hand, and follows when the receiver says this too."""
 
@@ -445,7 +497,8 @@ class Done(Message):
     """Those of a piece."""
 
 
-PeersRequest = PullChunks | PullAnswer | PullPiece | PullStripes
+BoxRequest = Survey | PullRuns | SumBox
+PeersRequest = PullChunks | PullAnswer | PullPiece | PullStripes | BoxRequest
 """What a node serves for a job."""
 Request = PeersRequest | PullPage | PullParcel | Locate | Relay | Register | Offer
-Reply = Chunk | StripeFrame | Elsewhere | Later | Ready | Done | Members | Held | Located
+Reply = Chunk | StripeFrame | Elsewhere | Later | Ready | Done | Members | Held | Located | Working | Surveyed | Summed

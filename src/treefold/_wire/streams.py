@@ -17,7 +17,7 @@ from .._core.timings import KEEPALIVE_S, PATIENCE_S
 from .channel import Channel
 from .frames import BadFrame
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Elsewhere, Later, PullAnswer, PullPage, PullParcel, PullPiece, Request
+from .protocol import Chunk, Done, Elsewhere, Later, PullAnswer, PullPage, PullParcel, PullPiece, Request, Working
 
 CHUNK_BYTES = 512 << 10
 RESUME_S = 0.02
@@ -44,13 +44,13 @@ def answer_requests(channel: Channel, answer: Callable[[Channel, Request], None]
 
 
 @contextlib.contextmanager
-def saying_later(channel: Channel) -> Iterator[None]:
+def saying_later(channel: Channel, word: Later | Working | None = None) -> Iterator[None]:
     """While a value is being made. A puller that gave up would only ask again, and lengthen the queue."""
 
     def repeat() -> None:
         with contextlib.suppress(OSError):
             while not is_made.wait(KEEPALIVE_S):
-                channel.send(Later())
+                channel.send(word or Later())
 
     is_made, thread = threading.Event(), threading.Thread(target=repeat, name="treefold-later", daemon=True)
     thread.start()

@@ -200,6 +200,8 @@ class Runner:
         is_awaited = folder.awaits_its_trial(value, span)
         encoded = encode(value, None if is_awaited or folder.has_stricter_errors() else folder.plan, job, span)
         if not is_awaited:
+            if self._manifest.out:
+                self._manifest.out.check(value, encoded.form)
             form, last = encoded.form, self._last_form
             if form.signature and form.signature == last.signature and not form.side_bytes:  # It has the same leaves.
                 facts = last.joinable

@@ -8,13 +8,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from .. import ranges
-from ..form import Form, making_of
+from ..form import Form, remade
 from ..joining import join_pieces
 from ..messages import DRIVER, Admit, Arrivals, Flow, NodeId, Peer, Round
 from ..ranges import Ranges
 from ..stand_ins import Makers, in_a_row
 from ..timings import BLIND_OVERDUE_S, MOST_PATIENCE_S, PATIENCE_S, PROOF_OF_CUTS_S, STILL_S
-from ..tree import Span, tile
+from ..tree import Span
 from .assignment import OVERDUE_TIMES
 from .goals import Goal
 from .member import Member
@@ -22,6 +22,7 @@ from .pieces import Pieces
 from .roster import Roster
 from .rounds import LEAST_CHUNKS, buffer_bytes, plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
 from .standing import Cause
+from .storing import StoringPlan, lane_bytes, lanes_of
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
 MOST_RELAYED_ON_TRUST = 96  # flows
@@ -42,12 +43,14 @@ class CollectRoot:
     """Those of the pieces. A root that nodes merge whole may hold other makings, so it comes with its own."""
     arrivals: Arrivals = field(default_factory=dict)
     """To be kept up to date."""
+    storing: StoringPlan | None = None
+    """If the value goes to storage, and is not pulled."""
 
 
 class Reduction:
     def __init__(self, admit: Admit, roster: Roster, pieces: Pieces) -> None:
         self._goals, self._roster, self._members = roster.goals, roster, roster.members
-        self._pieces, self._is_in_order = pieces, admit.in_order
+        self._pieces, self._is_in_order, self.box_bytes = pieces, admit.in_order, admit.box_bytes
         self.goal: Span | None = None
         """That of the last round, until it is delivered."""
         self.rounds = 0
@@ -91,7 +94,8 @@ class Reduction:
     def root_bytes(self) -> int:
         """About how much of the current goal's value has come."""
         part = self._collection[0] if self._collection and self.goal else None
-        return ranges.size(part.kept) + len(self._collected) * part.chunk_bytes if part else 0
+        each = part and (self.box_bytes if part.stores else part.chunk_bytes)
+        return ranges.size(part.kept) + len(self._collected) * each if part and each else 0
 
     def has_news(self, *, have_nodes_changed: bool) -> bool:
         """Other goals' pieces are none while a round runs."""
@@ -219,8 +223,9 @@ class Reduction:
         joined = join_pieces(pieces, goal, however_small=self._is_in_order) if why_whole(pieces.values()) else None
         forms = [joined] if joined else list(pieces.values())
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
-        chunk_bytes, period, kept = 0, 1, self._still_right(made_of)
-        if not self.why_whole:
+        stores = bool(self.box_bytes) and not (self.why_whole or self._goals.has_sections)
+        chunk_bytes, period, kept = 0, 1, [] if stores else self._still_right(made_of)
+        if not (self.why_whole or stores):
             least_memory = min(self._members[node].memory for node in set(holders.values()))
             chunk_bytes = stripe_bytes(form.dense_bytes, len(holders), least_memory, self.link_rate or self.root_rate)
             period = stripe_period(len(holders), (form.dense_bytes - ranges.size(kept)) // chunk_bytes + 1)
@@ -237,8 +242,8 @@ class Reduction:
         )
         stand_in = next(able, None) if self.why_whole else None
         new_part = functools.partial(Round, self.rounds + 1, chunk_bytes, period, kept, self._flow_patience_s)
-        if joined:
-            parts = plan_gathering(holders, new_part, reach)
+        if joined or stores:
+            parts = plan_gathering({span: holders[span] for span in pieces} if stores else holders, new_part, reach)
         else:
             stand_ins = dict.fromkeys(self._passed_over, stand_in) if stand_in else {}
             parts = plan_round(goal, holders, new_part, reach, stand_ins, pieces)
@@ -250,17 +255,21 @@ class Reduction:
             self._flow_patience_s *= 2
             return self._start_round(goal, holders, live, now)
         self.current = self.rounds = self.rounds + 1
+        storing = StoringPlan(holders, made_of, {}, reach) if stores else None
         for node, part in parts.items():
-            part.participant, part.goal = node, None if self._goals.is_plain else goal
+            part.participant, part.goal, part.stores = node, None if self._goals.is_plain else goal, stores
+            if storing and node != DRIVER:
+                storing.lanes[node] = lanes_of(self._members[node].memory, self.box_bytes, len(parts))
+                part.buffer_bytes = storing.lanes[node] * lane_bytes(self.box_bytes)
             if chunk_bytes and node != DRIVER:
                 part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
         self._hand_out(parts)
         self._collection, self.forms, self._collected, self.arrivals = (parts[DRIVER], now), made_of, [], {}
-        with_sides = [span for span, each in pieces.items() if chunk_bytes and each.side_bytes]
+        with_sides = [span for span, each in pieces.items() if not self.why_whole and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}
         makers = in_a_row(each.makers for each in made_of.values())
-        return CollectRoot(self._goals.open[goal], parts[DRIVER], form, sizes, sides, makers, self.arrivals)
+        return CollectRoot(self._goals.open[goal], parts[DRIVER], form, sizes, sides, makers, self.arrivals, storing)
 
     def _still_right(self, made_of: dict[Span, Form]) -> Ranges:
         """What the driver has of the root that these pieces would make too.
@@ -268,14 +277,12 @@ class Reduction:
         An fn that draws unseeded numbers gives other bits each time, and no cell may have another attempt's. So where
         items have been mapped again, both the old and the new pieces have to be blank. A copy is as good as its source.
         """
-        if not self._collection or _root_layout(made_of) != _root_layout(self.forms):
+        if not self._collection or self._collection[0].stores or _root_layout(made_of) != _root_layout(self.forms):
             return []
         kept = ranges.union(self._collection[0].kept, self._collected)
-        tilings = [(sorted(forms), forms) for forms in (self.forms, made_of)]
-        for span in tile([*self.forms, *made_of], max(made_of)[1], min(made_of)[0]) or ():
-            old, new = ([forms[each] for each in ranges.touching(spans, span)] for spans, forms in tilings)
-            for form in (*old, *new) if making_of(old) != making_of(new) else ():
-                kept = kept and ranges.intersect(kept, ranges.union(form.blank))
+        old, new = remade(self.forms, made_of)
+        for form in (*map(self.forms.__getitem__, old), *map(made_of.__getitem__, new)):
+            kept = kept and ranges.intersect(kept, ranges.union(form.blank))
         return kept
 
 

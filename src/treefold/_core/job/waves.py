@@ -41,7 +41,7 @@ class Waves:
         self._nbytes = sum(admit.buffer_sizes[number] for number in admit.streamed)
         self._sizes = all_block_sizes(admit.buffer_sizes) if admit.streamed else []
         self.are_over = not (is_allowed and admit.streamed)
-        self._is_probing, self._is_a_sweep = True, False
+        self._is_probing, self._is_a_sweep, self._stores = True, False, bool(admit.box_bytes)
         self._asked: ranges.Ranges = []
         self._dealt_to: set[Member] = set()
         self._travel_s, self._cores = 0.0, 1.0
@@ -68,7 +68,7 @@ class Waves:
     def take_news_of_a_sweep(self) -> bool:
         """True once, if the first wave has read a part of the streams and written a part of the result."""
         is_news, self._is_a_sweep = self._is_a_sweep and not self.are_over, False
-        return is_news
+        return is_news and not self._stores  # or sections would bring the result to the caller
 
     def advance(self, live: list[Member], link_rate: float, undealt: Iterable[Span]) -> bool:
         """True if more may be dealt than before."""

@@ -1,0 +1,241 @@
+"""The driver's part in a round whose result goes to storage. It has nodes sum and stage each box."""
+
+import contextlib
+import functools
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from .._call.packed_job import PackedJob
+from .._core.grid import Grid
+from .._core.job.reduction import CollectRoot, Reduction
+from .._core.job.storing import BoxId, Storing, StoringPlan, lane_bytes
+from .._core.messages import DRIVER, JobId, NodeId
+from .._core.tree import Span, children
+from .._errors import OutOfMemory
+from .._partials.layout import Layout, add_flags, combine_headers
+from .._sizes import format_size
+from .._storage.out import Out
+from .._storage.remainder import Remainder
+from .._values.arrays import aligned
+from .._wire.box_frames import exchange, receive_bytes
+from .._wire.channel import Channel
+from .._wire.frames import BadFrame
+from .._wire.pool import Cancelled, Pool, Scope
+from .._wire.protocol import Later, SumBox, Summed, Survey, Surveyed, Working
+from .collector import check_room_for, new_root, share_out
+
+SURVEYS_AT_ONCE = 64
+IN_FLIGHT_BYTES = 64 << 20  # of the boxes that the caller stages itself
+MOST_REFUSALS = 3  # in a row, after which the caller stages a node's boxes
+LOOK_AGAIN_S = 1.0
+_Result = TypeVar("_Result")
+
+
+def box_bytes_for(out: Out | None, node_memory: int) -> int:
+    """0 if the result goes to the caller."""
+    if not (out and out.expected):
+        return 0
+    if lane_bytes(out.box_bytes) > node_memory:
+        raise OutOfMemory(
+            f"a chunk or shard of out= takes {format_size(out.box_bytes)}, and a node needs room for two. The largest"
+            f" has {format_size(node_memory)}"
+        )
+    return out.box_bytes
+
+
+class Storer:
+    """One round at a time uses it."""
+
+    def __init__(
+        self,
+        job: JobId,
+        pool: Pool,
+        packed: PackedJob,
+        out: Out,
+        on_broken: Callable[[int, NodeId | None], None],
+        on_refused: Callable[[BaseException], None],
+    ) -> None:
+        """`on_refused` gets an error that is the call's own, such as a wrong shape or a full disk."""
+        self._job, self._pool, self._out, self._on_broken, self._on_refused = job, pool, out, on_broken, on_refused
+        self._moment, self._codec, self._readers = packed.moment, packed.inputs.originals(), packed.readers
+        self._storing, self._changed = Storing(), threading.Condition()
+        self._remainder: Remainder | None = None
+        self._signature = b""
+        self._plan: StoringPlan
+        self._staged: dict[BoxId, tuple[Any, int]] = {}
+        """Each with the floating-point flags that its sum has raised."""
+        self._refusals = Counter[NodeId]()
+        self._room = threading.Semaphore(max(IN_FLIGHT_BYTES // out.box_bytes, 1))
+        self._progress: tuple[int, list[Span]] = (0, [])
+        """A round, and a span as long as each box that it has staged."""
+        self._is_working = False
+        self.received_bytes = 0
+
+    def store(self, plan: CollectRoot, scope: Scope) -> tuple[memoryview, memoryview]:
+        """Gives the root, with an empty array for each that has been staged, and the part of it that is for sides."""
+        assert plan.storing
+        self._plan = plan.storing
+        present = [span for span in sorted(self._plan.holders) if not self._plan.forms[span].is_absent]
+        self._progress, headers, touched = (plan.part.id, []), {}, {}
+        remainder, side_bytes = self._remainder_for(plan, present[0], scope), sum(size for _, size in plan.sides)
+
+        def survey(number: int) -> None:
+            headers[present[number]], touched[present[number]] = self._survey(
+                plan, present[number], remainder.grids, scope
+            )
+
+        share_out(survey, len(present), min(len(present), SURVEYS_AT_ONCE), scope)
+        self._storing.begin(plan.storing, touched, remainder.boxes_to_write(), time.monotonic())
+        for box in self._staged.keys() - self._storing.staged:
+            if (target := remainder.targets.get(box[0])) and (stale := self._staged[box][0]):
+                target.discard(stale)
+            del self._staged[box]
+        likes = {self._plan.holders[span]: span for span in present}
+        lanes = [(node, span) for node, span in likes.items() for _ in range(self._plan.lanes[node])]
+        with scope.interrupted_by((inner := Scope(scope.arrivals)).cancel):
+            share_out(lambda lane: self._run_lane(plan, remainder, *lanes[lane], inner), len(lanes), len(lanes), scope)
+        if not self._storing.is_complete:
+            raise ConnectionError("the round ended with boxes missing")
+        root = new_root(aligned(remainder.nbytes) + side_bytes if side_bytes else remainder.nbytes)
+        header = _sum_of_headers(remainder.layout, headers, plan.goal.span, self._plan.holders)
+        assert header is not None
+        for _, flags in self._staged.values():
+            add_flags(header, flags)
+        return root, remainder.write_into(root, header, {box: each for box, (each, _) in self._staged.items()})
+
+    def tell(self, reduction: Reduction, now: float) -> None:
+        reduction.collected(*self._progress, now)
+        if self._is_working:
+            self._is_working = False
+            reduction.moved(now)
+
+    def note_delivery(self) -> int:
+        """Its last root is the one that counts. Gives the bytes that it has staged."""
+        self._out.by_nodes = self._remainder.paths if self._remainder else set()
+        return sum(self._out.targets[path].nbytes for path in self._out.by_nodes)
+
+    def _remainder_for(self, plan: CollectRoot, span: Span, scope: Scope) -> Remainder:
+        if not self._remainder or plan.form.signature != self._signature:
+            header, _ = self._survey(plan, span, [], scope)
+            match = functools.partial(Remainder, self._out, header, self._codec, has_sides=bool(plan.sides))
+            with self._readers.reading(), self._for_the_caller():
+                self._remainder = self._moment.run(match)
+            self._signature, self._storing, self._staged = plan.form.signature, Storing(), {}
+            check_room_for(self._remainder.nbytes)
+        return self._remainder
+
+    def _survey(
+        self, plan: CollectRoot, span: Span, grids: list[Grid], scope: Scope
+    ) -> tuple[memoryview, dict[BoxId, int]]:
+        def talk(channel: Channel) -> tuple[memoryview, dict[BoxId, int]]:
+            channel.send(Survey(self._job, plan.part.id, span, grids))
+            self._reply(channel, Surveyed)
+            header, rows = receive_bytes(channel), np.frombuffer(receive_bytes(channel), np.int64).reshape(-1, 3)
+            return header, {(array, box): nbytes for array, box, nbytes in rows.tolist()}
+
+        return self._exchange(plan, self._plan.holders[span], scope, talk)
+
+    def _run_lane(self, plan: CollectRoot, remainder: Remainder, node: NodeId, like: Span, scope: Scope) -> None:
+        storing = self._storing
+        try:
+            while True:
+                with self._changed:
+                    while not (storing.is_complete or scope.cancelled.is_set()):
+                        if box := storing.take(node, time.monotonic()):
+                            break
+                        self._changed.wait(LOOK_AGAIN_S)
+                    else:
+                        return
+                staged = self._stage(plan, remainder, node, like, box, scope)
+                with self._changed:
+                    if storing.finished(node, box, time.monotonic()):
+                        self._staged[box] = staged
+                        self._progress[1].append((1, 1 + self._out.box_bytes))
+        except OSError:
+            pass  # The round is planned again unless it is complete, and that hides no other lane's error.
+        finally:
+            scope.cancel()  # Also for a lane whose node hangs, once another has done its box.
+            with self._changed:
+                self._changed.notify_all()
+
+    def _stage(
+        self, plan: CollectRoot, remainder: Remainder, node: NodeId, like: Span, which: BoxId, scope: Scope
+    ) -> tuple[Any, int]:
+        (array, number), (pieces, absent) = which, self._storing.sources(which)
+        box, target = remainder.grids[array][number], remainder.targets.get(array)
+        sources = [(span, self._plan.reach(node, holder)) for span, holder in pieces]
+        request = SumBox(self._job, plan.part.id, plan.goal.span, like, array, box, sources, absent)
+
+        def have_it_staged(channel: Channel) -> tuple[Any, Summed]:
+            assert target
+            channel.send(replace(request, stage=(stage := target.new_stage())))
+            reply = self._reply(channel, Summed)
+            return (stage, reply.units), reply
+
+        def fetch(channel: Channel) -> tuple[Any, Summed]:
+            channel.send(request)
+            reply = self._reply(channel, Summed)
+            return None if reply.is_broken else receive_bytes(channel, self._count), reply
+
+        while target and target.new_stage() and self._refusals[node] < MOST_REFUSALS:
+            receipt, reply = self._exchange(plan, node, scope, have_it_staged)
+            _check(reply)
+            self._refusals[node] = self._refusals[node] + 1 if reply.units is None else 0
+            if reply.units is not None:
+                return receipt, reply.flags
+        with self._room:
+            elements, reply = self._exchange(plan, node, scope, fetch)
+            _check(reply)
+            self._is_working = True
+            with self._for_the_caller():
+                return remainder.stage(array, box, elements), reply.flags
+
+    def _exchange(self, plan: CollectRoot, node: NodeId, scope: Scope, talk: Callable[[Channel], _Result]) -> _Result:
+        try:
+            return exchange(self._pool, self._plan.reach(DRIVER, node), plan.part.patience_s, scope, talk)
+        except OSError:
+            if scope.cancelled.is_set():
+                raise Cancelled from None
+            self._on_broken(plan.part.id, node)
+            raise
+
+    def _reply(self, channel: Channel, kind: type[_Result]) -> _Result:
+        while not isinstance(reply := channel.receive(), kind):
+            if not isinstance(reply, Later | Working):
+                raise BadFrame(f"{type(reply).__name__} came in a storing round")
+            self._is_working |= isinstance(reply, Working)
+        return reply
+
+    @contextlib.contextmanager
+    def _for_the_caller(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self._on_refused(error)
+            raise Cancelled from None
+
+    def _count(self, nbytes: int) -> None:
+        with self._changed:
+            self.received_bytes, self._is_working = self.received_bytes + nbytes, True
+
+
+def _check(reply: Summed) -> None:
+    if reply.is_broken:  # The node's status says whom it could not reach.
+        raise ConnectionError("a node has failed to pull from another")
+
+
+def _sum_of_headers(
+    layout: Layout, headers: dict[Span, memoryview], span: Span, pieces: dict[Span, NodeId]
+) -> memoryview | None:
+    if span in pieces:
+        return headers.get(span)
+    left, right = (_sum_of_headers(layout, headers, child, pieces) for child in children(span))
+    if left and right:
+        combine_headers(layout, left, right, left)
+    return left or right

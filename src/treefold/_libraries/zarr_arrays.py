@@ -1,0 +1,72 @@
+"""Zarr arrays as the targets of `out=`."""
+
+import importlib
+import json
+import os
+import sys
+from collections.abc import Callable
+from typing import Any
+
+_ALL_CHUNKS = {"write_empty_chunks": True}
+"""Or Zarr drops a chunk that only compares equal to the fill value, as one of complex -0.0 does."""
+
+
+def is_zarr(value: Any) -> bool:
+    """An array of zarr-python 3."""
+    zarr = sys.modules.get("zarr")
+    return zarr is not None and hasattr(zarr, "AsyncArray") and isinstance(value, zarr.Array)
+
+
+def folder_of(array: Any) -> str:
+    """Empty unless its chunks are plain files, on an even grid."""
+    is_local = type(array.store) is sys.modules["zarr.storage"].LocalStore
+    return os.path.realpath(array.store.root / array.path) if is_local and unit_of(array) else ""
+
+
+def identity_of(array: Any) -> object:
+    return folder_of(array) or (id(array.store), array.path)
+
+
+def unit_of(array: Any) -> tuple[int, ...]:
+    """What is stored as one object. Empty if that varies."""
+    try:
+        return tuple(array.shards or array.chunks)
+    except NotImplementedError:
+        return ()
+
+
+def reopened(array: Any, folder: str = "") -> Any:
+    """With the metadata that is stored now. It drops no chunk."""
+    zarr = sys.modules["zarr"]
+    fresh = zarr.open_array(folder or array.store_path, mode="r+", zarr_format=array.metadata.zarr_format)
+    return zarr.Array(zarr.AsyncArray(fresh.metadata, fresh.store_path, _ALL_CHUNKS))
+
+
+def metadata_files(array: Any) -> dict[str, bytes]:
+    prototype = sys.modules["zarr.core.buffer"].default_buffer_prototype()
+    return {name: buffer.to_bytes() for name, buffer in array.metadata.to_buffer_dict(prototype).items()}
+
+
+def description_of(array: Any) -> bytes:
+    """All that decides how its chunks are stored."""
+    files = metadata_files(array)
+    metadata = json.loads(files.get("zarr.json") or files[".zarray"])
+    return json.dumps(metadata | {"attributes": {}}, sort_keys=True).encode()
+
+
+def key_of(array: Any, place: tuple[int, ...]) -> str:
+    return str(array.metadata.encode_chunk_key(place))
+
+
+def encoder_for(description: bytes) -> Callable[[tuple[slice, ...], Any], memoryview]:
+    """It gives the stored form of one whole unit, and writes no file. Each is for one thread."""
+    zarr, storage, stored = importlib.import_module("zarr"), importlib.import_module("zarr.storage"), dict[str, Any]()
+    place = storage.StorePath(storage.MemoryStore(stored))
+    array = zarr.Array(zarr.AsyncArray(json.loads(description), place, _ALL_CHUNKS))
+
+    def encode(slices: tuple[slice, ...], numbers: Any) -> memoryview:
+        array[slices] = numbers
+        (key,) = stored
+        return memoryview(stored.pop(key).as_numpy_array()).cast("B")
+
+    return encode

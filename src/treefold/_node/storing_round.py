@@ -1,0 +1,118 @@
+"""A node's part in a round whose result goes to storage. It sums and stages the boxes that it is asked for."""
+
+import logging
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from .._core.grid import Box
+from .._core.messages import JobId, Peer, Round, Traffic
+from .._core.node.commands import ValueId
+from .._core.timings import KEEPALIVE_S
+from .._core.tree import Span
+from .._partials.boxes import BoxSum, compacted, runs_within, shaped, touched_boxes
+from .._partials.fused import Flat, stored_flat
+from .._partials.runs import Runs
+from .._storage.staging import stage_box
+from .._values.arrays import Array
+from .._wire.box_frames import pull_runs, send_bytes
+from .._wire.channel import Channel
+from .._wire.pool import Cancelled, Pool, Scope
+from .._wire.protocol import BoxRequest, PullRuns, SumBox, Summed, Survey, Surveyed, Working
+from .._wire.streams import saying_later
+from .arena import Segment, check_on_disk
+
+_log = logging.getLogger("treefold.node")
+
+
+class StoringRound:
+    def __init__(
+        self,
+        job: JobId,
+        plan: Round,
+        pieces: dict[Span, ValueId],
+        values: dict[ValueId, Segment],
+        pool: Pool,
+        scope: Scope,
+        traffic: Traffic,
+        on_broken: Callable[[Peer, OSError], None],
+    ) -> None:
+        self._job, self.plan, self._values, self._pool, self._scope = job, plan, values, pool, scope
+        self._traffic, self._on_broken = traffic, on_broken
+        self._pieces = pieces
+
+    def serve(self, channel: Channel, request: BoxRequest) -> None:
+        with self._scope.using(channel):
+            if isinstance(request, Survey):
+                self._survey(channel, request)
+            elif isinstance(request, PullRuns):
+                leaf = (flat := self._flat(request.span)).layout.arrays[request.array]
+                runs = compacted(runs_within(flat.arrays[request.array], leaf, request.box), leaf)
+                self._traffic.partials_sent += send_bytes(channel, runs.table) + send_bytes(channel, runs.elements)
+            else:
+                self._sum(channel, request)
+
+    def _segment(self, span: Span) -> Segment:
+        if span not in self._pieces or not (segment := self._values.get(self._pieces[span])):  # just released
+            raise Cancelled
+        return segment
+
+    def _flat(self, span: Span) -> Flat:
+        return stored_flat(self._segment(span).view)
+
+    def _survey(self, channel: Channel, request: Survey) -> None:
+        due = 0.0
+
+        def say_so_if_due() -> None:
+            nonlocal due
+            if time.monotonic() >= due:
+                channel.send(Working())
+                due = time.monotonic() + KEEPALIVE_S
+
+        check_on_disk([self._segment(request.span)], say_so_if_due)
+        with saying_later(channel, Working()):
+            flat = self._flat(request.span)
+            arrays = zip(flat.arrays, flat.layout.arrays, request.grids, strict=False)
+            touched = [touched_boxes(runs, leaf, grid) for runs, leaf, grid in arrays]
+        channel.send(Surveyed())
+        send_bytes(channel, np.frombuffer(flat.header, np.uint8))
+        rows = [(array, *each) for array, boxes in enumerate(touched) for each in boxes.items()]
+        send_bytes(channel, np.array(rows, np.int64))
+
+    def _sum(self, channel: Channel, request: SumBox) -> None:
+        peers, leaf = dict(request.pieces), self._flat(request.like).layout.arrays[request.array]
+
+        def read(span: Span, slab: Box) -> Runs:
+            self._scope.check()
+            if span in self._pieces:
+                return runs_within(self._flat(span).arrays[request.array], leaf, slab)
+            pull = PullRuns(self._job, self.plan.id, span, request.array, slab)
+            try:
+                table, elements = pull_runs(self._pool, peers[span], pull, self.plan.patience_s, self._scope)
+            except OSError as error:
+                if not self._scope.cancelled.is_set():
+                    self._on_broken(peers[span], error)
+                raise
+            self._traffic.partials_received += len(table) + len(elements)
+            return Runs(np.frombuffer(table, np.int64).reshape(3, -1), np.frombuffer(elements, leaf.code))
+
+        total = BoxSum(leaf, request.goal, [*peers], request.absent, read)
+        with saying_later(channel, Working()):
+            try:
+                elements = total.compute(request.box)
+            except OSError:
+                reply = Summed(is_broken=True)
+            else:
+                reply = Summed(total.flags, self._stage(request, shaped(elements, request.box.shape, leaf)))
+        channel.send(reply)
+        if not (request.stage or reply.is_broken):
+            self._traffic.partials_sent += send_bytes(channel, elements)
+
+    def _stage(self, request: SumBox, numbers: Array) -> list[int] | None:
+        """Whatever keeps it from that, such as another disk or a missing codec, the caller may be spared."""
+        try:
+            return stage_box(request.stage, request.box, numbers) if request.stage else None
+        except Exception as error:
+            _log.info("job %s cannot stage its result here: %r", self._job, error)
+            return None

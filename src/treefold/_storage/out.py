@@ -1,0 +1,164 @@
+"""A call's `out=`: its targets, from the checks before the job to the last rename."""
+
+import contextlib
+import os
+import threading
+from collections.abc import Iterator
+from concurrent.futures import CancelledError
+from typing import Any
+
+import numpy as np
+
+from treefold._errors import OutOfMemory
+from treefold._libraries import zarr_arrays
+from treefold._partials.splitting import replaced
+from treefold._python.containers import children_of, container_kind, is_literal
+from treefold._python.notes import add_note
+from treefold._python.objects import reachable
+from treefold._python.reached import reached_from
+from treefold._sizes import format_size
+from treefold._storage.assigned import Assigned
+from treefold._storage.parts import Expected, KeyPath, Wanted
+from treefold._storage.target import MARK, Target
+from treefold._storage.zarr_folder import ZarrFolder
+
+_UNTOUCHED = "out= is as it was before the call."
+_TOUCHED = (
+    "out= was being written, so it may hold parts of both its old values and the result. A Zarr array that does has "
+    f"the attribute {MARK!r}."
+)
+_FINISHED = "out= holds the whole result."
+
+
+class Out:
+    def __init__(self, out: Any, retry_on: Any = ()) -> None:
+        self.targets: dict[KeyPath, Target] = {}
+        self.wanted: list[Wanted] = []
+        self.expected: Expected | None = None
+        """None if the result is to go through the caller."""
+        self.by_nodes: set[KeyPath] = set()
+        """The targets that a round has staged. The value then has an empty array in their place."""
+        self._retry_on, self._pid = retry_on if isinstance(retry_on, tuple) else (retry_on,), os.getpid()
+        self._state, self._is_given_up, self._lock = _UNTOUCHED, False, threading.RLock()
+        self._add(out, "out", (), ())
+        if not self.targets:
+            raise ValueError(f"out names no target: {out!r}")
+
+    @property
+    def nbytes(self) -> int:
+        return sum(target.nbytes for target in self.targets.values())
+
+    @property
+    def box_bytes(self) -> int:
+        return max(target.box_bytes for target in self.targets.values())
+
+    def _add(self, part: Any, name: str, path: KeyPath, lengths: tuple[int | None, ...]) -> None:
+        if all(hasattr(part, each) for each in ("shape", "dtype", "__setitem__")):
+            _check_target(part, name)
+            if twin := next((each for each in self.targets.values() if _is_same(each.array, part)), None):
+                raise ValueError(f"{twin.name} and {name} are the same target, or overlap")
+            kind = ZarrFolder if zarr_arrays.is_zarr(part) and zarr_arrays.folder_of(part) else Assigned
+            self.targets[path] = target = kind(part, name, self._retry_on)
+            self.wanted.append(Wanted(name, path, lengths, target.shape, target.dtype))
+        elif container := container_kind(part.__class__):
+            for key, child in children_of(part):
+                step = f".{key}" if container == "dataclass" else f"[{key!r}]"
+                self._add(child, name + step, (*path, key), (*lengths, len(part) if container == "sequence" else None))
+        elif part is not None:
+            raise TypeError(
+                f"{name} must have a shape, a dtype and slice assignment, as a Zarr array or a memory map does, or be "
+                f"a tuple or dict of those and None. It is a {type(part).__name__}."
+            )
+
+    def choose_route(self, options_in_the_way: list[str], callers_memory: int) -> None:
+        why_no_room = (
+            f"the result has to go through the calling process. It takes {format_size(self.nbytes)}, and that may use "
+            f"{format_size(callers_memory)} of memory"
+        ) * (self.nbytes > callers_memory)
+        if not options_in_the_way:
+            self.expected = Expected([each for each in self.wanted if is_literal(each.path)], why_no_room)
+        elif why_no_room:
+            raise OutOfMemory(f"with {options_in_the_way[0]}=, {why_no_room}")
+
+    def open(self) -> None:
+        for target in self.targets.values():
+            target.open()
+
+    def refuse_if_held_by(self, **holders: Any) -> None:
+        """A call that broke off while publishing would have destroyed its own input."""
+        for holder, value in holders.items():
+            for each in _held_by(value):
+                for target in self.targets.values():
+                    if _is_same(target.array, each):
+                        raise ValueError(f"{holder} holds {target.name}, which the call replaces. Store into another.")
+
+    def check(self, value: Any) -> None:
+        for wanted in self.wanted:
+            wanted.array_in(value)
+
+    def finish(self, value: Any) -> Any:
+        """Stages what no round has, publishes all, and gives the call's result."""
+        for wanted in self.wanted:
+            wanted.part_of(value, "the result")
+        rest = {each.path: each.array_in(value) for each in self.wanted if each.path not in self.by_nodes}
+        for path, array in rest.items():
+            target = self.targets[path]
+            target.grid, target.staged = target.grid_for(()), {}
+            for box in target.grid:
+                self._check_wanted()
+                target.staged[box] = target.stage(box, array[(*box.slices, ...)])
+        for target in self.targets.values():
+            target.prepare()
+        with self._lock:
+            self._check_wanted()
+            self._state = _TOUCHED
+        for target in self.targets.values():
+            target.publish(self._check_wanted)
+        self._state = _FINISHED
+        return replaced(value, {path: target.array for path, target in self.targets.items()})
+
+    def call_off(self) -> bool:
+        """False if it is too late to leave the targets as they were."""
+        with self._lock:
+            self._is_given_up |= self._state == _UNTOUCHED
+            return self._state == _UNTOUCHED
+
+    def close(self, error: BaseException | None = None) -> None:
+        """Nothing more is published, and what was staged is removed. `error` is what the call ends with."""
+        with self._lock:
+            self._is_given_up = True
+            if error is not None and self._state not in vars(error).get("__notes__", ()):
+                add_note(error, self._state)
+        for target in self.targets.values() if self._pid == os.getpid() else ():
+            target.close()
+
+    def _check_wanted(self) -> None:
+        if self._is_given_up:
+            raise CancelledError
+
+
+def _check_target(array: Any, name: str) -> None:
+    try:
+        dtype = np.dtype(array.dtype)
+    except TypeError:
+        raise TypeError(f"{name} must have one of numpy's dtypes, not {array.dtype}") from None
+    if dtype.hasobject or not dtype.itemsize:
+        raise TypeError(f"{name} must have elements of a fixed size, not {dtype}")
+    is_opened_to_read = getattr(getattr(array, "file", None), "mode", "") == "r"  # as an HDF5 dataset's file can be
+    is_locked = isinstance(array, np.ndarray) and not array.flags.writeable
+    if is_locked or is_opened_to_read or getattr(array, "read_only", False) is True:
+        raise ValueError(f"{name} is read-only")
+
+
+def _is_same(target: Any, other: Any) -> bool:
+    if isinstance(target, np.ndarray) and isinstance(other, np.ndarray):
+        with contextlib.suppress(np.exceptions.TooHardError):
+            return bool(np.shares_memory(target, other, max_work=10_000))  # type: ignore[arg-type, unused-ignore]
+        return True
+    if zarr_arrays.is_zarr(target) and zarr_arrays.is_zarr(other):
+        return zarr_arrays.identity_of(target) == zarr_arrays.identity_of(other)
+    return target is other
+
+
+def _held_by(value: Any) -> Iterator[Any]:
+    return reachable(reached_from([value, getattr(value, "__self__", None)])[1])

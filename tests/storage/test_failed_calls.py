@@ -1,0 +1,254 @@
+"""A call with `out=` that fails says so, leaves nothing staged, and never looks finished."""
+
+import errno
+import operator
+import os
+import signal
+import subprocess
+import sys
+import threading
+
+import numpy as np
+import pytest
+from test_out import SHAPE, SHOTS, assert_holds, dense, expected, new_array, window
+
+import treefold
+from treefold._driver import call, storer
+from treefold._storage import staging, target, zarr_folder
+
+UNTOUCHED, MARK = "out= is as it was before the call.", "treefold_unfinished"
+
+
+@pytest.fixture(autouse=True)
+def no_pauses(monkeypatch):
+    monkeypatch.setattr(target, "PAUSES_S", (0, 0))
+
+
+def never(item):
+    raise AssertionError("an item ran")
+
+
+def assert_untouched(error, array, folder):
+    assert UNTOUCHED in error.__notes__
+    assert (array[...] == 7).all() and not [*folder.glob(".treefold*")]
+
+
+class Remote:
+    """A store whose writes raise what `faults` lists, in turn."""
+
+    shape, dtype = SHAPE, np.dtype("f4")
+
+    def __init__(self, *faults):
+        self.numbers, self.faults = np.full(SHAPE, 7, np.float32), list(faults)
+
+    def __setitem__(self, box, numbers):
+        if self.faults and (fault := self.faults.pop(0)):
+            raise fault
+        self.numbers[box] = numbers
+
+
+@pytest.mark.parametrize(
+    ("out", "error", "words"),
+    [
+        ("image.zarr", TypeError, "out must have a shape"),
+        ((None, [1.0]), TypeError, r"out\[1\]\[0\] must have a shape"),
+        ((None, None), ValueError, "names no target"),
+        (np.empty(3, object), TypeError, "fixed size"),
+        (np.broadcast_to(1.0, SHAPE), ValueError, "out is read-only"),
+        ({"a": (twice := np.ones(4)), "b": twice[1:]}, ValueError, "same target"),
+    ],
+)
+def test_what_is_no_target_is_refused_before_the_job(cluster, out, error, words):
+    with pytest.raises(error, match=words):
+        cluster.map_reduce(never, operator.add, SHOTS, out=out)
+
+
+def test_stores_that_were_opened_to_read_are_refused(cluster, zarr, tmp_path):
+    new_array(zarr, tmp_path / "a")
+    h5py = pytest.importorskip("h5py")
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["image"] = np.ones(3)
+    with h5py.File(tmp_path / "a.h5") as file:
+        for out in (zarr.open_array(tmp_path / "a", mode="r"), file["image"]):
+            with pytest.raises(ValueError, match="read-only"):
+                cluster.map_reduce(never, operator.add, SHOTS, out=out)
+
+
+def test_a_target_that_an_input_holds_is_refused(cluster):
+    image = np.ones(SHAPE, np.float32)
+    state = {"last": image[1]}
+    with pytest.raises(ValueError, match="fn holds out"):
+        cluster.map_reduce(lambda shot: never(state), operator.add, SHOTS, out=image)
+    with pytest.raises(ValueError, match=r"initial holds out\[1\]"):
+        cluster.map_reduce(never, treefold.add, SHOTS, initial=(0.0, image), out=(None, image))
+    with pytest.raises(ValueError, match="kernel holds out"):
+        treefold.accumulate(lambda *_: never(state), SHOTS, shape=SHAPE, dtype="f4", cluster=cluster, out=image)
+
+
+def test_so_is_a_zarr_array_that_fn_has_opened_too(cluster, zarr, tmp_path):
+    array, again = new_array(zarr, tmp_path), zarr.open_array(tmp_path, mode="r")
+    with pytest.raises(ValueError, match="fn holds out"):
+        cluster.map_reduce(lambda shot: never(again), operator.add, SHOTS, out=array)
+
+
+@pytest.mark.parametrize(
+    ("fn", "out", "error", "words"),
+    [
+        (window, np.ones((3, 96, 1501), "f4"), ValueError, r"out has the shape \(3, 96, 1501\)"),
+        (dense, np.ones(SHAPE, "f8"), TypeError, "out has the dtype float64"),
+        (window, np.ones(SHAPE, "i4"), TypeError, "out has the dtype int32"),
+        (lambda shot: (0.5, window(shot)), np.ones(SHAPE, "f4"), TypeError, r"as in out=\(None, target\)"),
+        (lambda shot: (0.5, window(shot)), (np.ones(SHAPE, "f4"),), ValueError, "a tuple with 2 parts"),
+    ],
+)
+def test_a_target_that_does_not_fit_is_refused_at_the_first_item(cluster, fn, out, error, words):
+    with pytest.raises(error, match=words) as raised:
+        cluster.map_reduce(fn, treefold.add, range(2), out=out)
+    assert "the result" not in str(raised.value) and cluster.last_report.rounds == 0
+    assert UNTOUCHED in raised.value.__notes__
+
+
+def test_by_accumulate_before_the_job_and_under_other_ops_at_the_end(cluster):
+    with pytest.raises(TypeError, match="out has the dtype float32"):
+        treefold.accumulate(lambda *_: never(0), SHOTS, shape=SHAPE, cluster=cluster, out=np.ones(SHAPE, "f4"))
+    for fn, op in ((lambda shot: np.ones(5), operator.add), (lambda shot: np.ones((1, 5)), np.append)):
+        with pytest.raises(ValueError, match=r"out has the shape \(2, 5\)"):
+            cluster.map_reduce(fn, op, range(4), out=np.ones((2, 5)))
+
+
+def test_items_may_be_numbers_or_broadcast(cluster):
+    values = [0, np.ones(5), np.ones((2, 5)), 0]
+    assert (cluster.map_reduce(values.__getitem__, operator.add, range(4), out=np.ones((2, 5))) == 2).all()
+
+
+def test_what_would_have_to_pass_through_a_small_caller_is_refused_by_name(cluster, monkeypatch, tmp_path):
+    monkeypatch.setattr(call, "memory_bytes", lambda: 100_000)
+    image = np.ones(SHAPE, "f4")
+    for option in ({"initial": 0}, {"checkpoint": tmp_path}):
+        with pytest.raises(treefold.OutOfMemory, match=f"with {min(option)}=, the result has to go through"):
+            cluster.map_reduce(never, operator.add, SHOTS, out=image, **option)
+    with pytest.raises(treefold.OutOfMemory, match="op is not known to be elementwise"):
+        cluster.map_reduce(dense, lambda a, b: np.where(abs(a) > abs(b), a, b), SHOTS, out=image)
+    assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=image), expected())
+
+
+def test_an_error_of_fn_leaves_the_target_as_it_was(cluster, zarr, tmp_path):
+    array = new_array(zarr, tmp_path)
+    with pytest.raises(ZeroDivisionError) as raised:
+        cluster.map_reduce(lambda shot: window(shot) if shot else 1 / 0, operator.add, SHOTS, out=array)
+    assert_untouched(raised.value, array, tmp_path)
+    job = cluster.submit(lambda shot: window(shot) if shot else 1 / 0, operator.add, SHOTS, out=array)
+    assert_untouched(job.exception(), array, tmp_path)
+
+
+def test_a_second_call_is_refused_until_the_first_is_cancelled(cluster, zarr, tmp_path):
+    array = new_array(zarr, tmp_path)
+    job = cluster.submit(lambda _: threading.Event().wait(), operator.add, range(1), out=array)
+    with pytest.raises(ValueError, match="another call is writing"):
+        cluster.map_reduce(never, operator.add, SHOTS, out=array)
+    assert [*tmp_path.glob(".treefold*")] and job.cancel() and not [*tmp_path.glob(".treefold*")]
+    assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=array), expected())
+
+
+def test_a_job_that_has_begun_to_publish_cannot_be_cancelled(cluster):
+    began, may_go_on = threading.Event(), threading.Event()
+
+    class Slow(Remote):
+        def __setitem__(self, box, numbers):
+            began.set()
+            may_go_on.wait()
+            super().__setitem__(box, numbers)
+
+    job = cluster.submit(window, operator.add, SHOTS, out=Slow())
+    began.wait()
+    assert not job.cancel()
+    may_go_on.set()
+    assert_holds(job.result().numbers, expected())
+
+
+def test_a_passing_fault_of_the_store_is_retried_and_a_lasting_one_is_told(cluster):
+    store = Remote(ConnectionResetError(), KeyError(), None, TimeoutError())
+    assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=store, retry_on=KeyError).numbers, expected())
+    for faults in ([OSError(errno.ENOSPC, "full")], [ConnectionResetError()] * 3):
+        with pytest.raises(type(faults[0])) as raised:
+            cluster.map_reduce(window, operator.add, SHOTS, out=Remote(None, *faults))
+        assert "may hold parts of both" in raised.value.__notes__[-1]
+
+
+def hide_the_folder_from_nodes(monkeypatch):
+    def elsewhere(request, stage):
+        return replace(request, stage=replace(stage, prefix=b"/nowhere" + stage.prefix))
+
+    replace = storer.replace
+    monkeypatch.setattr(storer, "replace", elsewhere)
+
+
+def test_the_caller_stages_for_nodes_that_do_not_see_the_folder(cluster, zarr, tmp_path, monkeypatch):
+    hide_the_folder_from_nodes(monkeypatch)
+    assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=new_array(zarr, tmp_path)), expected())
+    assert cluster.last_report.driver_partial_bytes_received > 0
+
+
+def test_a_full_disk_names_the_path(cluster, zarr, tmp_path, monkeypatch):
+    array, write = new_array(zarr, tmp_path), staging._write
+    hide_the_folder_from_nodes(monkeypatch)
+
+    def write_to_a_full_disk(path, data):
+        with open("/dev/full", "wb", buffering=0) as full:
+            os.close(write(path, data))
+            full.write(data)
+
+    monkeypatch.setattr(staging, "_write", write_to_a_full_disk)
+    with pytest.raises(OSError, match=f"No space left on device: '{tmp_path}'") as raised:
+        cluster.map_reduce(window, operator.add, SHOTS, out=array)
+    assert_untouched(raised.value, array, tmp_path)
+
+
+def test_an_array_that_is_resized_during_the_job_is_left_alone(cluster, zarr, tmp_path):
+    def items():
+        zarr.open_array(tmp_path).resize((3, 90, 1500))
+        yield from SHOTS
+
+    with pytest.raises(ValueError, match="has been resized or made anew") as raised:
+        cluster.map_reduce(window, operator.add, items(), out=new_array(zarr, tmp_path))
+    assert_untouched(raised.value, zarr.open_array(tmp_path), tmp_path)
+
+
+def test_a_call_whose_stage_a_later_one_has_swept_changes_nothing_more(cluster, zarr, tmp_path, monkeypatch):
+    """As where a lock does not reach across machines."""
+    array, rename, later = new_array(zarr, tmp_path), zarr_folder.ZarrFolder._rename, []
+    monkeypatch.setattr(zarr_folder.fcntl, "flock", lambda *_: None)
+
+    def overtaken(self, source, path):
+        if "/c/" in path and not later:
+            later.append(None)
+            cluster.map_reduce(dense, operator.add, SHOTS, out=zarr.open_array(tmp_path))
+        rename(self, source, path)
+
+    monkeypatch.setattr(zarr_folder.ZarrFolder, "_rename", overtaken)
+    with pytest.raises(FileNotFoundError):
+        cluster.map_reduce(window, operator.add, SHOTS, out=array)
+    assert_holds(array, expected(dense))
+    assert MARK not in zarr.open_array(tmp_path).attrs
+
+
+KILLED = """
+import os, signal, sys, numpy as np, treefold, zarr
+replace = os.replace
+def replace_and_die(source, path):
+    replace(source, path)
+    if "/c/" in path:
+        os.kill(os.getpid(), signal.SIGKILL)
+os.replace = replace_and_die
+with treefold.Cluster.local(workers=1) as cluster:
+    cluster.map_reduce(lambda _: np.ones((3, 96, 1500), "f4"), np.add, range(2), out=zarr.open_array(sys.argv[1]))
+"""
+
+
+def test_a_caller_that_is_killed_while_it_publishes_leaves_a_mark_and_the_next_sweeps_up(cluster, zarr, tmp_path):
+    new_array(zarr, tmp_path)
+    assert subprocess.run([sys.executable, "-c", KILLED, tmp_path]).returncode == -signal.SIGKILL
+    array = zarr.open_array(tmp_path)
+    assert array.attrs[MARK] and {*np.unique(array[...])} == {2, 7} and [*tmp_path.glob(".treefold*/*")]
+    assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=array), expected())
+    assert not (array.attrs or zarr.open_array(tmp_path).attrs or [*tmp_path.glob(".treefold*")])
