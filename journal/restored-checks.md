@@ -80,5 +80,5 @@ Its timeout and its items are now both five times as large. The assertions are t
 
 Two could not be restored:
 
-- The script whose rounds append to files that it reads gives 288 for 192, with no error. f0e4781 required 192. See [since refused](files-that-items-left.md).
+- The script whose rounds append to files that it reads gave 288 for 192, with no error. f0e4781 required 192. It has [since been refused](files-that-items-left.md).
 - The first of eight sections was to arrive within a quarter of the job. On six nodes with noisy costs it came at 28.4 s of 124.3 before 5ce2c032, and now comes at 34.6 s of 128.0. That row allows a third. The cause has not been sought.
