@@ -205,7 +205,9 @@ def test_a_module_is_imported_once_where_ptrace_is_forbidden(untraced, module):
     def fn(names):
         return [*map(importlib.import_module, names)][-1].DATA
 
-    assert untraced.map_reduce(fn, max, [(store, tables)]) == Path("model").read_bytes()[800:80_800]
+    with pytest.raises(treefold.ImpureFunction, match="moves its position"):
+        untraced.map_reduce(fn, max, [(store, tables)])
+    assert untraced.map_reduce(fn, max, [(store, tables)], scratch=True) == Path("model").read_bytes()[800:80_800]
 
 
 @pytest.mark.parametrize("name", [name for name in SKIPPED if name not in NEED_A_TRACER])
