@@ -8,10 +8,7 @@ import time
 
 from tqdm import tqdm
 
-from .needs import also_with_needs
-from .scenario import draw
-from .seeds import try_seed
-from .world import World
+from .seeds import try_seed, worlds_of
 
 
 def main() -> int:
@@ -24,10 +21,10 @@ def main() -> int:
     parser.add_argument("--trace", action="store_true", help="with --seed: print the scenario and every message")
     options = parser.parse_args()
     if options.seed is not None:
-        for scenario in also_with_needs(draw(options.seed)):
+        for world in worlds_of(options.seed, tracing=options.trace):
             if options.trace:
-                pprint.pp(scenario, width=200)
-            World(scenario, tracing=options.trace).play()
+                pprint.pp(world.scenario, width=200)
+            world.play()
         print(f"seed {options.seed} keeps every promise")
         return 0
     began, failures = time.monotonic(), 0

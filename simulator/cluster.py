@@ -15,6 +15,8 @@ RESTART_S = 0.5
 
 
 class Cluster(Common):
+    node_type, driver_type = Node, Driver
+
     def __init__(self, scenario: Scenario, **options) -> None:
         super().__init__(scenario, **options)
         self.machines = [Machine(f"host{index}", scenario.link_rate) for index in range(len(scenario.nodes))]
@@ -22,7 +24,7 @@ class Cluster(Common):
             put_in_racks(self.machines, scenario.rack_size, scenario.uplink_rate)
         self._node_specs = dict(zip(self.machines, scenario.nodes, strict=True))
         self.drivers = {
-            number: Driver(self, Machine(f"driver{number}", scenario.link_rate), f"driver{number}")
+            number: self.driver_type(self, Machine(f"driver{number}", scenario.link_rate), f"driver{number}")
             for number in sorted({spec.driver for spec in scenario.jobs})
         }
         self.hosts.update({driver.id: driver for driver in self.drivers.values()})
@@ -32,7 +34,7 @@ class Cluster(Common):
         if not machine.host:
             machine.powered = True
             node = f"{self.random.getrandbits(24):06x}@{machine.address}"
-            self.hosts[node] = Node(self, machine, node, self._node_specs[machine])
+            self.hosts[node] = self.node_type(self, machine, node, self._node_specs[machine])
 
     def join(self, machine: Machine) -> None:
         self.boot(machine)

@@ -3,6 +3,7 @@
 import msgspec
 
 from treefold._core.messages import Beat, DriverId, Goodbye, JobId, Ping, Status
+from treefold._core.parcels import Holds
 from treefold._core.timings import DIAL_S, PING_S, REDIAL_S
 
 from .clock import Steps, Thread
@@ -11,7 +12,7 @@ from .driver_state import DriverState, Link
 from .network import POLL_S, Control, Machine
 from .run import Run
 
-_DECODER = msgspec.msgpack.Decoder(Status | Beat)
+_DECODER = msgspec.msgpack.Decoder(Status | Beat | Holds)
 
 
 class Driver(DriverState):
@@ -71,11 +72,7 @@ class Driver(DriverState):
     def _adopt(self, link: Link) -> None:
         def heard(status: Status | Beat) -> None:
             link.heard_at, link.silent = self.clock.now, False
-            self.world.contacts.heard(link.node.id, status)
-            if (run := self.runs.get(status.job)) and isinstance(status, Beat):
-                run.coordinator.heard_beat(link.node.id, status, self.clock.now)
-            elif run:
-                run.heard(link.node.id, status)
+            self._heard(link, status)
 
         def closed(control: Control, _: bool) -> None:
             if link.control is control:
@@ -91,6 +88,13 @@ class Driver(DriverState):
         link.send(Ping(list(self.runs)))
         for run in self.runs.values():
             run.connected(link)
+
+    def _heard(self, link: Link, status: Status | Beat) -> None:
+        self.world.contacts.heard(link.node.id, status)
+        if (run := self.runs.get(status.job)) and isinstance(status, Beat):
+            run.coordinator.heard_beat(link.node.id, status, self.clock.now)
+        elif run:
+            run.heard(link.node.id, status)
 
     def _forget(self, link: Link) -> None:
         del self.links[link.node.id]

@@ -10,6 +10,7 @@ from treefold._core.node import commands as do
 from treefold._core.node.commands import Task
 from treefold._core.node.ledger import DAEMON_BYTES
 from treefold._core.node.workers import SAMPLE_S
+from treefold._core.parcels import Keep
 from treefold._core.tree import first_span
 
 from .broadcast import Block
@@ -23,7 +24,7 @@ from .workers import Workers
 
 BUSY_TICK_S, IDLE_TICK_S = 0.08, 0.5
 SPILL_S = 0.02
-_DECODER = msgspec.msgpack.Decoder(ToNode)
+_DECODER = msgspec.msgpack.Decoder(ToNode | Keep)
 
 
 class Node(NodeState):

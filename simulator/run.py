@@ -57,6 +57,7 @@ class Run:
         now, self.sections = self._clock.now, driver.world.sections.get(job)
         policy = Policy(spec.rebalance, spec.speculate, spec.retries, spec.costs, spec.on_error is not None)
         policy = replace(policy, stream_use=StreamUse(False, False)) if spec.had_waves else policy
+        policy = self._adapt(admit, policy)
         deadline = None if spec.timeout_s is None else now + spec.timeout_s
         self.coordinator = driver.world.coordinator_type(
             admit,
@@ -83,6 +84,9 @@ class Run:
             self.connected(link)
         self._decide_in(0)
         self._name_blocks()
+
+    def _adapt(self, admit: Admit, policy: Policy) -> Policy:
+        return policy
 
     def _candidates(self) -> list[Candidate]:
         nodes = (link.node for link in self._driver.links.values() if link.control and not link.silent)

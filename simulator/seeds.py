@@ -1,15 +1,25 @@
 """Tries a seed, and says how to replay it if it fails."""
 
+from collections.abc import Iterator
+
+from .chains import FIRST_WITH_PERSIST, draw_chain
 from .needs import also_with_needs
+from .persist import ChainWorld
 from .scenario import draw
 from .world import World
+
+
+def worlds_of(seed: int, **options) -> Iterator[World]:
+    if seed >= FIRST_WITH_PERSIST:
+        return iter([ChainWorld(draw_chain(seed), **options)])
+    return (World(scenario, **options) for scenario in also_with_needs(draw(seed)))
 
 
 def try_seed(seed: int) -> str:
     """What went wrong, or "" if nothing did. An exception in the engine counts, as it would stop a node or a job."""
     try:
-        for scenario in also_with_needs(draw(seed)):
-            World(scenario).play()
+        for world in worlds_of(seed):
+            world.play()
     except Exception as error:
         return f"{type(error).__name__}: {str(error)[:300]}; replay with: python -m simulator --seed {seed}"
     return ""

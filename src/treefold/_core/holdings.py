@@ -9,11 +9,11 @@ from dataclasses import dataclass
 from itertools import count
 
 from . import ranges
-from .messages import DRIVER, NodeId, Peer
+from .messages import DRIVER, Admit, NodeId, Peer
 from .parcels import Holds, Keep, Parcel, SeriesId, Source
 from .ranges import Ranges
 from .series import Series, homes
-from .tree import Span, ceil_power_of_two
+from .tree import ceil_power_of_two
 
 SHORTEST_CHAIN, LONGEST_CHAIN = 3, 8
 COPY_TIMES = 8
@@ -97,12 +97,22 @@ class Holdings:
     def homes(self, read: Iterable[Series], block: int) -> dict[NodeId, Ranges]:
         return homes(read, {*self._staying()}, block)
 
-    def locate(self, read: Iterable[Series], span: Span, asker: NodeId) -> list[Source] | None:
+    def of_a_page(self, admit: Admit, page: int) -> tuple[list[Series], Ranges] | None:
+        """The values that it needs, or None if its job is over. A repair maps only some of a page's items."""
+        if not all(series in self.kept for series in admit.reads):
+            return None
+        read = [self.kept[series] for series in admit.reads]
+        start, stop = admit.values_of((page * admit.page_items, (page + 1) * admit.page_items))
+        items = [(start, min(stop, read[0].count))]
+        is_a_repair = self._repair and self._repair.series.id == admit.keeps
+        return read, ranges.intersect(items, self._repair.items) if self._repair and is_a_repair else items
+
+    def locate(self, read: Iterable[Series], items: Ranges, asker: NodeId) -> list[Source] | None:
         """Parcels that have all those values. None if some are lost, which sets off their repair."""
         found: list[Source] = []
         for series in read:
-            left = [(span[0], min(span[1], series.count))]
-            for parcel in sorted(series.touching(left[0]), key=lambda each: (asker not in series.holders[each], each)):
+            left, near = items, {parcel for span in items for parcel in series.touching(span)}
+            for parcel in sorted(near, key=lambda each: (asker not in series.holders[each], each)):
                 if ranges.touching(left, parcel.span) and (source := self._source(series.holders[parcel], asker)):
                     found.append((parcel, source))
                     left = ranges.subtract(left, [parcel.span])

@@ -14,7 +14,7 @@ from .ranges import Ranges
 from .tree import Span
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, repr=False)
 class Series:
     id: SeriesId
     count: int
@@ -37,6 +37,9 @@ class Series:
     has_had_two: bool = False
     """Of every value. From then on repairs are taken to start here."""
     _by_bucket: dict[tuple[int, int], dict[Parcel, None]] = field(default_factory=dict)
+
+    def __repr__(self) -> str:
+        return f"<series {self.id}, {self.name}>"
 
     @property
     def is_used(self) -> bool:

@@ -13,7 +13,6 @@ from .._core.messages import Admit, NodeId
 from .._core.parcels import Holds, Source
 from .._core.ranges import Ranges
 from .._core.series import Series
-from .._core.tree import Span
 from .._errors import JobError
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
@@ -79,7 +78,7 @@ class Custody:
                     self._repair_job.cancel()
 
     async def locate(
-        self, read: Sequence[Series], span: Span, asker: NodeId, failed: list[Source], is_over: Callable[[], bool]
+        self, read: Sequence[Series], items: Ranges, asker: NodeId, failed: list[Source], is_over: Callable[[], bool]
     ) -> list[Source]:
         """It waits for any repair."""
         asked_at = time.monotonic()
@@ -89,7 +88,7 @@ class Custody:
             for at, error in (self._errors[series] for series in read if series in self._errors):
                 if at >= asked_at:
                     raise error
-            if (sources := self.holdings.locate(read, span, asker)) is not None:
+            if (sources := self.holdings.locate(read, items, asker)) is not None:
                 return sources
             self.decide()
             await asyncio.sleep(LOOK_S)
@@ -97,11 +96,9 @@ class Custody:
 
     def serve(self, channel: Channel, request: Locate, admit: Admit, is_over: Callable[[], bool]) -> None:
         async def locate() -> list[Source]:
-            if not self.holdings.kept.keys() >= {*admit.reads}:  # its job has just ended
+            if not (needed := self.holdings.of_a_page(admit, request.page)):
                 raise Cancelled
-            read, first = [self.holdings.kept[series] for series in admit.reads], request.page * admit.page_items
-            span = admit.values_of((first, first + admit.page_items))
-            return await self.locate(read, span, request.asker, request.failed, is_over)
+            return await self.locate(*needed, request.asker, request.failed, is_over)
 
         try:
             with saying_later(channel):

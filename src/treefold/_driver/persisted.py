@@ -137,7 +137,7 @@ class Persisted(Generic[Value]):
         session, failed = self._cluster._session, list[Source]()
         while True:
             sources = self._cluster._loop.run(
-                session.custody.locate([series], span, DRIVER, failed, scope.cancelled.is_set)
+                session.custody.locate([series], [span], DRIVER, failed, scope.cancelled.is_set)
             )
             had, failed = {parcel: had[parcel] for parcel, _ in sources if parcel in had}, []
             for parcel, source in (each for each in sources if each[0] not in had):
