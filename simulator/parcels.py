@@ -10,7 +10,7 @@ from treefold._core.parcels import Parcel, SeriesId, Source
 from treefold._core.timings import DRIVER_PATIENCE_S, HEIRS_PATIENCE_S
 from treefold._core.tree import Span
 
-from .clock import Steps, Thread
+from .clock import Scope, Steps
 from .network import POLL_S, Control, Route
 from .node import Node
 from .scenario import MB, JobSpec
@@ -34,6 +34,7 @@ class ParcelNode(Node):
     def __init__(self, *arguments) -> None:
         super().__init__(*arguments)
         self.workers, self.store, self.fetched_bytes = ParcelWorkers(self), self.scheduler.store, 0
+        self._copies: dict[DriverId, Scope] = {}
 
     def accept(self, driver: DriverId) -> Control:
         control = super().accept(driver)
@@ -84,7 +85,10 @@ class ParcelNode(Node):
                 if control := self.clients.get(driver):
                     control.send(holds)
             case do.FetchParcels():
-                Thread(self, self._copy(command))
+                self._copies.setdefault(command.driver, Scope(self)).start(self._copy(command))
+            case do.ForgetDriver(driver):
+                self._copies.pop(driver, Scope(self)).cancel()
+                super()._carry_out(command)
             case do.Open(driver, admit, traffic):
                 self.jobs[admit.job] = ParcelTransfers(self, driver, admit, traffic)
             case _:

@@ -64,6 +64,9 @@ def test_a_sum_has_the_trees_bits_and_no_record_passes_through_the_caller(cluste
     assert cluster.submit(migrate, operator.add, rows, rebalance=False).result().tobytes() == expected
     assert treefold.serial_map_reduce(migrate, operator.add, rows).tobytes() == expected
 
+    cluster.map_reduce(migrate, operator.add, rows, out=(out := np.empty(50_000, np.float32)))
+    assert out.tobytes() == expected
+
     def kernel(row, image):
         image += migrate(row)
 
@@ -122,6 +125,16 @@ def test_a_write_raises_and_changes_nothing(cluster, kind):
         with pytest.raises(treefold.ImpureFunction, match=r"persist\(shots\) has for .*item"):
             gather(cluster, write, values)
         assert repr([*values]) == repr([*map(make, range(1, 4))])
+
+
+def test_a_worker_is_replaced_only_if_fn_keeps_a_value():
+    with treefold.Cluster.local(workers=1) as single:
+        records, kept = single.persist(record, range(4)), []
+        assert (
+            len({*gather(single, lambda it: os.getpid(), records), *gather(single, lambda it: os.getpid(), records)})
+            == 1
+        )
+        assert len({*gather(single, lambda it: kept.append(it) or os.getpid(), records, scratch=[kept])}) == 4
 
 
 def test_code_that_asks_for_a_writable_buffer_may_read(cluster):

@@ -1,6 +1,7 @@
 """Persisted values outlast their nodes. Each fault strikes between calls, or while every worker waits at a gate."""
 
 import contextlib
+import importlib
 import operator
 import os
 import signal
@@ -70,6 +71,19 @@ def test_one_survivor_finishes_a_chain_from_the_inputs_as_they_were(cluster):
             holders(cluster)[0].kill()
     assert total(cluster, values) == serial_total(expected)
     assert sum("persisted" in row for row in cluster.status()) == 1
+
+
+def test_a_repair_has_the_globals_and_modules_that_workers_had_asked_for(cluster, tmp_path, monkeypatch):
+    (tmp_path / "late_gain.py").write_text("GAIN = 2")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setitem(globals(), "late_model", model := np.ones(300))
+    names = "late_model", "late_gain"
+    values = cluster.persist(lambda it: it * globals()[names[0]] * importlib.import_module(names[1]).GAIN, [3])
+    model += 1
+    (tmp_path / "late_gain.py").write_text("GAIN = 10")
+    for node in holders(cluster):
+        node.kill()
+    assert (values[0] == 6).all()
 
 
 def test_a_kill_while_a_call_reads_them(cluster, tmp_path):

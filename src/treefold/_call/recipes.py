@@ -108,8 +108,9 @@ class RecordedJob(PackedJob):
 
 
 class Recipe:
-    def __init__(self, job: RecordedJob) -> None:
-        """Once the job has succeeded."""
+    def __init__(self, job: RecordedJob, digests: bytes) -> None:
+        """Once the job has succeeded, and has given its values' digests."""
+        self.digests = job.file.save([memoryview(digests)])
         self.blocks, self.pages, self.answers = job.saved_blocks, job.saved_pages, job.saved_answers
         self.named, self.files, self.builds = job.named, job.answers.files, job.inputs.calls_builds
         self.part_count, self.requirements = job.answers.parts(0), job.requirements

@@ -75,7 +75,7 @@ class Holdings:
         self.kept[series.id] = series
         return series
 
-    def finish(self, series: Series, digests: bytes, seconds: float, link_rate: float) -> None:
+    def finish(self, series: Series, digests: bytes | memoryview, seconds: float, link_rate: float) -> None:
         series.digests, series.seconds, series.has_handle = digests, seconds, True
         for parcel in [parcel for parcel in series.holders if not series.counts(parcel)]:
             self._drop(series, parcel, series.holders[parcel])
@@ -92,6 +92,10 @@ class Holdings:
         """With None for `user`, it is the program that lets go."""
         series.users.discard(user)
         series.has_handle &= user is not None
+        while series.crowded and not (series.users or self._repair):  # Its maker and the last to have used it keep it.
+            parcel, _ = series.crowded.popitem()
+            holders = series.holders.get(parcel, ())
+            self._drop(series, parcel, [it for it in holders if it in self._nodes and it not in self._leaving][1:-1])
         self._has_news = True
 
     def homes(self, read: Iterable[Series], block: int) -> dict[NodeId, Ranges]:

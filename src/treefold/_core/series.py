@@ -24,7 +24,7 @@ class Series:
     users: set[object] = field(default_factory=set)
     """The calls and loops that are making or reading it."""
     has_handle: bool = False
-    digests: bytes = b""
+    digests: bytes | memoryview = b""
     """Of each value that counted, once its call has succeeded."""
     seconds: float = 0.0
     """What that call took."""
@@ -33,6 +33,8 @@ class Series:
     """What the driver's I/O needs to map its items again."""
     holders: dict[Parcel, list[NodeId]] = field(default_factory=dict)
     """The first to have had each comes first."""
+    crowded: dict[Parcel, None] = field(default_factory=dict)
+    """Those that have had more than two holders."""
     wants_two: bool = False
     has_had_two: bool = False
     """Of every value. From then on repairs are taken to start here."""
@@ -51,6 +53,8 @@ class Series:
     def add(self, parcel: Parcel, node: NodeId) -> None:
         if node not in (holders := self.holders.setdefault(parcel, [])):
             holders.append(node)
+        if len(holders) > 2:
+            self.crowded[parcel] = None
         level = (parcel.stop - parcel.start).bit_length()
         self._by_bucket.setdefault((level, parcel.start >> level), {})[parcel] = None
 

@@ -78,9 +78,9 @@ class Persisting:
             return Persisted(self._cluster, None, self.name)
         packed, admit, policy, saved = self._launched
         saved.result()
-        self.series.recipe = FirstRun(Recipe(packed), admit, policy)
+        self.series.recipe = FirstRun(recipe := Recipe(packed, digests), admit, policy)
         persisted = Persisted[Any](self._cluster, self.series, self.name)
-        self._cluster._loop.call(self._finish, self.series, digests)
+        self._cluster._loop.call(self._finish, self.series, recipe.digests.view())
         return persisted
 
     def end(self) -> None:
@@ -104,7 +104,7 @@ class Persisting:
         self._custody.decide()
         return self._custody.holdings.homes(self._read, self._block)
 
-    def _finish(self, series: Series, digests: bytes) -> None:
+    def _finish(self, series: Series, digests: memoryview) -> None:
         seconds, link_rate = time.monotonic() - self._call.tally.called_at, self._cluster._session.link_rate
         self._custody.holdings.finish(series, digests, seconds, link_rate or ASSUMED_LINK_RATE)
 

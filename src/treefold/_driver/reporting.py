@@ -111,6 +111,7 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         error=tally.error,
         bad_items=tally.bad_items,
         is_imap=coordinator.admit.in_order,
+        reads_persisted=bool(coordinator.admit.reads),
         items_resumed=tally.items_resumed,
         items_saved=coordinator.items_saved or 0,
         checkpoint_notes=tuple(tally.checkpoint_notes),

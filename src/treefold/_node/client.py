@@ -44,6 +44,8 @@ class Client:
         self._dial_changed = threading.Condition()
         self._waiting = self._asked = 0
         self._closed = False
+        self.scope = Scope()
+        """For transfers that belong to no job."""
         self._open_files: OpenFiles | None = None
         self.lost_output: dict[str, str] = {}
         """By call, some that a worker had not finished when it ended."""
@@ -118,6 +120,7 @@ class Client:
             self._dial_changed.notify()
 
     def close(self) -> None:
+        self.scope.cancel()
         if self.control:
             self.control.abort()
         self.pool.close()

@@ -40,19 +40,23 @@ class Parcels:
             "fetched_bytes": client.parcel_bytes_fetched,
         }
 
-    def keep(self, value: ValueId, parcel: Parcel, segment: Segment) -> None:
-        if self._store.stored(value, parcel):
+    def keep(self, client: Client, value: ValueId, parcel: Parcel, segment: Segment) -> None:
+        if client.scope.cancelled.is_set():  # If its driver is back, workers have other files.
+            self._store.abandon(value)
+        elif self._store.stored(value, parcel):
             self._segments[value] = segment
 
     def keep_inline(self, client: Client, parcel: Parcel, stored: bytearray) -> None:
-        self.keep(self._scheduler.place_parcel(client.id, parcel.nbytes)[0], parcel, Segment(memoryview(stored)))
+        self.keep(
+            client, self._scheduler.place_parcel(client.id, parcel.nbytes)[0], parcel, Segment(memoryview(stored))
+        )
 
     def copy(self, command: FetchParcels, client: Client) -> None:
         def fetch_all() -> None:
             unreached: set[Peer] = set()
             for parcel, source in command.sources:
                 with contextlib.suppress(NoRoom, OSError):
-                    if source not in unreached and not self._fetch(client, parcel, source, Scope()):
+                    if source not in unreached and not self._fetch(client, parcel, source, client.scope):
                         unreached.add(source)
                 self._owners.post(None, functools.partial(self._store.not_fetched, client.id, parcel))
 
@@ -113,6 +117,7 @@ class Parcels:
         return send_value(channel, [segment.view], request, lambda _: self._store.note_sending(time.monotonic()))
 
     def _fetch(self, client: Client, parcel: Parcel, source: Peer, scope: Scope) -> bool:
+        scope.check()
         if source.id == self._node:
             return False
         value, segment = self.allocate(client, parcel)
@@ -129,5 +134,5 @@ class Parcels:
                 return False
             raise
         client.parcel_bytes_fetched += parcel.nbytes
-        self._owners.ask(None, lambda: self.keep(value, parcel, segment))
+        self._owners.ask(None, lambda: self.keep(client, value, parcel, segment))
         return True

@@ -253,7 +253,7 @@ class Tasks:
             except BaseException:
                 parcels.abandon(value)
                 raise
-            self._owners.post(None, lambda: parcels.keep(value, parcel, segment))
+            self._owners.post(None, lambda: parcels.keep(process.client, value, parcel, segment))
             self._send_later(process, task.job, _store_in(segment))
 
         if isinstance(message, KeepParcel) and message.inline is not None:
@@ -265,7 +265,7 @@ class Tasks:
             if written[2].on_disk:
                 self._owners.start(task.job, seal, *written)
             else:
-                parcels.keep(*written)
+                parcels.keep(process.client, *written)
 
     def _refuse_result(self, process: WorkerProcess, task: Task, error: NoRoom) -> None:
         failure = Failure("memory", f"there is no room for the value of {task.describe()}: {error}")

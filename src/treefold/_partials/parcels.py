@@ -16,7 +16,7 @@ from treefold._core.parcels import Parcel, SeriesId
 from treefold._core.tree import Span
 from treefold._partials.encoding import decode
 from treefold._partials.pickled import Codec, PickledValue
-from treefold._values import compare
+from treefold._partials.value_digests import digest_of_value
 from treefold._values.arrays import aligned
 
 _ROW_BYTES = 16
@@ -33,10 +33,7 @@ class Encoded(NamedTuple):
     nbytes: int
 
     def detached(self) -> "Encoded":
-        if isinstance(self.stored, bytes):
-            return self
-        self.stored.write_into(memoryview(copy := bytearray(self.nbytes)))
-        return self._replace(stored=bytes(copy))
+        return self if isinstance(self.stored, bytes) else self._replace(stored=_as_bytes(self.stored))
 
 
 def encode_value(value: Any, codec: Codec) -> Encoded:
@@ -44,15 +41,16 @@ def encode_value(value: Any, codec: Codec) -> Encoded:
         stored = pickle.dumps(value)
         return Encoded(blake3(stored).digest(DIGEST_BYTES), stored, True, len(stored))
     pickled = PickledValue(value, "", codec)
-    if is_plain_array(value) and value.dtype.char not in "gG":  # A long double has arbitrary bytes behind it.
-        name = digest(memoryview(f"{value.dtype.str}{value.shape}".encode()), value.ravel().view(np.uint8).data)
-    else:
-        name = bytes.fromhex(compare.digest(value))
+    try:
+        name = digest_of_value(value)
+    except TypeError:  # Only our own pickler knows some part of it.
+        name = digest(memoryview(_as_bytes(pickled)))
     return Encoded(name, pickled, False, pickled.form.nbytes)
 
 
-def is_plain_array(value: Any) -> bool:
-    return type(value) is np.ndarray and value.dtype.kind in "biufc"
+def _as_bytes(pickled: PickledValue) -> bytes:
+    pickled.write_into(memoryview(copy := bytearray(pickled.form.nbytes)))
+    return bytes(copy)
 
 
 def pack(series: SeriesId, start: int, values: Sequence[Encoded]) -> tuple[Parcel, Callable[[memoryview], None]]:

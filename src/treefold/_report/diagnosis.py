@@ -123,6 +123,8 @@ def _idle_advice(report: ReportData, cause: str) -> str:
     match cause:
         case "memory":
             return "Workers waited for memory. Give the nodes more, or make the partials smaller, as a Window does."
+        case "items on their way" if report.reads_persisted:
+            return "Workers waited for persisted values, which came from other nodes or had to be computed again."
         case "items on their way":
             return (
                 f"Workers waited for {format_size(report.driver_item_bytes_sent)} of items from the caller. "

@@ -103,3 +103,4 @@ class ReportData:
     bad_items: dict[int, str] = field(default_factory=dict)
     """The errors of the items whose values `on_error` gave, by index."""
     is_imap: bool = False
+    reads_persisted: bool = False

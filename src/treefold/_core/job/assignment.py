@@ -68,7 +68,7 @@ class Assignment:
         self._has_small_model = sum(admit.buffer_sizes) < SMALL_MODEL_BYTES
         self._page_bytes, self._page_items = admit.page_bytes, admit.page_items
         self._roster, self._attempts, self._rebalance = roster, attempts, policy.rebalance
-        self._homes = {} if admit.in_order else {**policy.homes}  # in order, one node would run at a time
+        self._homes = {**policy.homes}
         self._sections, self._costs = sections, sections.costs
         self._waves = waves = Waves(admit, policy.stream_use, is_allowed=policy.rebalance)
         self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, sections, waves, admit.beat_s)
@@ -218,11 +218,16 @@ class Assignment:
 
     def _give_to_their_homes(self, items: Ranges, live: list[Member]) -> Ranges:
         """Gives those that have none. Each goes home once, since it may come back for that node's slowness."""
-        for member in (member for member in live if member.id in self._homes) if self._homes else ():
+        for member in (member for member in live if self._suits_as_a_home(member)) if self._homes else ():
             for span in (its := ranges.intersect(items, self._homes[member.id])):
                 self._give(member, span)
             self._homes[member.id], items = ranges.subtract(self._homes[member.id], its), ranges.subtract(items, its)
         return items
+
+    def _suits_as_a_home(self, member: Member) -> bool:
+        """In order, one home at a time has all the open items. So they stay only if it maps faster than it sends."""
+        sending_s = member.cores * self._admit.held_bytes / self.link_rate
+        return member.id in self._homes and not (self._admit.in_order and not 0 < member.pace.unit_s <= sending_s)
 
     def _turned_away(self) -> Ranges:
         """The first spans of the nodes that have never admitted the job."""

@@ -14,7 +14,8 @@ from treefold._errors import ImpureFunction
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.persistence import Columns, ValueCodec
 from treefold._pack.variables import take_marks
-from treefold._partials.parcels import is_plain_array, tiling, unpack
+from treefold._partials.parcels import tiling, unpack
+from treefold._partials.value_digests import is_plain_array
 from treefold._python.collector import collect
 from treefold._python.contexts import around_users_code
 from treefold._python.objects import ATOMS

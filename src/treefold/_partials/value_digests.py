@@ -1,0 +1,54 @@
+"""A digest that a value has again wherever it is computed again. Its pickle depends on addresses, and this does not."""
+
+import pickle
+import types
+from typing import Any
+
+import numpy as np
+from blake3 import blake3
+
+from treefold._core.blocks import DIGEST_BYTES, digest
+from treefold._libraries.cupy import is_cupy_array
+from treefold._libraries.torch import is_tensor
+from treefold._python.objects import CONSTANTS
+from treefold._values import compare
+
+_WRITTEN_OUT = {int, float, bool, str, bytes, type(None), list, tuple, dict}
+
+
+def is_plain_array(value: Any) -> bool:
+    return type(value) is np.ndarray and value.dtype.kind in "biufc"
+
+
+def digest_of_value(value: Any) -> bytes:
+    if is_plain_array(value):
+        return _of_an_array(value)
+    hasher, seen = blake3(), dict[int, tuple[int, Any]]()
+
+    def stand_in(obj: Any) -> bytes | str | int | None:
+        if type(obj) in _WRITTEN_OUT:
+            return None
+        if is_plain_array(obj):
+            return _of_an_array(obj)
+        if issubclass(type(obj), (np.ndarray, set, frozenset, *CONSTANTS)) or is_tensor(obj) or is_cupy_array(obj):
+            return compare.digest(obj)
+        if id(obj) in seen:
+            return seen[id(obj)][0]
+        seen[id(obj)] = len(seen), obj
+        return None
+
+    pickler: Any = pickle.Pickler(types.SimpleNamespace(write=hasher.update), 4)
+    pickler.fast, pickler.persistent_id = True, stand_in  # A memo would tell equal strings apart.
+    try:
+        pickler.dump(value)
+    except Exception:  # A list may hold itself, or an object need one of our reducers.
+        return bytes.fromhex(compare.digest(value))
+    return hasher.digest(DIGEST_BYTES)
+
+
+def _of_an_array(array: Any) -> bytes:
+    if array.dtype.char in "gG":  # A long double has arbitrary bytes behind it.
+        return bytes.fromhex(compare.digest(array))
+    is_transposed = array.flags.f_contiguous and not array.flags.c_contiguous
+    form = f"{array.dtype.str}{array.shape}{is_transposed}".encode()
+    return digest(memoryview(form), (array.T if is_transposed else array).ravel().view(np.uint8).data)
