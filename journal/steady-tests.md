@@ -11,3 +11,12 @@
 
 In four of those nine, the late section was saved just before the error, which then called off the merge on a worker. So 96 items were saved in a row, and `read_checkpoint` gave 8 or 16 of them.
 The caller may not merge those values, and an error should not wait for a core, so the manual now says that the sum can lag.
+
+## The same pauses for the other tests
+
+| Tests | Cause | Change |
+|---|---|---|
+| 30 of 2,400, in four files | A bug. A new tracer ended if no thread came within half a second. A worker that was paused for so long took that for a kernel that forbids tracing, and refused every later import and trial with `Unguarded`. | A tracer waits for its first thread, or for its pipe to close. `tests/usercode/test_late_worker.py` |
+| Seven, found by reading | Each needed a callback or a kill to come before its job had ended, or a certain worker to get an item. | Later items wait at a gate, or the cluster has one worker. |
+
+Hypothesis draws the same examples under `CI=true`. 64 seeds of the simulator, eight from each range, gave the same trace under two hash seeds.

@@ -92,7 +92,8 @@ class SystemCallTracer:
         """For those that are in a call, who waits for its outcome."""
 
     def serve(self, arrivals: int, replies: int) -> None:
-        is_idle = False
+        """It waits for the first arrival however long that takes, since its worker may be paused."""
+        is_idle = has_served = False
         while True:
             has_threads = self._serve_stops()
             self._judge_the_held()
@@ -100,10 +101,11 @@ class SystemCallTracer:
             try:
                 if thread := int((text := os.read(arrivals, 64)) or 0):
                     os.write(replies, b"%d" % self._admit(thread))
+                    has_served = True
                 elif not (has_threads or (text and is_wanted)):  # A 0 says that no import is to follow.
                     return
             except BlockingIOError:
-                if is_idle and not (has_threads or is_wanted):
+                if is_idle and has_served and not (has_threads or is_wanted):
                     return
             is_idle = not signal.sigtimedwait({signal.SIGCHLD, signal.SIGIO}, _IDLE_S)
             for thread in [*self._newborn] if is_idle else ():  # Its parent may have been killed.
