@@ -46,6 +46,11 @@ def test_a_job_ends_if_a_node_goes_in_every_three_transfers_of_its_result(losses
     assert figures["outcome"] == "right"
 
 
+def test_a_job_ends_on_nodes_that_outlive_neither_their_spans_nor_forty_transfers():
+    trial = Trial(nodes=2, items=1024, item_s=0.27, model_mb=1, partial_mb=1, gbit=0.02, life=12, limit_s=250)
+    assert churn.play(trial)["outcome"] == "right"
+
+
 def test_a_further_loss_costs_little_of_what_was_mapped_before_the_first():
     figures = churn.play(replace(LIGHT, life=240, items=800, item_s=2))
     assert figures["outcome"] == "right" and figures["losses"] == 3

@@ -54,11 +54,12 @@ class Safekeeping:
         self._sections.least_items = floor_power_of_two(GRAIN_TRANSFERS * transfer_s * cores / item_s)
         if not reduction.is_tiled:
             self._deliver_early(max(nbytes, *(m.heard.work.dense_bytes for m in members)), transfer_s)
+        in_round = {*reduction.holders} if reduction.current else set()
+        # Even where none is copied, since only pieces can be delivered early.
+        self._spares.keep_in_pieces(inf if self._sections.cadence else period_s, in_round)
         is_dear = LEAST_TRANSFERS * transfer_s > MOST_AT_RISK_S
         if losses.life_s < (SHORT_LIFE if is_dear and losses.have_all_had_notice else SHORTEST_LIFE) * transfer_s:
             period_s = inf
-        in_round = {*reduction.holders} if reduction.current else set()
-        self._spares.keep_in_pieces(inf if self._sections.cadence else period_s, in_round)
         if not (reduction.is_final and not reduction.restarts):  # one try at the last round has the links to itself
             self._spares.copy(period_s / 3 / item_s, in_round if not reduction.restarts else set())
 
