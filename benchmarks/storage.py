@@ -169,8 +169,8 @@ def measure(args: argparse.Namespace, survey: Survey, memory: str) -> None:
     for way, rows in runs.items():
         seconds, caller, node = ([row[key] for row in rows] for key in ("seconds", "caller_mb", "node_mb"))
         print(
-            f"  {way}: {spread(seconds)} s; at most {max(caller):.0f} MB in the caller and {max(node):.0f} MB in a node;"
-            f" {rows[-1]['phases_s']}",
+            f"  {way}: {spread(seconds)} s; at most {max(caller):.0f} MB in the caller"
+            f" and {max(node):.0f} MB in a node; {rows[-1]['phases_s']}",
             flush=True,
         )
 

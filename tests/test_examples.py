@@ -95,3 +95,14 @@ def test_the_gpu_migration_has_the_serial_bits_and_finds_the_reflector(tmp_path)
     assert parallel.split()[:2] == run_serially("rtm_gpu.py", options).split()[:2]
     below_the_middle = np.abs(np.load(tmp_path / "image.npy")[80, 40:70])
     assert abs(40 + below_the_middle.argmax() - (0.4 * 120 + 0.05 * 80)) <= 3
+
+
+def test_the_gathers_in_zarr_have_the_serial_bits_and_a_flat_reflector(tmp_path):
+    pytest.importorskip("zarr")
+    options = ["--shape", 4, 60, 40, "--out", tmp_path / "gathers.zarr"]
+    argv = [sys.executable, "-m", "treefold", "run", "--nodes", 2, "--workers", 1, EXAMPLES / "gathers.py", *options]
+    output = subprocess.check_output([*map(str, argv)], text=True)
+    depths = np.array(output.rpartition(":")[2].split(), int)
+    assert len(depths) == 20 and np.abs(depths - 20).max() <= 2
+    assert "gathers digest" in output
+    assert output == run_serially("gathers.py", options)
