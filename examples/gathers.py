@@ -44,7 +44,7 @@ def migrate(shot):
         up = np.sqrt((x - offset) ** 2 + y**2 + z**2)
         opening = np.arccos(np.clip((down**2 + up**2 - offset**2) / (2 * down * up), -1, 1))
         angle = (np.degrees(opening) / 2 / DEGREES_EACH).astype(int)
-        amplitude = np.interp((down + up) / VELOCITY, times, trace, right=0)
+        amplitude = np.interp((down + up) / VELOCITY, times, trace, right=0) * z / up  # less at steep dips
         patch[(np.minimum(angle, ANGLES - 1), *cells)] += amplitude * (angle < ANGLES)
     return treefold.Window(patch, offset=(0, near_lines[0], near_columns[0], 0), shape=shape)
 

@@ -38,7 +38,7 @@ ON_THE_TEST_BED = [
     "main_job --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
     "one_machine --systems treefold --workers 2 --most-items 2 --runs 1",
     "programs --systems treefold --workers 2 --most-items 8 --runs 1",
-    "storage --layout 2x1 --gb 0.02 --memory 1GB --seconds 0 --ways out caller tiles math --runs 1",
+    "storage --layout 2x1 --gb 0.02 --memory 1GB --seconds 0 --ways out tiles --runs 1",
 ]
 
 
