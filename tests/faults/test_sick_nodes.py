@@ -6,9 +6,9 @@ from dataclasses import replace
 
 import pytest
 from stage import BULK, PHASES
-from traced_job import MB, TracedJob
+from traced_job import MB, TracedJob, wait_until
 
-from testbed.sickness import IN_FN, LIFE_S, SICKNESSES, fail_if_sick
+from testbed.sickness import IN_FN, LIFE_S, SICKNESSES, fail_if_sick, repeat
 
 HUNG_S = 90
 QUICK = TracedJob(items=128, item_s=0.1)
@@ -20,6 +20,17 @@ CASES = {
     ("flapping", "striped_round"): (PHASES["striped_round"].job, 1, "lost"),
     ("restarting", "start"): (TracedJob(items=8, item_s=3), 2, "lost"),
 }
+
+
+def keep_restarting(nodes, host):
+    """A life begins once the node listens. On a slow machine it would otherwise be over before then."""
+
+    def start():
+        earlier = nodes.log(host).read_text().count("listening")
+        nodes.start_node(host)
+        wait_until(lambda: nodes.log(host).read_text().count("listening") > earlier)
+
+    return repeat(lambda: nodes.bed.kill(host) or start, 0, LIFE_S)
 
 
 @pytest.mark.parametrize(("sickness", "when"), CASES)
@@ -37,7 +48,7 @@ def test_sick_nodes_are_named_and_the_others_finish(new_stage, sickness, when):
 
         def sicken():
             for host in sick:
-                cures.callback(SICKNESSES[sickness](stage.cluster, host))
+                cures.callback((SICKNESSES | {"restarting": keep_restarting})[sickness](stage.cluster, host))
                 if sickness == "restarting":  # by turns, so that one of them always looks new and idle
                     time.sleep(LIFE_S / 2)
 

@@ -16,10 +16,10 @@ from testbed.environments import Environment
 from tests.sharing.gates import Gates
 from treefold._launch.slurm_queue import _seconds
 
-# The command, with nodes that are kept for less than half a minute.
+# The command, after the seconds for which an idle node is kept.
 IMPATIENT = """
 import sys, treefold.__main__, treefold._driver.adapter as adapter
-adapter.IDLE_NODE_S, adapter.SQUEUE_S = 4.0, 2.0
+adapter.IDLE_NODE_S, adapter.SQUEUE_S = float(sys.argv.pop(1)), 2.0
 sys.exit(treefold.__main__.main())
 """
 
@@ -53,11 +53,11 @@ class Site:
         self.bed, self.folder = bed, folder
         self.slurm = [*start_slurm(bed, [1] * machines, folder), f"XDG_STATE_HOME={folder}/state"]
 
-    def up(self, adapt, sbatch, *options):
+    def up(self, adapt, sbatch, *options, idle_s=4):
         # These variables would hide its jobs from squeue, and give its nodes no memory.
         shell = [*self.slurm, "SQUEUE_PARTITION=other", "SLURM_MEM_PER_NODE=1", "env", "--default-signal"]
         words = ["up", "--adapt", adapt, "--sbatch", sbatch, "--ports=7420", *options]
-        up = self.bed.popen(0, [*shell, sys.executable, "-c", IMPATIENT, *words], **PIPES)
+        up = self.bed.popen(0, [*shell, sys.executable, "-c", IMPATIENT, idle_s, *words], **PIPES)
         assert up.stdout.readline() == "export TREEFOLD_CLUSTER=host0:7420\n", up.stderr.read()
         return up
 
@@ -151,7 +151,7 @@ def test_when_it_is_killed_its_nodes_finish_their_job_and_leave_slurm(site):
 
 def test_a_restart_keeps_the_nodes_and_ctrl_c_ends_them(site):
     site = site(1)
-    up = site.up("2:2", "--exclusive", "--memory=1GB")
+    up = site.up("2:2", "--exclusive", "--memory=1GB", idle_s=600)  # A node waits no longer for its next head.
     wait_until(lambda: len(site.status()) == 2 and site.queue() == ["PENDING", "RUNNING"])
     [head] = [child for child in psutil.Process(up.pid).children() if "--workers=0" in child.cmdline()]
     head.kill()
@@ -160,7 +160,7 @@ def test_a_restart_keeps_the_nodes_and_ctrl_c_ends_them(site):
     assert (up.wait(), site.queue("%i %T")) == (0, ["2 RUNNING"])  # The check of the options took a number.
     up = site.up("1:1", "--exclusive", "--memory=1GB")
     finish(site.call("ann", 4))
-    assert len(site.queue()) == 1
+    assert site.queue("%i") == ["2"]
     up.send_signal(signal.SIGINT)
     assert (up.wait(), site.queue()) == (0, [])
     wait_until(lambda: not treefold_runs_on(site.bed, [0, 1]))
