@@ -103,7 +103,8 @@ class ParcelTransfers(Transfers):
 
     def _fetch_page(self, command: do.FetchPage) -> Steps:
         node, failed = self.node, []
-        while self.admit.reads:
+        self.parcels[command.page] = at_hand = node.store.at_hand(self.driver, self.admit, command.page)
+        while at_hand is None:
             sources, failed = (yield from self._locate(command.page, failed)), []
             for parcel, source in sources:
                 if not (
@@ -114,7 +115,10 @@ class ParcelTransfers(Transfers):
             else:
                 self.parcels[command.page] = [parcel for parcel, _ in sources]
                 break
-        yield from super()._fetch_page(command)
+        if self.spec.page_bytes:
+            yield from super()._fetch_page(command)
+        else:
+            node.post(node.fetched, self.id, command.value, command.page, 0, False, ())
 
     def _locate(self, page: int, failed: list[Source]) -> Generator:
         while True:

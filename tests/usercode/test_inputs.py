@@ -332,7 +332,7 @@ def test_writes_to_inputs_are_found_on_other_kernels(monkeypatch, kernel):
         if kernel == "without pagemap":
             monkeypatch.setattr(inputs, "_has_pagemap", lambda: False)
         else:
-            monkeypatch.setattr(Mapping, "_is_surely_unwritten", lambda *_: False)
+            monkeypatch.setattr("treefold._worker.loading.inputs.is_surely_unwritten", lambda *_: False)
             monkeypatch.setattr(os, "pread", lambda *at: (np.frombuffer(read(*at), "u8") & ~np.uint64(1 << 61)).data)
         mapping.scan()
         assert len(mapping.written) == (1024 if kernel == "without pagemap" else 0)

@@ -79,6 +79,9 @@ class Holdings:
         series.digests, series.seconds, series.has_handle = digests, seconds, True
         for parcel in [parcel for parcel in series.holders if not series.counts(parcel)]:
             self._drop(series, parcel, series.holders[parcel])
+        for parcel, holders in series.holders.items():
+            for node in holders:
+                self._keeps[node].confirmed.append(parcel)
         values = sum(parcel.stop - parcel.start for parcel in series.holders)
         series.nbytes = sum(parcel.nbytes for parcel in series.holders) * series.count // max(values, 1)
         chain = {each: steps for each, steps in series.since_the_last_copies().items() if not each.has_had_two}

@@ -44,5 +44,7 @@ class Holds(Message):
 class Keep(Message):
     drop: list[Parcel] = field(default_factory=list)
     fetch: list[Source] = field(default_factory=list)
+    confirmed: list[Parcel] = field(default_factory=list)
+    """They have the digests that counted, so a job may read them without asking."""
     may_leave_after: int = 0
     """It has nothing to hand over, unless it has sent a `Holds` with a higher serial."""

@@ -181,7 +181,11 @@ class JobTransfers:
                 self._changed.notify_all()
 
     def fetch_page(self, command: FetchPage) -> None:
-        self._start(self._fetch_page, command, self._values.get(command.value))
+        parcels = self._events.parcels.at_hand(self.client.id, self.admit, command.page)
+        if parcels is not None and self.admit.reads and not self.admit.page_bytes:  # It needs no thread.
+            self._fetch_page(command, None, parcels)
+        else:
+            self._start(self._fetch_page, command, self._values.get(command.value), parcels)
 
     def parcels_for(self, span: Span) -> list[Parcel]:
         """Those of a map whose page has come."""
@@ -262,10 +266,12 @@ class JobTransfers:
     def _count_sent(self, nbytes: int) -> None:
         self._traffic.partials_sent += nbytes
 
-    def _fetch_page(self, command: FetchPage, kept: Segment | None) -> None:
+    def _fetch_page(self, command: FetchPage, kept: Segment | None, parcels: list[Parcel] | None) -> None:
         if self.admit.reads:
             gather = self._events.parcels.gather
-            self._parcels[command.page] = gather(self.client, self._job, command.page, self._scope, self._keep_trying)
+            self._parcels[command.page] = parcels or gather(
+                self.client, self._job, command.page, self._scope, self._keep_trying
+            )
             if not self.admit.page_bytes:
                 self._events.fetched(self._job, command.value, Segment(memoryview(b"")), ())
                 return

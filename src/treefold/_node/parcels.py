@@ -24,7 +24,7 @@ from .owners import Owners
 class Parcels:
     def __init__(self, node: NodeId, scheduler: Scheduler, owners: Owners, segments: dict[ValueId, Segment]) -> None:
         self._node, self._scheduler, self._store = node, scheduler, scheduler.store
-        self._owners, self._segments = owners, segments
+        self._owners, self._segments, self.at_hand = owners, segments, scheduler.store.at_hand
 
     def find(self, driver: DriverId, parcel: Parcel) -> Segment | None:
         """From any thread."""

@@ -1,13 +1,15 @@
 """The parcels that a node keeps for its drivers, from one job to the next."""
 
+from bisect import bisect_right
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import count
 from math import inf
+from operator import attrgetter
 
 from .. import ranges
-from ..messages import DriverId
-from ..parcels import Holds, Keep, Parcel
+from ..messages import Admit, DriverId
+from ..parcels import Holds, Keep, Parcel, SeriesId
 from ..timings import ABSENCE_S
 from .commands import Command, FetchParcels, SendHolds, ValueId
 from .job import NodeJob
@@ -20,6 +22,8 @@ FREE_SHARE = 1 / 8  # of the memory; parcels that would take that go straight to
 class _Account:
     parcels: dict[Parcel, ValueId] = field(default_factory=dict)
     """The oldest first."""
+    confirmed: dict[SeriesId, list[Parcel]] = field(default_factory=dict)
+    """In order."""
     untold: dict[Parcel, bool] = field(default_factory=dict)
     """Whether each is here."""
     is_new: bool = True
@@ -39,6 +43,20 @@ class Store:
 
     def parcels(self, driver: DriverId) -> dict[Parcel, ValueId]:
         return account.parcels if (account := self._accounts.get(driver)) else {}
+
+    def at_hand(self, driver: DriverId, admit: Admit, page: int) -> list[Parcel] | None:
+        """Those of a page's items, unless the driver has to be asked."""
+        found, account = list[Parcel](), self._accounts.get(driver) or _Account()
+        for series in admit.reads:
+            reached, stop = admit.values_of((page * admit.page_items, min((page + 1) * admit.page_items, admit.count)))
+            confirmed = account.confirmed.get(series, [])
+            while reached < stop:
+                at = bisect_right(confirmed, reached, key=attrgetter("start")) - 1
+                if at < 0 or confirmed[at].stop <= reached or confirmed[at] not in account.parcels:
+                    return None
+                found.append(confirmed[at])
+                reached = confirmed[at].stop
+        return found
 
     def connected(self, driver: DriverId) -> None:
         account = self._accounts.setdefault(driver, _Account())
@@ -75,6 +93,7 @@ class Store:
             account.untold[parcel], self._changed[driver] = False, None
             if parcel in account.parcels:
                 self._ledger.discard(account.parcels.pop(parcel))
+                account.confirmed.pop(parcel.series, None)
 
     def not_fetched(self, driver: DriverId, parcel: Parcel) -> None:
         if parcel not in self.parcels(driver):
@@ -83,6 +102,8 @@ class Store:
     def obey(self, driver: DriverId, keep: Keep) -> None:
         account = self._accounts.setdefault(driver, _Account())
         self.lacks(driver, keep.drop)
+        for parcel in sorted(parcel for parcel in keep.confirmed if parcel in account.parcels):
+            account.confirmed.setdefault(parcel.series, []).append(parcel)
         account.may_leave_after = max(account.may_leave_after, keep.may_leave_after)
         for parcel in (parcel for parcel, _ in keep.fetch if parcel in account.parcels):
             account.untold[parcel], self._changed[driver] = True, None
@@ -120,7 +141,7 @@ class Store:
 
     def resting(self, jobs: Iterable[NodeJob]) -> list[ValueId]:
         """Those in memory that no task is reading, the oldest first."""
-        read: dict[tuple[DriverId, int], ranges.Ranges] = {}
+        read: dict[tuple[DriverId, SeriesId], ranges.Ranges] = {}
         for job in jobs:
             spans = [job.admit.values_of(step.span) for step in job.folding.running.values() if step.kind == "map"]
             for series in job.admit.reads:

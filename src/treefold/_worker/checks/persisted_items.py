@@ -19,9 +19,11 @@ from treefold._partials.value_digests import is_plain_array
 from treefold._python.collector import collect
 from treefold._python.contexts import around_users_code
 from treefold._python.objects import ATOMS
+from treefold._supervision.protocol import INLINE_BYTES
 from treefold._system.libc import same_bytes
 from treefold._values.arrays import Array
 from treefold._worker.checks.task import CheckedTask
+from treefold._worker.loading.inputs import is_surely_unwritten
 from treefold._worker.loading.loaded import LoadedJob
 
 
@@ -60,13 +62,18 @@ class PersistedItems:
             task.items = plain
         if is_checked:
             now = _marks(others, lazy, is_first=False)
-            written = [parcel.series for parcel, stored in mapped if not same_bytes(stored, self._map(parcel))]
+            written = [parcel.series for parcel, stored in mapped if self._has_changed(parcel, stored)]
             for series in [*written, *(series for series in marks if marks[series] != now[series])]:
                 items = f"item {span[0]}" if span[1] - span[0] == 1 else f"an item from {span[0]} to {span[1] - 1}"
                 raise ImpureFunction(
                     f"fn wrote to the value that {columns.names[series]} has for {items}. A persisted value never "
                     "changes, so the write would be lost. Work on a copy, and persist that to keep it."
                 )
+
+    def _has_changed(self, parcel: Parcel, stored: Array) -> bool:
+        if parcel.nbytes > INLINE_BYTES and is_surely_unwritten(stored.ctypes.data, len(stored)):
+            return False
+        return not same_bytes(stored, self._map(parcel))
 
     def _map(self, parcel: Parcel) -> Array:
         view = self.parcels[parcel]()

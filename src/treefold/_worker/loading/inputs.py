@@ -94,9 +94,9 @@ class Mapping:
         if not _has_pagemap():
             self.written = np.arange(pages)  # Any may have been written to, so digests compare them all.
             return
+        if not len(self.written) and is_surely_unwritten(self.address, self.nbytes):
+            return
         with open(_PAGEMAP, "rb", buffering=0) as pagemap:
-            if not len(self.written) and self._is_surely_unwritten(pagemap.fileno()):
-                return
             for first in range(0, pages, _PAGES_A_READ):
                 entries = os.pread(
                     pagemap.fileno(), 8 * min(_PAGES_A_READ, pages - first), 8 * (self.address // _PAGE + first)
@@ -108,16 +108,6 @@ class Mapping:
         # Before Linux 6.7, a file's huge page lacks the file bit, and so looks like 512 written pages.
         if len(self.written) >= HUGE_PAGE_BYTES // _PAGE and not _has_private_pages(self.address, self.nbytes):
             self.written = self.written[:0]
-
-    def _is_surely_unwritten(self, pagemap: int) -> bool:
-        """Linux 6.7 can search for a private page itself, and then takes a huge page in one step."""
-        found, stop = np.zeros(3, np.uint64), self.address + whole_pages(self.nbytes)
-        where = 96, 0, self.address, stop, 0, found.ctypes.data, 1, 1
-        # The masks are: inverted, all of, any of, and to report.
-        what = _IS_FILE, _IS_FILE, _IS_PRESENT | _IS_SWAPPED, _IS_PRESENT
-        with contextlib.suppress(OSError):
-            return not fcntl.ioctl(pagemap, _PAGEMAP_SCAN, bytearray(struct.pack("12Q", *where, *what)))
-        return False
 
     def digest_of_writes(self, start: int, stop: int) -> bytes:
         """Empty if these bytes are as they came."""
@@ -203,6 +193,17 @@ class Inputs:
             if not len(mapping.written) and ((places >= 0) & (places < mapping.nbytes)).all():
                 return [*places.view("V8").tolist()]
         return [*map(self.digest, arrays)]
+
+
+def is_surely_unwritten(address: int, nbytes: int) -> bool:
+    """Of a copy-on-write mapping. Linux 6.7 can search for a private page itself, and takes a huge page in one step."""
+    found = np.zeros(3, np.uint64)
+    where = 96, 0, address, address + whole_pages(nbytes), 0, found.ctypes.data, 1, 1
+    # The masks are: inverted, all of, any of, and to report.
+    what = _IS_FILE, _IS_FILE, _IS_PRESENT | _IS_SWAPPED, _IS_PRESENT
+    with contextlib.suppress(OSError), open(_PAGEMAP, "rb", buffering=0) as pagemap:
+        return not fcntl.ioctl(pagemap, _PAGEMAP_SCAN, bytearray(struct.pack("12Q", *where, *what)))
+    return False
 
 
 @functools.cache
