@@ -68,11 +68,10 @@ class Parcels:
 
     # On other threads
 
-    def allocate(self, client: Client, parcel: Parcel) -> tuple[ValueId, Segment]:
-        """`keep` or `abandon` follows."""
-        value, on_disk = self._owners.ask(None, lambda: self._scheduler.place_parcel(client.id, parcel.nbytes))
+    def allocate(self, client: Client, parcel: Parcel, value: ValueId, on_disk: bool) -> Segment:
+        """The place that the scheduler has given. `keep` or `abandon` follows."""
         try:
-            return value, client.storage.allocate_value(parcel.nbytes, on_disk)
+            return client.storage.allocate_value(parcel.nbytes, on_disk)
         except BaseException:
             self.abandon(value)
             raise
@@ -120,7 +119,8 @@ class Parcels:
         scope.check()
         if source.id == self._node:
             return False
-        value, segment = self.allocate(client, parcel)
+        value, on_disk = self._owners.ask(None, lambda: self._scheduler.place_parcel(client.id, parcel.nbytes))
+        segment = self.allocate(client, parcel, value, on_disk)
         try:
             request = PullParcel(client.id, parcel)
             if not pull_value(client.pool, source, request, HEIRS_PATIENCE_S, scope, lambda _: segment.view).value:

@@ -236,8 +236,8 @@ class Tasks:
         """What may wait for a disk has a thread. The worker waits too, so a parcel is here before its task ends."""
         parcels = self._parcels
 
-        def allocate(parcel: Parcel) -> None:
-            value, segment = parcels.allocate(process.client, parcel)
+        def allocate_on_disk(value: ValueId, parcel: Parcel) -> None:
+            segment = parcels.allocate(process.client, parcel, value, on_disk=True)
             self._owners.post(None, lambda: place(value, parcel, segment))
 
         def place(value: ValueId, parcel: Parcel, segment: Segment) -> None:
@@ -259,7 +259,11 @@ class Tasks:
         if isinstance(message, KeepParcel) and message.inline is not None:
             parcels.keep_inline(process.client, message.parcel, message.inline)
         elif isinstance(message, KeepParcel):
-            self._owners.start(task.job, allocate, message.parcel)
+            value, on_disk = self._scheduler.place_parcel(process.client.id, message.parcel.nbytes)
+            if on_disk:
+                self._owners.start(task.job, allocate_on_disk, value, message.parcel)
+            else:
+                place(value, message.parcel, parcels.allocate(process.client, message.parcel, value, on_disk=False))
         elif written := process.new_parcel:
             process.new_parcel = None
             if written[2].on_disk:
