@@ -50,6 +50,7 @@ Copies cost a second set of pieces in the nodes' memory. A node whose pieces fil
 | **Early delivery.** If a node lives for under 200 transfers, or a round has started again twice, finished subtrees of at least a 32nd of the job go to the caller. They may fill a quarter of its memory. | The last round, with 40 pieces on 8 nodes, was longer than the gap between losses. | With notice: from no result to 180, 239 and over 250 s. Without notice it gained nothing by itself. |
 | **A least span** of four transfers' worth of a node's work | Lost items were spread in spans that took 2 s to map and 3.3 s to send. | With early delivery, a loss every 10 s: from over 250 s to 123, 180 and 167. Three, six and ten transfers did about equally well. |
 | **No copies** if a node lives for under 40 transfers, or 200 with notice. Lost items go to the youngest of equal nodes. | Copying again after each loss filled the links. And ties went to the oldest node, which went next: one job lost its last 32 items for over two minutes. | Together, the same job: 94, 114 and 113 s |
+| Nodes **publish pieces even where none is copied** | Only a piece can be delivered early, and a node that did not outlive its span had none. A test with lives of 36 transfers found it, by passing its 120 s in 2 of 25 runs on a loaded machine. | Simulated, on 2 nodes that live 30 transfers: from no result on three seeds to 119, 130 and 125 s. Three heavy jobs stayed within their spread: 104 to 198 s before, and 99 to 215 after. |
 | **A round keeps its bytes** if a lost piece has a copy. Each partial carries the XOR of random numbers of its tasks. | Without that, a copy could not be told from another attempt, whose bits may differ. | Not measured alone |
 | **A leaving node stays** for a round that it has a part in | Each departure had the round planned again | Not measured alone |
 | With a checkpoint, **a section that has lost items is cut** around them | Its other nodes' work waited for the redo, and met the next loss | With the least span, on real processes: from 199 s, with 52 s between saves, to 141 s and 29 s |

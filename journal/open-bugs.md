@@ -51,9 +51,3 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_that_only_counts_a_table_is_refused` | [The check of changed keys](bugs/op-changed-its-own-key.md) knows which tables `op` names, and not what it asks of them. | Skip a table that the code passes only to `len`. Not tried. |
 | `load_of_a_cached_dataset_is_refused` | Not traced. `load()` replaces each variable's lazy data, which seems to count as a write. | Not tried. |
 | `op_that_reads_a_keys_cached_property_is_refused` | Not traced. Filling the property seems to count as a change by `op`, so the item stays a copy that the set lacks. | Not tried. |
-
-## A repeat began while its stopped worker's pid existed
-
-`tests/faults/test_attempts.py::test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is_not` failed once in CI at 1cc3931b, with no other work on the machine.
-It did not fail in four earlier runs of CI, 16 of the test or 130 of a copy that prints the process's state, so the cause is not known, and the test is unchanged.
-By reading, a node reports the item as being mapped until its zygote has reaped the worker. That leaves a node that was briefly suspected, a race that we did not see, or a pid that was used again: the machine has only 32,768.

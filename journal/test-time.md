@@ -39,5 +39,5 @@ on one layout, only what depends on the interpreter on the newest Python, and th
 | 06702a7b | Up to 100 | 1,130 | Three such, and the thousand jobs |
 | 0fa7f8d2 | A few tests | 748 | None. Two tests failed for real bugs, and the thousand jobs took 80 s. |
 
-Lanes do not protect against other programs on the same cores. Faults struck late because the test bed searched all processes first, which it now avoids.
+Lanes do not protect against other programs on the same cores. Faults struck late because the test bed searched all processes first, which it now avoids, and because [all tests shared one session](steady-engine-tests.md).
 The longest lane is "rest", at 744 s, while "quiet" and "newest" end after 340 and leave their nine cores idle.
