@@ -9,7 +9,7 @@ import operator
 import os
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -27,7 +27,7 @@ ANGLES, WIDTH, DEPTH = 40, 851, 176
 LINE_BYTES = 4 * ANGLES * WIDTH * DEPTH
 PATCH = (ANGLES, 5, 200, DEPTH)
 TILE_LINES, PROBES_A_LINE = 4, 200
-DISK_TIMES = 2.4  # of the result: the array, and the nodes' sums
+DISK_TIMES = 3.5  # of the result, at most: the array, and the nodes' sums
 Shot = tuple[int, int]
 NOISE = np.random.default_rng(0).standard_normal(PATCH, np.float32)
 
@@ -157,7 +157,10 @@ def measure(args: argparse.Namespace, survey: Survey, memory: str) -> None:
         for _ in range(args.runs):
             disk_s.append(time_the_disk(path, survey.lines, 2 * nodes))
             for way in runs:
-                runs[way].append(run := cluster.start_driver().run(time_a_way, way, survey, path, args.chunks))
+                timed, used = cluster.start_driver().submit(time_a_way, way, survey, path, args.chunks), []
+                while not used or not wait([timed], 0.1).done:
+                    used.append(shutil.disk_usage(site.scratch).used)
+                runs[way].append(run := timed.result() | {"disk_gb": (max(used) - min(used)) / 1e9})
                 if way != "math":
                     survey.check(path, has_tree_bits=way != "tiles")
                 shutil.rmtree(path)
@@ -167,10 +170,10 @@ def measure(args: argparse.Namespace, survey: Survey, memory: str) -> None:
                 save(args.save, {"way": way, "gb": nbytes / 1e9, "memory": memory, "disk_s": disk_s[-1], **run})
     print(f"{nbytes / 1e9:.1f} GB on {nodes} nodes of {memory}; the disk alone takes {spread(disk_s)} s")
     for way, rows in runs.items():
-        seconds, caller, node = ([row[key] for row in rows] for key in ("seconds", "caller_mb", "node_mb"))
+        caller, node, disk = (max(row[key] for row in rows) for key in ("caller_mb", "node_mb", "disk_gb"))
         print(
-            f"  {way}: {spread(seconds)} s; at most {max(caller):.0f} MB in the caller"
-            f" and {max(node):.0f} MB in a node; {rows[-1]['phases_s']}",
+            f"  {way}: {spread(row['seconds'] for row in rows)} s; at most {caller:.0f} MB in the caller,"
+            f" {node:.0f} MB in a node and {disk:.1f} GB on the disk; {rows[-1]['phases_s']}",
             flush=True,
         )
 
