@@ -8,15 +8,16 @@ from operator import itemgetter
 from .tree import Span
 
 Ranges = list[Span]
+_START, _STOP = itemgetter(0), itemgetter(1)
 
 
 def union(*groups: Iterable[Span]) -> Ranges:
     joined: Ranges = []
     for start, stop in sorted(chain(*groups)):
-        if joined and start <= joined[-1][1]:
-            joined[-1] = (joined[-1][0], max(stop, joined[-1][1]))
-        else:
+        if not joined or start > joined[-1][1]:
             joined.append((start, stop))
+        elif stop > joined[-1][1]:
+            joined[-1] = (joined[-1][0], stop)
     return joined
 
 
@@ -33,7 +34,7 @@ def overlaps(groups: Iterable[Ranges]) -> Ranges:
 def subtract(ranges: Ranges, holes: Ranges) -> Ranges:
     left: Ranges = []
     for start, stop in ranges:
-        for index in range(bisect_right(holes, start, key=itemgetter(1)), len(holes)):
+        for index in range(bisect_right(holes, start, key=_STOP), len(holes)) if holes else ():
             hole_start, hole_stop = holes[index]
             if hole_start >= stop:
                 break
@@ -46,7 +47,7 @@ def subtract(ranges: Ranges, holes: Ranges) -> Ranges:
 
 
 def intersect(ranges: Ranges, others: Ranges) -> Ranges:
-    return subtract(ranges, subtract(ranges, others))
+    return subtract(ranges, subtract(ranges, others)) if ranges and others else []
 
 
 def contains(ranges: Ranges, span: Span) -> bool:
@@ -55,8 +56,8 @@ def contains(ranges: Ranges, span: Span) -> bool:
 
 def touching(spans: list[Span], items: Span) -> list[Span]:
     """Those that have any of the items. `spans` are in order and have none in common."""
-    first = bisect_right(spans, items[0], key=itemgetter(1))
-    return spans[first : bisect_left(spans, items[1], first, key=itemgetter(0))]
+    first = bisect_right(spans, items[0], key=_STOP)
+    return spans[first : bisect_left(spans, items[1], first, key=_START)]
 
 
 def size(ranges: Iterable[Span]) -> int:
