@@ -113,6 +113,8 @@ IDLE_STALL_S = 30.0
 """The least allowance of a task that uses no processor time and does no I/O, once some item has finished."""
 BUSY_STALL_S = 600.0
 """That of any other task."""
+STALL_TIMES = 10
+"""Either allowance is at least so many times the longest that has finished."""
 
 # Connections
 

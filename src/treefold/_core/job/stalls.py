@@ -5,13 +5,12 @@ from typing import NamedTuple
 
 from .. import ranges
 from ..messages import Running
-from ..timings import BUSY_STALL_S, IDLE_STALL_S
+from ..timings import BUSY_STALL_S, IDLE_STALL_S, STALL_TIMES
 from ..tree import Span, length
 from .member import Member
 from .roster import Roster
 from .standing import Cause
 
-TIMES_LONGEST = 10
 NEARLY_DONE = 0.99
 """Until this share of the items is done, a busy task is left alone."""
 FEWEST_DONE = 9  # fewer say too little of how long an item may take
@@ -49,13 +48,13 @@ class Stalls:
         longest_item_s = max(work.longest_item_s for work in works)
         longest_task_s = max(work.longest_task_s for work in works)
         for member in slow_nodes:
-            self._judge_own_work(member, max(TIMES_LONGEST * longest_task_s, IDLE_STALL_S), now)
+            self._judge_own_work(member, max(STALL_TIMES * longest_task_s, IDLE_STALL_S), now)
         done = roster.done()
         stalled = []
         for member, task in long:
             stops = self._stops[task.span if task.item is None else task.item]
             times = _times([stop for stop in stops if stop.at <= now - task.item_s], member, task)
-            usual_s = TIMES_LONGEST * (longest_item_s if task.is_map else longest_task_s)
+            usual_s = STALL_TIMES * (longest_item_s if task.is_map else longest_task_s)
             idle_s = max(usual_s, IDLE_STALL_S if longest_item_s else BUSY_STALL_S) * times
             busy_s = max(usual_s, BUSY_STALL_S) * times
             is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and self._is_nearly_done(done, task))

@@ -182,12 +182,16 @@ class Dispatch:
                         self._commands.append(Prepare(job.id, self._workers.add(job, gpus, now).id))
 
     def end_waits_for(self, silent: list[NodeJob], jobs: Collection[NodeJob], now: float) -> None:
-        """A worker that waits for a silent driver gives up its core and memory, if another job wants them."""
+        """A worker that waits for a silent driver gives up its core and memory, if another job wants them.
+
+        So does one that hangs, since only its driver would stop it.
+        """
         for job in jobs:
             job.awaits_driver = job.awaits_driver and job in silent
         wanting = (job for job in jobs if job.is_queued or (job.may_map and job.folding.backlog.queue))
         for worker in self._workers.busy.values() if silent and any(job not in silent for job in wanting) else ():
-            if (worker.is_asking or worker.awaits_a_stream(now)) and worker.job and worker.job in silent:
+            is_waiting = worker.is_asking or worker.awaits_a_stream(now) or worker.hangs
+            if is_waiting and worker.job and worker.job in silent:
                 worker.job.awaits_driver = True
                 self._workers.end(worker)
 

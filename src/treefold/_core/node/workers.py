@@ -7,7 +7,7 @@ from math import inf
 
 from ..blocks import BlockKey
 from ..messages import DriverId, JobId, Running
-from ..timings import CLOSING_S
+from ..timings import BUSY_STALL_S, CLOSING_S, IDLE_STALL_S, STALL_TIMES
 from .commands import Command, EndWorker, PauseWorker, Task, WorkerId
 from .interpreters import Interpreters
 from .job import NodeJob
@@ -90,6 +90,12 @@ class WorkerState:
             if self.job.may_map and not self.ending:
                 self.since, self.stop_at, self.job.progress_at = self.since + seconds, self.stop_at + seconds, now
                 self.item_s, self.idle_s, self.activity = 0.0, 0.0, None
+
+    @property
+    def hangs(self) -> bool:
+        """It has done nothing for as long as a driver allows, going by this node's tasks."""
+        longest_s = self.job.folding.work.longest_task_s if self.job else 0.0
+        return self.idle_s >= (max(STALL_TIMES * longest_s, IDLE_STALL_S) if longest_s else BUSY_STALL_S)
 
     def awaits_a_stream(self, now: float) -> bool:
         return self.job is not None and self.job.is_fetching and now - self.waited_at < WAITING_S
