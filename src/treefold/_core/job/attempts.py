@@ -118,6 +118,7 @@ class Attempts:
 
     def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> Attempt:
         self._is_due, record, span = True, self._records[member], failure.span
+        self._search.failed_at = now
         record.review(member)
         if record.trial_item == span:  # An earlier item's failure does not end a trial, which would then never count.
             record.failed_trials, record.trial_item = record.failed_trials + 1, None
@@ -269,7 +270,7 @@ class Attempts:
         if not self._has_hope:
             if may_replace and any(self._could_prove(member, work) for member in self._roster.live):
                 return True
-            if not (may_replace and (self._awaits_proof() or self._search.asks_others(self._done, self._items))):
+            if not (may_replace and (self._awaits_proof() or self._search.goes_on(self._done, self._items, now))):
                 self._give_up(failures, now)
             return False
         failed_on = {attempt.member for attempt in failures}

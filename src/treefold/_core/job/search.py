@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from .. import ranges
 from ..ranges import Ranges
+from ..timings import ABSENCE_S
 from ..tree import Span
 from .member import Member
 from .roster import Roster
@@ -17,6 +18,9 @@ class Search:
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
         self.tried: dict[Member, Ranges] = {}
+        self.failed_at = 0.0
+        """When any attempt last did."""
+        self._has_started_again = False
 
     def note_failure(self, member: Member, item: Span) -> None:
         self.tried[member] = ranges.union(self.tried.get(member, []), [item])
@@ -28,8 +32,12 @@ class Search:
             del self.tried[member]
             self._roster.has_loose_items = True
 
-    def asks_others(self, done: Ranges, retried: Iterable[Span]) -> bool:
-        """Once all have been tried, each goes to a second node, since the first may be sick. False if none is left."""
+    def goes_on(self, done: Ranges, retried: Iterable[Span], now: float) -> bool:
+        """For when every item has been tried."""
+        return self._asks_others(done, retried) or self._starts_again(now)
+
+    def _asks_others(self, done: Ranges, retried: Iterable[Span]) -> bool:
+        """Each goes to a second node, since the first may be sick. False if none is left."""
         live, settled, has_asked = self._roster.live, ranges.union(done, retried), False
         seen: Ranges = []
         for items in self.tried.values():
@@ -39,3 +47,10 @@ class Search:
                 self._roster.give(other, span)
                 has_asked = True
         return has_asked
+
+    def _starts_again(self, now: float) -> bool:
+        """Once, if the verdict has had to wait, as for a restart. A sick node may have recovered meanwhile."""
+        if is_due := bool(self.tried) and now > self.failed_at + ABSENCE_S and not self._has_started_again:
+            self._has_started_again = True
+            self.give_back(is_over=True)
+        return is_due
