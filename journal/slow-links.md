@@ -36,5 +36,19 @@ A node's copies and inputs now count towards its rate, the usual rate is at most
 
 - Seed 425000209: the one node that was left of the first had a crawling link, and all newcomers fetched the inputs from it. With every flow equally slow, none stood out. After 30 s of that, the driver now feeds one of the two trees.
 - In the same seed every spare copy had come from the slow node, so its rate passed for the usual one. A suspect's own copies no longer count.
-- Seed 500000227 is open: a late node still waits for the only relay, whose link crawls.
-- Seed 400001312 is open. The job's only other node has been set aside for a failed merge, so the slow one has nothing to be compared with, and the job crawls on at its pace.
+- Seed 500000227: the driver fed that one tree, and a late node then waited over 800 s for the other. Once the driver's tree is done, it now feeds the other too.
+- Seed 400001312: one node held all sections of a checkpoint, so each round was one flow to the driver, with nothing to compare it with. See below.
+
+## A lone flow
+
+Nothing shows which end of a lone flow is slow, and a caller on a slow link is the commoner case.
+
+| Option | Verdict |
+|---|---|
+| Compare with the assumed 1 Gbit/s | Not built. It would blame a node in every job of a caller at home. |
+| Copy the piece to another node, as a probe | Not built. Copies do not report their frames' times, and if all links are slow it shows nothing. |
+| Compare with the flows of earlier rounds | Built, as `imap` had it. It does not help if one node has sent them all. |
+| **Set the node aside on a guess** | Built. Once in a job, after 30 s, and only if the wait is ten times what the guess costs. If the next node's flow crawls too, the first is cleared. |
+
+A simulated result that takes 420 s on the slow link now arrives within 60 s if that link is the node's, and within a tenth more if it is the caller's.
+A node's pieces of later sections count towards the wait, and nodes that sit out for other troubles are recalled if none could take over.

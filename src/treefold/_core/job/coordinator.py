@@ -120,7 +120,7 @@ class Coordinator:
         self._may_send_ahead = policy.rebalance
         self.reduction = Reduction(admit, roster, pieces)
         self.in_order = InOrder(roster, pieces, sections, self.reduction) if admit.in_order else None
-        self._slow_links = SlowLinks(roster, pieces, self.reduction, is_in_order=admit.in_order)
+        self._slow_links = SlowLinks(roster, pieces, self.reduction)
         self._losses = Losses(roster, now)
         self.safekeeping = Safekeeping(roster, self._losses, pieces, sections, self.reduction)
         self._likely_peers = LikelyPeers(admit.count, roster)

@@ -17,6 +17,8 @@ class Relays:
         self.outdated = False
         self._supplied: set[NodeId] = set()
         self._lone_source: NodeId | None = None
+        self._half_fed: set[NodeId] = set()
+        """Beside a lone source, the nodes that have all of the driver's tree."""
 
     @property
     def link_rate(self) -> float:
@@ -55,12 +57,16 @@ class Relays:
                 member.role, member.crawl_rate, self.outdated = "slow", self._watch.crawl_rate(node), True
 
     def _find_a_lone_source(self, live: list[Member]) -> None:
-        """If all have long waited for one node, no flow shows whether its link is slow. So the driver feeds a tree."""
+        """If all have long waited for one node, no flow shows whether its link is slow. So the driver feeds a tree.
+
+        If that tree ends first, the node is the slower source, and the driver feeds the other too.
+        """
         ahead = [member.id for member in live if member.role != "late" or member.heard.has_inputs]
         waited_s = max((member.heard.at - member.joined_at for member in live if member.id not in ahead[:1]), default=0)
         lone = ahead[0] if len(ahead) == 1 and waited_s > MOST_PATIENCE_S else None
-        self.outdated |= lone != self._lone_source
-        self._lone_source = lone
+        half_fed = {m.id for m in live if lone and m.heard.status and _has_the_first_tree(m.heard.status)}
+        self.outdated |= (lone, half_fed) != (self._lone_source, self._half_fed)
+        self._lone_source, self._half_fed = lone, half_fed
 
     def _route(self, live: list[Member]) -> None:
         if not self._supplied and all(member.role != "relay" for member in live):
@@ -74,6 +80,8 @@ class Relays:
             first, second = (None if must_wait and each == DRIVER else self._peer(each) for each in chosen[member.id])
             if self._lone_source not in (None, member.id) and chosen[member.id][0] in (self._lone_source, DRIVER):
                 first = Peer(DRIVER)
+            if member.id in self._half_fed and chosen[member.id][1] == self._lone_source:
+                second = Peer(DRIVER)
             sources = (first, second)
             if not member.heard.has_inputs and sources != member.ordered.sources:
                 member.ordered.sources = sources
@@ -81,3 +89,7 @@ class Relays:
 
     def _peer(self, node: NodeId) -> Peer:
         return Peer(DRIVER) if node == DRIVER else Peer(node, self._members[node].address)
+
+
+def _has_the_first_tree(status: Status) -> bool:
+    return status.state == "admitted" and status.traffic.trees[0].done

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from ..._sizes import format_size
 from .. import ranges
 from ..messages import DRIVER, Flow, NodeId, Traffic
-from ..timings import CRAWL_S, SLOW_LINK_S
+from ..timings import CRAWL_S, MOST_PATIENCE_S, SLOW_LINK_S
 from .member import Member
 from .pieces import Pieces
 from .reduction import Reduction
@@ -22,6 +22,7 @@ from .standing import Cause
 BUSY_SHARE = 1 / 3  # of the time
 SLOW_SHARE = 1 / 8  # of the other links' rate
 SURE_TIMES = 2  # what the repair is thought to take
+GUESS_TIMES = 10  # what a wrong guess would cost
 
 
 class _Ends(NamedTuple):
@@ -35,19 +36,22 @@ class _Moved(NamedTuple):
 
 
 class SlowLinks:
-    def __init__(self, roster: Roster, pieces: Pieces, reduction: Reduction, *, is_in_order: bool = False) -> None:
+    def __init__(self, roster: Roster, pieces: Pieces, reduction: Reduction) -> None:
         self._roster, self._pieces, self._reduction = roster, pieces, reduction
         self._round: int | None = None
         self._looked_at = 0.0
         self._moved: dict[_Ends, _Moved] = {}
         """In this round, until the last look."""
-        self._is_in_order, self._arrivals = is_in_order, reduction.arrivals
+        self._began_at = 0.0
+        self._arrivals = reduction.arrivals
         self._earlier: dict[_Ends, _Moved] = {}
-        """Each node's last flow to the driver of an `imap`, whose rounds often have no second flow to compare with."""
+        """Each node's last flow to the driver. A section's round often has no second flow to compare with."""
         self._traffic: dict[NodeId, Traffic] = {}
         self._suspects: list[NodeId] = []
         self._busy_rounds: dict[NodeId, set[int | None]] = {}
         self._set_aside_at: dict[Member, float] = {}
+        self._guess_made: tuple[Member, float] | None = None
+        """The node that was set aside with nothing to compare it with, and its rate."""
 
     def check(self, link_rate: float | None, now: float) -> None:
         reduction = self._reduction
@@ -55,11 +59,12 @@ class SlowLinks:
             if now > at + SLOW_LINK_S and not reduction.is_final:
                 del self._set_aside_at[member]
                 self._roster.clear(member, Cause.SLOW_LINK, now)
-        if self._is_in_order and self._arrivals is not reduction.arrivals:
+        if self._arrivals is not reduction.arrivals:
             flows, self._arrivals = self._arrivals.copy(), reduction.arrivals
             self._earlier |= {_Ends(node, DRIVER): _Moved(it.nbytes, it.seconds) for node, it in flows.items()}
         if reduction.current != self._round:
             self._round, self._looked_at, self._moved, self._suspects = reduction.current, now, {}, []
+            self._began_at = now
         if not (self._round and reduction.is_tiled) or (window_s := now - self._looked_at) < CRAWL_S:
             return
         before, self._moved, self._looked_at = self._moved, self._all_moved(), now
@@ -73,7 +78,11 @@ class SlowLinks:
             nbytes = max(sum(moved.nbytes for ends, moved in lately.items() if ends[end] == node) for end in (0, 1))
             peers = {peer for ends in busy if node in ends for peer in ends} - {node}
             nbytes = max(nbytes, *map(self._other_bytes, {node, *peers} if len(peers) == 1 else {node}))
-            self._judge(self._roster.members[node], nbytes / window_s, self._usual_rate(peers, link_rate), now)
+            self._check_the_guess(node, nbytes / window_s, now)
+            if usual_rate := self._usual_rate(peers, link_rate):
+                self._judge(self._roster.members[node], nbytes / window_s, usual_rate, now)
+            elif [*self._moved] == [_Ends(node, DRIVER)]:
+                self._guess(self._roster.members[node], nbytes / window_s, now)
         self._traffic = {m.id: m.heard.status.traffic for m in self._roster.holding if m.heard.status}
 
     def _other_bytes(self, node: NodeId) -> int:
@@ -136,18 +145,47 @@ class SlowLinks:
         if len(self._set_aside_at) > len(roster.live) // 4 + 1:  # a link that lets bursts through only seems quick
             return
         member.role, member.crawl_rate = "slow", rate
-        elsewhere = ranges.union(*(other.heard.done for other in roster.live if other is not member))
-        share = ranges.size(ranges.subtract(member.heard.done, elsewhere)) / max(ranges.size(member.heard.done), 1)
         nbytes, left = self._bytes_of(member)
-        if self._is_in_order:  # its later runs have to take that link too
-            left += sum(form.nbytes for span, form in member.heard.pieces.items() if span not in self._reduction.forms)
-        repair_s = CRAWL_S + share * roster.redo_s(member) + nbytes / usual_rate
-        if left / rate > SURE_TIMES * repair_s and roster.can_spare(member):
+        if left / rate > SURE_TIMES * (self._redo_s(member) + nbytes / usual_rate):
+            self._set_aside(member, rate, now)
+
+    def _guess(self, member: Member, rate: float, now: float) -> None:
+        """With only one flow, the slow link may be the driver's. Another node's round shows that, at a price.
+
+        So it is tried only once, and only if the price is a small share of the wait.
+        """
+        if member.holds and rate > 0 and not self._guess_made and now > self._began_at + MOST_PATIENCE_S:
+            price_s = now - self._began_at + self._redo_s(member)
+            if self._bytes_of(member)[1] / rate > GUESS_TIMES * price_s and self._set_aside(member, rate, now):
+                self._guess_made = member, rate
+
+    def _check_the_guess(self, node: NodeId, rate: float, now: float) -> None:
+        """If this node's flow to the driver crawls too, the other was not to blame."""
+        if self._guess_made and [*self._moved] == [_Ends(node, DRIVER)]:
+            member, its_rate = self._guess_made
+            if node != member.id and SLOW_SHARE * rate < its_rate and self._set_aside_at.pop(member, None):
+                self._roster.clear(member, Cause.SLOW_LINK, now)
+
+    def _redo_s(self, member: Member) -> float:
+        elsewhere = ranges.union(*(other.heard.done for other in self._roster.live if other is not member))
+        share = ranges.size(ranges.subtract(member.heard.done, elsewhere)) / max(ranges.size(member.heard.done), 1)
+        return CRAWL_S + share * self._roster.redo_s(member)
+
+    def _set_aside(self, member: Member, rate: float, now: float) -> bool:
+        """If no other could take over, those that sit out for a trouble that may have passed get another chance."""
+        roster = self._roster
+        if not roster.can_spare(member):
+            roster.recall([m for m in roster.set_aside() if not (m.recalls or m in self._set_aside_at)], now)
+        if can_spare := roster.can_spare(member):
             roster.mark(member, Cause.SLOW_LINK, now, f"{format_size(round(rate))}/s")
             self._set_aside_at[member] = now
+        return can_spare
 
     def _bytes_of(self, member: Member) -> tuple[float, float]:
-        """About what the round has its link carry in the busier direction, and what is left of that."""
+        """About what the round has its link carry in the busier direction, and what is left of that.
+
+        Its pieces of later goals have to take that link too, and count as left.
+        """
         if not (part := member.ordered.round):
             return 0.0, 0.0
         forms = self._reduction.forms
@@ -159,7 +197,8 @@ class SlowLinks:
 
         totals = [sum(map(size, flows)) for flows in (part.outbound, part.inbound)]
         moved = [sum(it.nbytes for ends, it in self._moved.items() if ends[end] == member.id) for end in (0, 1)]
-        return max(totals), max(total - so_far for total, so_far in zip(totals, moved, strict=True))
+        later = sum(form.nbytes for span, form in member.heard.pieces.items() if not part.concerns(span))
+        return max(totals), later + max(total - so_far for total, so_far in zip(totals, moved, strict=True))
 
 
 def _rate(flows: list[_Moved]) -> float:
