@@ -221,7 +221,8 @@ class Sections:
                 self._blocked_after[member] = member.heard.work.items
             return is_late
         meant_s = max(self.cadence.longest_s, self._shortest_s) if self.cadence else inf
-        allowed_s = min(2 * meant_s, 3 * self.seconds_for([goal]))
+        # What is taken back is dealt in short spans, and each of those is a further partial in the section's round.
+        allowed_s = min(2 * meant_s, 3 * self.seconds_for([goal]) + DELIVERIES * self._round_s)
         return self.costs.total(items) * unit_s / member.cores > max(allowed_s - waited_s, OVERDUE_S, 3 * wave_s)
 
     def _give_new_chances(self, now: float) -> None:
