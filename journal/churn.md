@@ -73,12 +73,27 @@ A list is published in at most 32 pieces a node, since nodes cannot merge those,
 
 **Four hours on 1,000 x 64, losing a tenth of the nodes an hour, end within 2% of the ideal.** Met, in a reduced model.
 After 400 losses the job ended at 14,553 s, against an ideal of 14,398 s, which is 1.1% over. A further loss cost 9.5 s of finished work on average, but one cost 3,129 s, which misses the other aim.
-Both holders of its pieces may have gone in quick succession. We did not look.
+See [two holders](#both-holders-of-a-piece).
 
     python -m simulator.churn --quiet --nodes 1000 --workers 1 --items 156500 --item-s 92 --partial-mb 400 --model-mb 0.5 --gbit 10 --life 36000 --random 1 --limit-s 16000
 
 That is one seed, and 45 minutes of one core. One worker stands for a node's 64, a replacement starts at once and has no model to fetch, and the code was that of `9db48c09` with thinner heartbeats.
 Pieces pile up, from 7 a node after one hour to 18 after four, and 74 on one node.
+
+## Both holders of a piece
+
+We looked for the cause of the 3,129 s in a smaller job with the same gap between losses, 36 s, and printed who had held each lost item.
+
+    python -m simulator.churn --quiet --nodes 60 --workers 1 --items 4700 --item-s 92 --partial-mb 400 --model-mb 0.5 --gbit 10 --life 2160 --random 1 --limit-s 16000
+
+Three of its 197 losses cost over 150 s: 726, 185 and 2,081 s. Each time the piece's other holder had gone 1.6, 2.9 and 2.4 s earlier. In the first the driver had yet to suspect it, and in the others a new copy was under way.
+So a piece has one holder for about 3 s after a loss: 2 s of silence, and then the copy. We did not repeat the large job, but that is the only cause that we saw.
+
+| Option | Verdict |
+|---|---|
+| A third copy of long pieces | Not built. It takes half as much memory and traffic again, and a piece below the limit, or three losses, would still miss the aim. |
+| Copy at the first missed heartbeat | Not built. It saves at most half of the 3 s, and false alarms would fill the links. |
+| **Leave it, and say so in the manual** | The 3,129 s were one node's, or 0.02% of that job's work, and all nodes share the redo. |
 
 ## Giving up
 

@@ -78,7 +78,13 @@ Its timeout and its items are now both five times as large. The assertions are t
 | numpy scalars in a log record's `extra` | It went with the old format. | Rewritten. |
 | 26 killed scripts | They went with the tracking of a script's own writes. | 25 are in `test_killed_scripts.py`: 4 are right and 21 refused. |
 
-Two could not be restored:
+One could not be restored:
 
 - The script whose rounds append to files that it reads gave 288 for 192, with no error. f0e4781 required 192. It has [since been refused](files-that-items-left.md).
-- The first of eight sections was to arrive within a quarter of the job. On six nodes with noisy costs it came at 28.4 s of 124.3 before 5ce2c032, and now comes at 34.6 s of 128.0. That row allows a third. The cause has not been sought.
+
+## Three checks of sections
+
+- The first of eight sections is to arrive within a quarter of the job. On six nodes with noisy costs it came at 34.6 s of 128.0, from 28.4 s of 124.3 before 5ce2c032, and that row was allowed a third.
+  A node whose first items were long seemed late, and what was taken back left it four partials in one round of 400 MB. The wait now allows for eight rounds' time, within the cadence's limit. It is 28.4 s of 124.4 again, and the row requires a quarter.
+- The simulator checks what a kill would lose under churn too.
+- Its check for one partial skipped jobs with sections. A node there rightly has one for each span that it is dealt. So in a healthy job it now requires one round a section, and without `rebalance` that no item moves unless it was overdue.

@@ -5,6 +5,7 @@ Faults that matter come in combinations, and a run on real processes takes secon
 the wire.
 
     python -m simulator --seeds 1000 --processes 8
+    python -m simulator --seeds 100000 --mixed --processes 16
     python -m simulator --seed 7 --trace
     python -m simulator.scale driver
     python -m simulator.scale balance --items 1250000 --costs clustered
@@ -163,3 +164,14 @@ each time the job waited on nodes with a stalled thread or a worker that cannot 
 
 We rejected two simpler rules without building them. To give up on any node that has long been blocked would fail jobs whose sound node is only busy with other jobs.
 To keep a stalled item on proven nodes alone would blame it for a fault of the only such node, and `on_error` would then replace a sound item.
+
+## Seeds of all ranges
+
+`--mixed` takes seeds from 30 ranges in turn: six of faults and kinds of job, each plain, with streams, with people, with both, and as if large.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 300004414 | A dead caller's hung items held all the cores of a node, and only a driver stops those. The resumed job waited for that node's second opinion. | A node ends a silent driver's idle task after the driver's allowance, if another job wants to run |
+| 150000383 | Under `on_error`, every sound item failed on the only node while it was sick. The verdict then waited a minute for a restart, and the node's last chance went on a bad item. | After such a wait, the search starts again once |
+| 400001312, 500000227 | A crawling link had no other to be compared with | See [slow-links.md](slow-links.md) |
+| 125004162 | The check's own. The mended node was too small for a gathered merge, and the others were cut off, so `NoNodesLeft` was right. | A node that has long been out of reach does not count against that error |

@@ -1,6 +1,7 @@
 """`python -m simulator --seeds 1000` tries many seeds; `python -m simulator --seed 7 --trace` replays one."""
 
 import argparse
+import gc
 import multiprocessing
 import pprint
 import sys
@@ -8,7 +9,7 @@ import time
 
 from tqdm import tqdm
 
-from .seeds import try_seed, worlds_of
+from .seeds import mixed, try_seed, worlds_of
 
 
 def main() -> int:
@@ -17,6 +18,7 @@ def main() -> int:
     which.add_argument("--seed", type=int, help="replay this seed")
     which.add_argument("--seeds", type=int, help="try this many seeds")
     parser.add_argument("--first", type=int, default=0, help="the first of the seeds")
+    parser.add_argument("--mixed", action="store_true", help="take the seeds from all their ranges in turn")
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--trace", action="store_true", help="with --seed: print the scenario and every message")
     options = parser.parse_args()
@@ -28,8 +30,9 @@ def main() -> int:
         print(f"seed {options.seed} keeps every promise")
         return 0
     began, failures = time.monotonic(), 0
-    with multiprocessing.Pool(options.processes) as pool:
-        outcomes = pool.imap_unordered(try_seed, range(options.first, options.first + options.seeds), 4)
+    numbers = range(options.first, options.first + options.seeds)
+    with multiprocessing.Pool(options.processes, gc.set_threshold, (100_000, 5, 5)) as pool:
+        outcomes = pool.imap_unordered(try_seed, map(mixed, numbers) if options.mixed else numbers, 4)
         for failure in tqdm(outcomes, total=options.seeds, mininterval=10, delay=10, unit="seed"):
             if failure:
                 failures += 1

@@ -34,7 +34,9 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
         raise Violation(f"wrong bits: {run.id}")
     elif _is_undisturbed(world, run) and _mapped_items_twice(world, run):
         raise Violation(f"a healthy job mapped items twice: {run.id}")
-    elif not (run.spec.rebalance or run.sections) and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
+    elif run.sections and _is_undisturbed(world, run):
+        _check_partials_of_sections(world, run)
+    elif not run.spec.rebalance and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
         raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
 
 
@@ -121,6 +123,22 @@ def _most_partials(world: Cluster, run: Run) -> int:
     return max(partials.values(), default=0)
 
 
+def _check_partials_of_sections(world: Cluster, run: Run) -> None:
+    """Each section has one round. Without `rebalance`, a node's partials in it are the spans that it was dealt.
+
+    Items that hold a section up may be taken back, and the excuses of a job without sections hold too.
+    """
+    members = run.coordinator.members.values()
+    if any(is_too_small(world, run, member.id) for member in members):
+        return
+    if again := [goal for goal, rounds in Counter(run.sections.rounds).items() if rounds > 1]:
+        raise Violation(f"more than one partial a span: {run.id} has had further rounds for {again}")
+    raced = ranges.union(*(member.spares for member in members if run.spec.speculate))
+    moved = ranges.overlaps(world.contacts.given[member.id, run.id] for member in members)
+    if not run.spec.rebalance and (moved := ranges.subtract(moved, ranges.union(raced, run.sections.overdue))):
+        raise Violation(f"more than one partial a span: {run.id} has moved {moved}")
+
+
 def _mishaps_of_the_fatal_item(world: Cluster, run: Run) -> list[Mishap]:
     start, stop = run.coordinator.attempts.fatal.failure.span
     return [mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= start and stop <= mishap.span[1]]
@@ -173,13 +191,21 @@ def _is_hopeless(world: Cluster, run: Run) -> bool:
 
 
 def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
-    """By the nodes' own lives, and not by the driver's links. One that has only just started may not be found yet."""
-    spec, now = run.spec, world.clock.now
+    """By the nodes' own lives, and not by the driver's links. One that has only just started may not be found yet.
+
+    A cut that is in force has been so since the healing. It never strikes the mended node, but that may be too small.
+    """
+    spec, now, driver = run.spec, world.clock.now, world.drivers[run.spec.driver].machine
+
+    def is_out_of_reach(node: Node) -> bool:
+        is_cut = node.paused or node.machine.loses_large_out or world.network.blocks(driver, node.machine)
+        return node.alive and is_cut and now >= world.scenario.heal_at + NO_NODES_S
+
     return now >= NO_NODES_S and not any(
         isinstance(node, Node)
         and node.spec.memory >= spec.enough_memory
         and node.spec.gpus >= spec.gpus_per_worker
-        and not (node.scheduler.departure or is_too_small(world, run, node.id))
+        and not (node.scheduler.departure or is_too_small(world, run, node.id) or is_out_of_reach(node))
         and min(node.killed_at, now) > max(node.started_at + FOUND_WITHIN_S, now - NO_NODES_S + TRIED_WITHIN_S)
         for node in world.hosts.values()
     )

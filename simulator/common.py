@@ -87,7 +87,7 @@ class Common(ABC):
             each.kind in ("kill", "power_off", *DEPARTURES, *DRIVER_FAULTS) for each in scenario.faults
         )
         has_short_items = max(b - a for a, b in pairwise(spec.elapsed_s)) < 30 and spec.merge_s < 1
-        is_promised = has_only_losses and not scenario.churn and has_short_items and not spec.sections.cadence_from_s
+        is_promised = has_only_losses and has_short_items and not spec.sections.cadence_from_s
         return Saves(spec, self.salt(job), sum(node.workers for node in scenario.nodes) if is_promised else None)
 
     def trace(self, who: str, verb: str, what: object) -> None:

@@ -78,6 +78,7 @@ class Run:
         self._due = float("inf")
         driver.runs[job] = self
         if self.sections:
+            self.sections.watch(self.coordinator)
             self.sections.begin(self.coordinator, driver, self._end_if_complete)
         self._crew = [] if self.sections else driver.crews.choose(admit, self._candidates(), now)
         for link in driver.links.values():

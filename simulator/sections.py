@@ -27,6 +27,8 @@ class Sections:
         self._delivered = ranges.union(self._plan.done)
         self._told: dict[tuple[NodeId, int], ranges.Ranges] = {}
         """What had been delivered when a node was sent the orders with each serial."""
+        self.overdue: ranges.Ranges = []
+        """The items that the driver has asked back, since they held a section up."""
 
     @property
     def _open(self) -> list[Span]:
@@ -38,6 +40,16 @@ class Sections:
 
     def begin(self, coordinator: Coordinator, driver: Host, on_saved: Callable[[], None]) -> None:
         pass
+
+    def watch(self, coordinator: Coordinator) -> None:
+        find = coordinator.sections.overdue
+
+        def overdue(now: float) -> list[tuple[Member, ranges.Ranges]]:
+            if found := [*find(now)]:
+                self.overdue = ranges.union(self.overdue, *(items for _, items in found))
+            return found
+
+        coordinator.sections.overdue = overdue
 
     @property
     def is_complete(self) -> bool:

@@ -5,8 +5,20 @@ from collections.abc import Iterator
 from .chains import FIRST_WITH_PERSIST, draw_chain
 from .needs import also_with_needs
 from .persist import ChainWorld
-from .scenario import draw
+from .scenario import FIRST_AS_IF_LARGE, FIRST_WITH_DEPARTURES, FIRST_WITH_IMAP, FIRST_WITH_STREAMS, draw
 from .world import World
+
+FIRSTS = [
+    hundred + offset
+    for hundred in range(0, FIRST_WITH_IMAP + 1, FIRST_WITH_DEPARTURES)
+    for offset in (*range(0, FIRST_WITH_DEPARTURES, FIRST_WITH_STREAMS), FIRST_AS_IF_LARGE)
+] + [FIRST_WITH_PERSIST]
+"""Of each kind of scenario."""
+
+
+def mixed(number: int) -> int:
+    """The seed that has this number, if all kinds take turns."""
+    return FIRSTS[number % len(FIRSTS)] + number // len(FIRSTS)
 
 
 def worlds_of(seed: int, **options) -> Iterator[World]:

@@ -99,3 +99,25 @@ def test_a_caller_waits_out_a_partition_but_not_for_ever():
     assert play(Fault("cut_driver", "map", 2, UNREACHED_S - 20, (), 0))[0] > UNREACHED_S - 20
     with pytest.raises(Violation, match=r"NoNodesLeft.*has answered"):  # to the simulator, the nodes are still there
         play(Fault("cut_driver", "map", 2, None, (), 0))
+
+
+@pytest.mark.parametrize(("slow", "most_s"), [("node", 60), ("caller", 1.1 * 420)])
+def test_a_lone_flow_that_crawls_is_tried_from_one_other_node(slow, most_s):
+    """The result takes 420 s on the slow link, and nothing shows at which end that is."""
+    scenario = healthy_job(3, 1, 1, 1.0, "even")
+    job = replace(scenario.jobs[0], buffer_sizes=[1000], partial_bytes=40 * MB, kind="whole")
+    world = World(replace(scenario, jobs=[job], link_rate=125e6))
+    world.start()
+    world.clock.run(0.5)
+    members = world.drivers[0].runs["job0"].coordinator.members.values()
+    (holder,) = (world.hosts[member.id] for member in members if member.ordered.wanted)
+    (holder if slow == "node" else world.drivers[0]).machine.link_slowdown = 1250
+    world.scenario.faults.append(Fault("slow_link", "start", 0, None, (), 0))  # or no item may be mapped twice
+    world.clock.run(most_s, until=world.all_ended)
+    assert world.all_ended() and sum(member.heard.work.items for member in members) == 2
+    assert [member.id for member in members if member.reason] == [holder.id] * (slow == "node")
+
+
+@pytest.mark.parametrize("seed", [125004162, 150000383, 300004414, 400001312, 500000227])
+def test_seeds_that_once_failed_keep_every_promise(seed):
+    assert try_seed(seed) == ""

@@ -8,7 +8,9 @@ import pytest
 from simulator.scale import healthy_job, in_sections, with_saves
 from simulator.scenario import FIRST_WITH_SECTIONS, MB, Fault
 from simulator.seeds import try_seed
+from simulator.values import Violation
 from simulator.world import World
+from treefold._core.job.assignment import Assignment
 from treefold._core.job.coordinator import Coordinator
 from treefold._core.job.goals import Agenda, Goal, Goals
 from treefold._core.job.kinds import Kind
@@ -49,6 +51,15 @@ def test_a_planted_bug_is_caught(monkeypatch, owner, name, bug, verdict):
     assert any(try_seed(FIRST_WITH_SECTIONS + seed).startswith(f"Violation: {verdict}") for seed in range(150))
 
 
+def test_items_that_move_in_sections_without_rebalance_are_caught(monkeypatch):
+    scenario = in_sections(healthy_job(3, 2, 64, 1.0, "noisy"), 32)
+    scenario = replace(scenario, jobs=[replace(scenario.jobs[0], rebalance=False, partial_bytes=1000)])
+    play(scenario)
+    monkeypatch.setattr(Assignment, "_rebalance", property(lambda _: True, lambda *_: None), raising=False)
+    with pytest.raises(Violation, match="more than one partial a span"):
+        play(scenario)
+
+
 @pytest.mark.parametrize("span", [(1, 3), (0, 3), (8, 16), (4, 4), (-4, 0), (0, 8), (5, 6), (8, 10)])
 def test_a_goal_must_be_a_subtree_with_items_of_its_own(span):
     goals = Goals(10, Agenda([Goal((4, 8))], [(9, 10)]))
@@ -57,16 +68,15 @@ def test_a_goal_must_be_a_subtree_with_items_of_its_own(span):
     assert [*goals.open] == [(4, 8)]
 
 
-@pytest.mark.parametrize(
-    ("nodes", "costs", "first_by"), [(6, "even", 1 / 4), (6, "noisy", 1 / 3), (8, "even", 1 / 4), (8, "noisy", 1 / 4)]
-)
-def test_rounds_hide_behind_the_map(nodes, costs, first_by):
+@pytest.mark.parametrize("costs", ["even", "noisy"])
+@pytest.mark.parametrize("nodes", [6, 8])
+def test_rounds_hide_behind_the_map(nodes, costs):
     """Each takes 3.2 s, of a job of about 100."""
     scenario = replace(healthy_job(nodes, 2, 1024, 1.3, costs), link_rate=125 * MB)
     (_, plain_s), (run, seconds) = play(scenario), play(in_sections(scenario, 128))
     assert seconds < 1.02 * plain_s
     assert run.sections.rounds == run.spec.sections.spans and items_mapped(run) == 1024
-    assert min(run.sections.delivered_at.values()) < first_by * seconds
+    assert min(run.sections.delivered_at.values()) < seconds / 4
 
 
 def test_a_loss_in_a_round_restarts_only_that_one_and_redoes_only_open_sections():
