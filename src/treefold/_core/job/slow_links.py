@@ -163,7 +163,8 @@ class SlowLinks:
         """If this node's flow to the driver crawls too, the other was not to blame."""
         if self._guess_made and [*self._moved] == [_Ends(node, DRIVER)]:
             member, its_rate = self._guess_made
-            if node != member.id and SLOW_SHARE * rate < its_rate and self._set_aside_at.pop(member, None):
+            if node != member.id and SLOW_SHARE * rate < its_rate and member in self._set_aside_at:
+                del self._set_aside_at[member]
                 self._roster.clear(member, Cause.SLOW_LINK, now)
 
     def _redo_s(self, member: Member) -> float:
