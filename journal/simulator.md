@@ -174,4 +174,6 @@ To keep a stalled item on proven nodes alone would blame it for a fault of the o
 | 300004414 | A dead caller's hung items held all the cores of a node, and only a driver stops those. The resumed job waited for that node's second opinion. | A node ends a silent driver's idle task after the driver's allowance, if another job wants to run |
 | 150000383 | Under `on_error`, every sound item failed on the only node while it was sick. The verdict then waited a minute for a restart, and the node's last chance went on a bad item. | After such a wait, the search starts again once |
 | 400001312, 500000227 | A crawling link had no other to be compared with | See [slow-links.md](slow-links.md) |
+| 400010046 | A merge hung for its allowance of 516 s, and was tried on the same node for twice that, since no other had finished a merge | A merge that was idle moves to any other node. The check now waits out a merge's first allowance, as it does an item's. |
+| 408010097 | The check's own. One item took 493 s on a slow node, and only `speculate` would race it. | The check waits for one running item on a slow node |
 | 125004162 | The check's own. The mended node was too small for a gathered merge, and the others were cut off, so `NoNodesLeft` was right. | A node that has long been out of reach does not count against that error |

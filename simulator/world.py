@@ -3,6 +3,7 @@
 from treefold._core.messages import JobId
 from treefold._core.node.interpreters import IDLE_S
 from treefold._core.timings import FORGET_S
+from treefold._core.tree import length
 
 from . import faults
 from .checks import check_nothing_is_left, check_outcome, check_the_verdict, is_too_small
@@ -11,6 +12,7 @@ from .network import LAST_RETRY_S, POLL_S
 from .run import Run
 from .scenario import Fault, Phase, Scenario
 from .values import Violation
+from .workers import Worker
 
 LONGEST_S = 900.0
 """After the healing. One node could do any drawn scenario's work several times over in this long."""
@@ -81,25 +83,35 @@ class World(Cluster):
             self.clock.run(LONGEST_S, until=self.all_ended)
 
     def _wait_out_allowances(self) -> None:
-        """The manual's wait for a hung item may pass the limit. If that explains every late job, they get the rest.
-
-        Once an item has finished there is a proven node for a retry, so a second hang explains nothing.
-        """
+        """The manual's wait for a task may pass the limit. If that explains every late job, they get the rest."""
         pools = [machine.host.workers for machine in self.machines if machine.host]
         due_at: dict[JobId, float] = {}
         for worker in (worker for pool in pools for worker in pool.processes.values()):
-            if worker.is_hung and not worker.killed and worker.task.kind == "map":
-                job = worker.task.job
-                longest_s, hangs = self.longest_item_s.get(job), self.hangs[job, worker.task.span[0]]
-                allowance_s = 600 * 2 ** (hangs - 1) if longest_s is None else 10 * longest_s * (hangs == 1)
-                if (stop_at := worker.hung_at + allowance_s + 5) > self.clock.now and not self.specs[job].speculate:
-                    due_at[job] = max(due_at.get(job, 0), stop_at + AFTER_A_STOP_S)
+            if worker.task and not worker.killed and not self.specs[job := worker.task.job].speculate:
+                if (end_at := self._allowed_until(worker)) > self.clock.now:
+                    due_at[job] = max(due_at.get(job, 0), end_at + AFTER_A_STOP_S)
         if hung := self._running() - due_at.keys():
             raise Violation(f"hang: {sorted(hung)} did not end")
         if any(hangs > 1 for (job, _), hangs in self.hangs.items() if job in due_at):
             for pool in pools:
                 pool.hanging.clear()  # an item that hangs on every node may hang the job, with ever longer waits
         self.clock.run(max(due_at.values()) - self.clock.now, until=self.all_ended)
+
+    def _allowed_until(self, worker: Worker) -> float:
+        """A hung task has its allowance, and one item on a slow node has the time that it takes there.
+
+        Once an item has finished there is a proven node for a retry, so an item's second hang explains nothing.
+        """
+        task, longest_s = worker.task, self.longest_item_s.get(worker.task.job)
+        if worker.is_hung and task.kind == "map":
+            hangs = self.hangs[task.job, task.span[0]]
+            return worker.hung_at + 5 + (600 * 2 ** (hangs - 1) if longest_s is None else 10 * longest_s * (hangs == 1))
+        if worker.is_hung:
+            return worker.hung_at + 5 + 10 * (longest_s or 0)
+        if worker.mapping and length(task.span) == 1:
+            spec, began, slowdown, _ = worker.mapping
+            return (began + slowdown * (spec.elapsed_s[task.span[1]] - spec.elapsed_s[task.span[0]])) * (slowdown > 1)
+        return 0.0
 
     def _tidy_up(self) -> None:
         """Nodes drop a job once they hear that it is over, and a driver that they never hear from after a day."""

@@ -168,7 +168,7 @@ class Attempts:
         work: WorkKind = "probe" if probe and probe.item == task.span else "item" if task.is_map else "merge"
         # It failed when it began to hang, so any item begun since then speaks for its node.
         failure = FailedAttempt(task.task, task.task, span, work, "stalled", f"was stopped after {task.item_s:.0f} s")
-        self._enter(member, failure, now, task.item_s)
+        self._enter(member, failure, now, task.item_s).was_idle = 2 * task.idle_s > task.item_s
 
     # Decisions
 
@@ -428,8 +428,8 @@ class Attempts:
         """A second stall would take twice as long as the first, and nodes that can merge might map its items sooner."""
         if merge.member.ordered.round:  # its merges move without its items
             return False
-        is_known_to_end = any(other.live and other.heard.work.merges for other in untried)
-        return is_known_to_end and self._roster.redo_s(merge.member) < 2 * merge.stalled_s
+        may_end = any(other.live and (other.heard.work.merges or merge.was_idle) for other in untried)
+        return may_end and self._roster.redo_s(merge.member) < 2 * merge.stalled_s
 
     def _plan_retries(self, sound: Ranges, now: float) -> None:
         """`sound` are items that have succeeded, and that no node is mapping."""

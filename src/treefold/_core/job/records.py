@@ -39,6 +39,8 @@ class Attempt:
     is_sound: bool = False
     """The work has succeeded somewhere else."""
     stalled_s: float = 0.0
+    was_idle: bool = False
+    """For most of its stall, so it is likelier to have hung than to be slow."""
     spell: int = 0
     """Failures with no success between them share this number."""
     has_company: bool = False
