@@ -176,4 +176,6 @@ To keep a stalled item on proven nodes alone would blame it for a fault of the o
 | 400001312, 500000227 | A crawling link had no other to be compared with | See [slow-links.md](slow-links.md) |
 | 400010046 | A merge hung for its allowance of 516 s, and was tried on the same node for twice that, since no other had finished a merge | A merge that was idle moves to any other node. The check now waits out a merge's first allowance, as it does an item's. |
 | 408010097 | The check's own. One item took 493 s on a slow node, and only `speculate` would race it. | The check waits for one running item on a slow node |
+| 150060110 | The check's own. Every item was bad, so the job had to fail, and a sick node's merge failed first. | That error is allowed there |
+| 425070031 | **Open.** Under `on_error` a bad item is asked of a node whose link crawls, and the verdict waits about 20 minutes for that node's inputs. | Not changed. To take the try back could give a good item a stand-in, as in `bad_item_waits_for_a_busy_restarted_node`. |
 | 125004162 | The check's own. The mended node was too small for a gathered merge, and the others were cut off, so `NoNodesLeft` was right. | A node that has long been out of reach does not count against that error |

@@ -126,12 +126,13 @@ def _most_partials(world: Cluster, run: Run) -> int:
 def _check_partials_of_sections(world: Cluster, run: Run) -> None:
     """Each section has one round. Without `rebalance`, a node's partials in it are the spans that it was dealt.
 
-    Items that hold a section up may be taken back, and the excuses of a job without sections hold too.
+    Items that hold a section up may be taken back, and a whole round's merges may move off a node with a long item.
     """
     members = run.coordinator.members.values()
     if any(is_too_small(world, run, member.id) for member in members):
         return
-    if again := [goal for goal, rounds in Counter(run.sections.rounds).items() if rounds > 1]:
+    again = [goal for goal, rounds in Counter(run.sections.rounds).items() if rounds > 1]
+    if again and not (run.spec.kind == "whole" and world.longest_item_s.get(run.id, 0) >= LEAST_OVERDUE_S):
         raise Violation(f"more than one partial a span: {run.id} has had further rounds for {again}")
     raced = ranges.union(*(member.spares for member in members if run.spec.speculate))
     moved = ranges.overlaps(world.contacts.given[member.id, run.id] for member in members)
@@ -180,7 +181,7 @@ def _is_hopeless(world: Cluster, run: Run) -> bool:
     """Under `on_error`, if `fn` succeeds for no item where it is tried, or if a bad item's last nodes are sick."""
     failing = {item for item, kind in run.spec.bad_items.items() if kind != "raises"}
     if (item := run.coordinator.attempts.fatal.failure.span[0]) not in failing:
-        return False
+        return bool(failing) and len(run.spec.bad_items) == run.spec.count  # a sick node's error may come first
     its_own = [mishap for mishap in world.mishaps[run.id] if mishap.span[0] <= item < mishap.span[1]]
     bad = {*run.spec.bad_items, *(item for job, item in world.garbled if job == run.id)}
     sound = (each for each in range(run.spec.count) if each not in bad)

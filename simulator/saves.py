@@ -108,7 +108,9 @@ class Saves(Sections):
             self._spec.elapsed_s,
         )
         if self._workers:
-            lost_s = sum(elapsed_s[stop] - elapsed_s[start] for start, stop in unsaved) / self._workers
+            # The healing brings back the first node, although another may have replaced it.
+            workers = max(self._workers, sum(m.slots for m in self._coordinator.members.values() if m.live))
+            lost_s = sum(elapsed_s[stop] - elapsed_s[start] for start, stop in unsaved) / workers
             self.most_unsaved_s = max(self.most_unsaved_s, lost_s)
             if lost_s >= PROMISED_S:
                 raise Violation(f"saved too late: a kill would lose {lost_s:.0f} s of work")
