@@ -167,7 +167,7 @@ To keep a stalled item on proven nodes alone would blame it for a fault of the o
 
 ## Seeds of all ranges
 
-`--mixed` takes seeds from 30 ranges in turn: six of faults and kinds of job, each plain, with streams, with people, with both, and as if large.
+`--mixed` takes seeds from 31 ranges in turn: `persist`, and six of faults and kinds of job, each plain, with streams, with people, with both, and as if large.
 
 | Seed | What happened | Fix |
 |---|---|---|

@@ -37,6 +37,7 @@ A node's copies and inputs now count towards its rate, the usual rate is at most
 - Seed 425000209: the one node that was left of the first had a crawling link, and all newcomers fetched the inputs from it. With every flow equally slow, none stood out. After 30 s of that, the driver now feeds one of the two trees.
 - In the same seed every spare copy had come from the slow node, so its rate passed for the usual one. A suspect's own copies no longer count.
 - Seed 500000227: the driver fed that one tree, and a late node then waited over 800 s for the other. Once the driver's tree is done, it now feeds the other too.
+- Seed 475070039: slow relays had held the broadcast to a 60th of the links' rate, which then passed for the usual one. A whole value that has crossed another link now counts too.
 - Seed 400001312: one node held all sections of a checkpoint, so each round was one flow to the driver, with nothing to compare it with. See below.
 
 ## A lone flow

@@ -132,10 +132,12 @@ class SlowLinks:
         """Or 0. If only the driver waits, it has to have shown that its own link is not the slow one."""
         flows = self._earlier | self._moved
         others = {ends: moved for ends, moved in flows.items() if {*ends}.isdisjoint(self._suspects)}
-        rate = _rate([moved for ends, moved in others.items() if DRIVER in ends or peers != {DRIVER}])
+        telling = [moved for ends, moved in others.items() if DRIVER in ends or peers != {DRIVER}]
         nbytes = max(form.nbytes for form in self._reduction.forms.values())
         copy_s = self._pieces.copy_s(without=self._suspects)
-        rate = min(filter(None, (rate, link_rate)), default=0.0)
+        if link_rate and self._reduction.why_whole:  # a whole value is no burst, and the broadcast may have crawled too
+            link_rate = max(link_rate, _rate([moved for moved in telling if moved.nbytes >= nbytes]))
+        rate = min(filter(None, (_rate(telling), link_rate)), default=0.0)
         return min(rate, nbytes / copy_s) if copy_s else rate
 
     def _judge(self, member: Member, rate: float, usual_rate: float, now: float) -> None:
