@@ -87,9 +87,9 @@ class World(Cluster):
         pools = [machine.host.workers for machine in self.machines if machine.host]
         due_at: dict[JobId, float] = {}
         for worker in (worker for pool in pools for worker in pool.processes.values()):
-            if worker.task and not worker.killed and not self.specs[job := worker.task.job].speculate:
-                if (end_at := self._allowed_until(worker)) > self.clock.now:
-                    due_at[job] = max(due_at.get(job, 0), end_at + AFTER_A_STOP_S)
+            may_wait = worker.task and not worker.killed and not self.specs[job := worker.task.job].speculate
+            if may_wait and (end_at := self._allowed_until(worker)) > self.clock.now:
+                due_at[job] = max(due_at.get(job, 0), end_at + AFTER_A_STOP_S)
         if hung := self._running() - due_at.keys():
             raise Violation(f"hang: {sorted(hung)} did not end")
         if any(hangs > 1 for (job, _), hangs in self.hangs.items() if job in due_at):

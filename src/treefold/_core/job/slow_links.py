@@ -78,10 +78,11 @@ class SlowLinks:
             nbytes = max(sum(moved.nbytes for ends, moved in lately.items() if ends[end] == node) for end in (0, 1))
             peers = {peer for ends in busy if node in ends for peer in ends} - {node}
             nbytes = max(nbytes, *map(self._other_bytes, {node, *peers} if len(peers) == 1 else {node}))
-            self._check_the_guess(node, nbytes / window_s, now)
+            if all_crawl := all(SLOW_SHARE * _rate([moved]) * window_s < nbytes for moved in self._moved.values()):
+                self._check_the_guess(node, nbytes / window_s, now)
             if usual_rate := self._usual_rate(peers, link_rate):
                 self._judge(self._roster.members[node], nbytes / window_s, usual_rate, now)
-            elif [*self._moved] == [_Ends(node, DRIVER)]:
+            elif all_crawl:
                 self._guess(self._roster.members[node], nbytes / window_s, now)
         self._traffic = {m.id: m.heard.status.traffic for m in self._roster.holding if m.heard.status}
 
@@ -152,9 +153,9 @@ class SlowLinks:
             self._set_aside(member, rate, now)
 
     def _guess(self, member: Member, rate: float, now: float) -> None:
-        """With only one flow, the slow link may be the driver's. Another node's round shows that, at a price.
+        """With no flow to compare, the slow links may be those at the other ends. A round without it shows that.
 
-        So it is tried only once, and only if the price is a small share of the wait.
+        That has a price, so it is tried only once, and only if the price is a small share of the wait.
         """
         if member.holds and rate > 0 and not self._guess_made and now > self._began_at + MOST_PATIENCE_S:
             price_s = now - self._began_at + self._redo_s(member)
@@ -162,8 +163,8 @@ class SlowLinks:
                 self._guess_made = member, rate
 
     def _check_the_guess(self, node: NodeId, rate: float, now: float) -> None:
-        """If this node's flow to the driver crawls too, the other was not to blame."""
-        if self._guess_made and [*self._moved] == [_Ends(node, DRIVER)]:
+        """If this node's flows crawl too, the other was not to blame."""
+        if self._guess_made:
             member, its_rate = self._guess_made
             if node != member.id and SLOW_SHARE * rate < its_rate and member in self._set_aside_at:
                 del self._set_aside_at[member]
