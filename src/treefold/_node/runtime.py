@@ -247,7 +247,6 @@ class Runtime:
         free = min(self.scheduler.budget.free_bytes(), ledger.most_bytes // 2 - ledger.used_bytes)
         jobs = self.scheduler.jobs.values()
         budget = sum(job.folding.peak.most_pooled_bytes() for job in jobs) if jobs else inf
-        budget += self.scheduler.store.nbytes  # A chain's next values take the pages of those that it has released.
         spare, pooled = int(min(free // 2, budget)), 0
         for client in self.clients.values():
             pooled += client.trim(spare - pooled, is_budgeted=budget < inf)

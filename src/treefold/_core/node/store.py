@@ -40,8 +40,6 @@ class Store:
         self._arriving: dict[ValueId, DriverId] = {}
         self._serials = count(1)
         self._is_leaving, self._headway_at = False, -inf
-        self.nbytes = 0
-        """Of all parcels, in memory or on disk."""
 
     def parcels(self, driver: DriverId) -> dict[Parcel, ValueId]:
         return account.parcels if (account := self._accounts.get(driver)) else {}
@@ -80,7 +78,6 @@ class Store:
         if account := self._accounts.get(driver):
             account.untold[parcel], self._changed[driver] = True, None
             if account.parcels.setdefault(parcel, value) == value:
-                self.nbytes += parcel.nbytes
                 return True
         self._ledger.discard(value)
         return False
@@ -96,7 +93,6 @@ class Store:
             account.untold[parcel], self._changed[driver] = False, None
             if parcel in account.parcels:
                 self._ledger.discard(account.parcels.pop(parcel))
-                self.nbytes -= parcel.nbytes
                 account.confirmed.pop(parcel.series, None)
 
     def not_fetched(self, driver: DriverId, parcel: Parcel) -> None:
@@ -116,7 +112,6 @@ class Store:
 
     def forget(self, driver: DriverId) -> None:
         self._ledger.discard(*self.parcels(driver).values())
-        self.nbytes -= sum(parcel.nbytes for parcel in self.parcels(driver))
         self._accounts.pop(driver, None)
         self._changed.pop(driver, None)
 
