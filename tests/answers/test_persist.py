@@ -192,6 +192,19 @@ def test_each_way_of_letting_go_frees_the_values(cluster, tmp_path):
     wait_until(lambda: not held(cluster))
 
 
+def test_no_call_keeps_a_handle_until_the_next_collection(cluster):
+    gc.disable()
+    try:
+        handle = weakref.ref(values := cluster.persist(abs, range(4)))
+        cluster.persist(sum, values.zip(values))
+        assert gather(cluster, abs, values) == [*cluster.imap(abs, values)] == [*values]
+        assert cluster.submit(abs, operator.add, values).result() == 6
+        del values
+        wait_until(lambda: handle() is None)
+    finally:
+        gc.enable()
+
+
 def test_a_chain_keeps_no_model_in_the_callers_memory(cluster):
     values, models = cluster.persist(float, range(8)), []
     for step in range(10):

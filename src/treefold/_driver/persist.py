@@ -33,15 +33,16 @@ class Persisting:
 
     def __init__(self, cluster: Connection, call: Call, items: Iterable[Any], given: CallOptions) -> None:
         self._cluster, self._custody, self._call = cluster, cluster._session.custody, call
-        self._zipped, self.items = Zipped.of(items), items
+        zipped = Zipped.of(items)  # It is not kept, since this lives on in cycles.
+        self.items = items
         """What the caller sends."""
-        self._read = self._zipped.series_on(cluster) if self._zipped is not None else []
-        for option in ("checkpoint", "verify") if self._zipped is not None else ():
+        self._read = zipped.series_on(cluster) if zipped is not None else []
+        for option in ("checkpoint", "verify") if zipped is not None else ():
             if given.get(option):
                 raise ValueError(f"{option}= cannot be used with a Persisted, whose values {_WHY_NOT[option]}")
         self._columns = None
-        if self._zipped is not None:
-            self._columns, self.items = self._zipped.for_workers()
+        if zipped is not None:
+            self._columns, self.items = zipped.for_workers()
         self.name, self.user = "", object()
         """With a name, the call's values are kept."""
         self.series: Series | None = None
