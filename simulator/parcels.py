@@ -142,7 +142,9 @@ class ParcelWorkers(Workers):
         super()._check_inputs(task, spec)
         node, job = self._node, self._node.jobs[task.job]
         for series in job.admit.reads if task.kind == "map" else ():
-            parcels = [each for each in job.parcels[task.span[0] // spec.page_items] if each.series == series]
+            parcels = [
+                each for page in job.admit.pages_of(task.span) for each in job.parcels[page] if each.series == series
+            ]
             if any(each.name != parcel_of(series, each.span, 0).name for each in parcels):
                 raise Violation(f"wrong values: {node.id} gave {task} a parcel that does not count")
             if not ranges.contains(ranges.union(each.span for each in parcels), task.span):

@@ -267,7 +267,7 @@ class Workers:
             node.after(seconds / 2, self._raised, worker, MAY_PASS if bad == "errs" else b"the user's exception")
         elif not is_map:
             node.after(seconds, self._computed, worker, spec, op(*operands), seconds)
-        elif spec.page_items and not operands[0] == start // spec.page_items == (stop - 1) // spec.page_items:
+        elif spec.page_bytes and not operands[0] == start // spec.page_items == (stop - 1) // spec.page_items:
             raise Violation(f"{node.id} gave page {operands[0]} to {task}")
         else:
             end = start + 1 if worker.is_to_stop else stop

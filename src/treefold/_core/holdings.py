@@ -19,6 +19,7 @@ SHORTEST_CHAIN, LONGEST_CHAIN = 3, 8
 COPY_TIMES = 8
 """Values get a second copy once a repair would take the longest chain of calls, or the shortest if those took so
 many times as long as the copy will. See journal/persist.md."""
+MOST_COPY_RATE = 250e6  # on any link, a copy takes a core from the maps for about so long
 STRETCHES_A_NODE = 4  # its copies go to so many others, which then share its items
 MOST_TRIES = 3  # at one parcel's copy
 
@@ -86,7 +87,7 @@ class Holdings:
         series.nbytes = sum(parcel.nbytes for parcel in series.holders) * series.count // max(values, 1)
         chain = {each: steps for each, steps in series.since_the_last_copies().items() if not each.has_had_two}
         calls, chain_s = 1 + max(chain.values()), sum(each.seconds for each in chain)
-        copy_s = series.nbytes / max(len(self._nodes), 1) / link_rate
+        copy_s = series.nbytes / max(len(self._nodes), 1) / min(link_rate, MOST_COPY_RATE)
         is_long = calls >= LONGEST_CHAIN or (calls >= SHORTEST_CHAIN and chain_s >= COPY_TIMES * copy_s)
         series.wants_two = is_long and len(self._staying()) > 1 and not any(each.wants_two for each in chain)
         self._has_news = self._may_lack_copies = True

@@ -98,6 +98,14 @@ class Admit(Message):
     box_bytes: int = 0
     """If not 0, the result goes to storage, in boxes of at most this size."""
 
+    @property
+    def has_empty_pages(self) -> bool:
+        """They only stand for parcels, so a task may have several."""
+        return bool(self.reads) and not self.page_bytes
+
+    def pages_of(self, items: Span) -> range:
+        return range(items[0] // self.page_items, (items[1] - 1) // self.page_items + 1)
+
     def values_of(self, items: Span) -> Span:
         return items[0] * self.values_an_item, items[1] * self.values_an_item
 

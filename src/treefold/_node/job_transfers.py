@@ -182,16 +182,16 @@ class JobTransfers:
 
     def fetch_page(self, command: FetchPage) -> None:
         parcels = self._events.parcels.at_hand(self.client.id, self.admit, command.page)
-        if parcels is not None and self.admit.reads and not self.admit.page_bytes:  # It needs no thread.
+        if parcels is not None and self.admit.has_empty_pages:  # It needs no thread.
             self._fetch_page(command, None, parcels)
         else:
             self._start(self._fetch_page, command, self._values.get(command.value), parcels)
 
     def parcels_for(self, span: Span) -> list[Parcel]:
-        """Those of a map whose page has come."""
+        """Those of a map whose pages have come."""
         start, stop = self.admit.values_of(span)
-        page = self._parcels[span[0] // self.admit.page_items] if self.admit.reads else []
-        return [parcel for parcel in page if parcel.start < stop and start < parcel.stop]
+        pages = (self._parcels[page] for page in self.admit.pages_of(span)) if self.admit.reads else ()
+        return [*{parcel for page in pages for parcel in page if parcel.start < stop and start < parcel.stop}]
 
     def fetch_piece(self, command: FetchPiece) -> None:
         outside_rounds = self._scope if command.source.id == DRIVER else self._copy_scope

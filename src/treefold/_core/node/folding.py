@@ -264,7 +264,8 @@ class Folding:
         if opinion := self.doubts.unanswered().get(span := self.backlog.queue[0]):
             step = Step("map", span, opinion=opinion)
         else:
-            span = self.backlog.next_span(self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted)))
+            most = self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted))
+            span = self.backlog.next_span(int(min(most, self.pages.most_items(span[0]))))
             step = Step("map", span, is_probe=span == self._probe and not ranges.contains(self.backlog.unstarted, span))
         return step if self._may_start(span) and not self.awaits_items() else None
 

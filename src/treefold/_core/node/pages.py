@@ -1,15 +1,16 @@
 """The pages of a job's items that a node has at hand."""
 
 from collections.abc import Callable, Iterable
+from math import inf
 
 from ..messages import Admit
 from ..ranges import Ranges
-from ..tree import Span
+from ..tree import Span, floor_power_of_two
 from .commands import Command, FetchPage, ValueId
 from .ledger import Ledger
 
 PAGES_AHEAD_BYTES = 64 << 20
-MOST_PAGE_FETCHES = 4
+MOST_PAGE_FETCHES, EMPTY_PAGES_A_SLOT = 4, 8
 LARGE_INPUTS_BYTES = 4 << 20
 """Pages wait for larger inputs, with which they share the driver's link. For smaller ones a round trip costs more."""
 
@@ -19,6 +20,9 @@ class Pages:
         self._admit, self._ledger, self._commands = admit, ledger, commands
         room = min(spare_bytes, max(PAGES_AHEAD_BYTES, slots * admit.page_bytes))
         self._most_ahead = min(max(room // max(admit.page_bytes, 1), 1), 2 * slots)
+        if admit.has_empty_pages:
+            fitting = min(spare_bytes, PAGES_AHEAD_BYTES) // max(admit.page_items * admit.held_bytes, 1)
+            self._most_ahead = max(min(fitting, EMPTY_PAGES_A_SLOT * slots), 2 * slots)
         self._values: dict[int, ValueId] = {}
         self.fetching: set[ValueId] = set()
         self.series = ""
@@ -29,6 +33,13 @@ class Pages:
             return False
         value = self._values.get(item // self._admit.page_items)
         return value is None or value in self.fetching
+
+    def most_items(self, first: int) -> float:
+        """For a task that begins there."""
+        per_page, pages = self._admit.page_items, 1
+        while self._admit.has_empty_pages and not self.lacks(first + pages * per_page):
+            pages += 1
+        return floor_power_of_two(pages * per_page) if per_page else inf
 
     def operands(self, span: Span) -> tuple[ValueId, ...]:
         """The page of a map, if the job has pages."""
@@ -43,9 +54,8 @@ class Pages:
         if not per_page or not (may_map or sum(self._admit.buffer_sizes) <= LARGE_INPUTS_BYTES):
             return
         ahead: dict[int, None] = {}
-        for start, stop in queue:
-            pages = range(start // per_page, (stop - 1) // per_page + 1)
-            ahead.update(dict.fromkeys(pages[: self._most_ahead - len(ahead)]))
+        for items in queue:
+            ahead.update(dict.fromkeys(self._admit.pages_of(items)[: self._most_ahead - len(ahead)]))
         in_use = {start // per_page for start, _ in mapping}
         for page, value in list(self._values.items()):
             if page not in ahead and page not in in_use and value not in self.fetching:

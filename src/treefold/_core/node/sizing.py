@@ -75,7 +75,7 @@ class Sizing:
             most = min(self.most_held_bytes() // self.leaf_bytes, MOST_HELD_LEAVES)
         else:  # folding 2**k items holds k + 1 partials, and one more while the result is stored
             most = 1 << min(max(self.most_held_bytes() // max(self.mapped_bytes, 1) - 3, 0), 40)
-        return floor_power_of_two(min(items, most, 64 * self._longest_span, self._admit.page_items or inf))
+        return floor_power_of_two(min(items, most, 64 * self._longest_span))
 
     def most_held_bytes(self) -> int:
         share, dense_bytes = self._spare_bytes // self._slots, self._work.dense_bytes
