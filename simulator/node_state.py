@@ -82,8 +82,6 @@ class NodeState(Host, ABC):
         form = Form(size) if spec.kind == "whole" else Form(size, b"array", spec.partial_bytes, spec.kind == "sparse")
         if spec.kind != "whole" and task.kind == "map" and size >= LEAST_ARRAY_BYTES:
             form = msgspec.structs.replace(form, leaf_bytes=size)
-        a, b = (int(x * spec.partial_bytes) for x in spec.window(task.span))
-        form = msgspec.structs.replace(form, blank=tuple(r for r in ((0, a), (b, spec.partial_bytes)) if r[0] < r[1]))
         if spec.kind == "gathered":  # but a few merges are for workers
             form = Form(size, joinable=Joinable() if is_joinable(bits) else None)
         if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now, stand_ins=stand_ins):

@@ -120,9 +120,6 @@ class JobSpec:
         """Of one partial. Windows take less than their image, though a round here carries all of that."""
         return self.partial_bytes // 8 if self.has_windows else self.partial_bytes
 
-    def window(self, span):
-        return span[0] / self.count * 0.8, span[1] / self.count * 0.8 + 0.2
-
     @property
     def streamed(self) -> list[int]:
         return [len(self.buffer_sizes) - 1] * bool(self.aperture)

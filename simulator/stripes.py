@@ -78,6 +78,6 @@ def pull_stripes(
                 raise ConnectionResetError
             values[phase] = value
         yield from route.carry(
-            min(len(chunks) * plan.chunk_bytes, dense_bytes) * len(its_phases) / plan.period * (lambda a,b: b-a)(*theirs.spec.window(flow.span)), theirs.traffic
+            min(len(chunks) * plan.chunk_bytes, dense_bytes) * len(its_phases) / plan.period, theirs.traffic
         )
         deliver(flow, chunks, values)

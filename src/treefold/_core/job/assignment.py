@@ -26,7 +26,7 @@ from .member import Member
 from .outlook import PIECE_S, Outlook, piece_s
 from .policy import Policy
 from .roster import Roster
-from .sections import Sections, V
+from .sections import Sections
 from .stealing import Move
 from .waves import Waves
 
@@ -288,8 +288,7 @@ class Assignment:
 
     def help_the_late(self, live: list[Member], now: float) -> None:
         is_returning = any(offer.is_return for offer in self._offers)
-        held = self._goals.undealt and not ('b' in V and self._sections.sweeps and self._waves.are_over)
-        self._search = None if is_returning or held else self._search
+        self._search = None if is_returning or self._goals.undealt else self._search
         if self._search or is_returning or now < self._next_look_at:
             self._search_on(now)
             return
@@ -298,7 +297,7 @@ class Assignment:
         self.drop_finished_elsewhere(live, now)
         ready = [member for member in live if member.heard.may_map]
         idle = [member for member in ready if not member.unstarted]
-        may_move = self._rebalance and not held  # until then, the dealer evens things out
+        may_move = self._rebalance and not self._goals.undealt  # until then, the dealer evens things out
         is_looking_ahead = may_move and len(ready) > 1 and self._balancer.looks_ahead(live, now)
         if not (idle or is_looking_ahead):
             return

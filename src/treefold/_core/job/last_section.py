@@ -8,7 +8,7 @@ from statistics import median
 from ..tree import length
 from .goals import Goals
 from .member import Member
-from .sections import Sections, V
+from .sections import Sections
 
 LEAST_TRANSFER_S = 0.1  # of the image; a round takes a good part of that whatever it carries
 LEAST_MAP, MOST_MAP = 3, 200
@@ -27,9 +27,7 @@ def cut_a_short_last_section(goals: Goals, sections: Sections, live: list[Member
     map_s = median(status.item_s for status in statuses) * goals.count / cores
     if transfer_s < LEAST_TRANSFER_S or not LEAST_MAP < map_s / transfer_s < MOST_MAP:
         return
-    if 'n' in V: return
-    sections.sweeps = True
-    last_items = max(goals.count * max(LEAST_SHARE * (1 + V.count('l')), link_rate / MERGE_RATE), cores)
+    last_items = max(goals.count * max(LEAST_SHARE, link_rate / MERGE_RATE), cores)
     # A section's round runs while the rest is mapped, so none is longer than that rest.
     while long := [
         goal
@@ -37,6 +35,3 @@ def cut_a_short_last_section(goals: Goals, sections: Sections, live: list[Member
         if goal[1] > goals.undealt[0][0] and length(goal) > 1.5 * max(goals.count - goal[1], last_items)
     ]:
         sections.cut(long[0])
-    *_, before, last = [None, *goals.open]
-    if 't' in V and before and 2 * length(last) < last_items and before[0] > goals.undealt[0][0]:
-        goals.put_last(before)

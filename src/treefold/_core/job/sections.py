@@ -21,7 +21,6 @@ from .pieces import Pieces
 from .roster import Roster
 from .standing import Cause
 
-import os; V=os.environ.get('V','')
 SHORTEST_S = 0.5
 LEAST_ITEMS = 8  # those of a trial of `op`, which one section should hold
 DELIVERIES, FEWEST_DELIVERIES = 8.0, 2.0
@@ -61,7 +60,6 @@ class Sections:
         self.least_items = 1
         """No span is cut shorter to even out the nodes."""
         self._is_dealt = roster.goals.has_sections
-        self.sweeps = False
         self._rounds_s = deque[float](maxlen=2)
         """One that was long may have met an outage."""
         self._current: tuple[Span, int] | None = None
@@ -142,8 +140,6 @@ class Sections:
         waves, unit_s = self._current[1] / self._cores, member.pace.unit_s
         if self._unit_s:
             waves = waves / floor_power_of_two(unit_s / self._unit_s / NOISE) if unit_s else 1
-        if self.sweeps:
-            waves = waves / 2 ** V.count('h')
         return max(ceil_power_of_two(ceil(self._cores_of(member) * max(waves, 1))), self.least_items)
 
     def _has_too_many(self) -> bool:
@@ -203,7 +199,7 @@ class Sections:
 
     def overdue(self, now: float) -> Iterator[tuple[Member, Ranges]]:
         """Items that their nodes have not begun, and should give back."""
-        if now < self._look_at or not (self.cadence or self._is_dealt or (self.sweeps and 'o' in V)):
+        if now < self._look_at or not (self.cadence or self._is_dealt):
             return
         self._look_at, earlier, self._waiting_since = now + LOOK_S, self._waiting_since, {}
         self._measure()
@@ -224,11 +220,6 @@ class Sections:
             if is_late := waited_s >= patience_s:
                 self._blocked_after[member] = member.heard.work.items
             return is_late
-        if self.sweeps and not self.cadence:
-            left = ranges.union([*self._goals.undealt], *(m.unstarted for m in self._roster.live))
-            allowed_s = self.seconds_for(left) / (2 + V.count('q'))
-            is_last = goal == next(reversed(self._goals.open))
-            return not is_last and self.costs.total(items) * unit_s / member.cores > max(allowed_s, OVERDUE_S, 3 * wave_s)
         meant_s = max(self.cadence.longest_s, self._shortest_s) if self.cadence else inf
         # What is taken back is dealt in short spans, and each of those is a further partial in the section's round.
         allowed_s = min(2 * meant_s, 3 * self.seconds_for([goal]) + DELIVERIES * self._round_s)

@@ -13,7 +13,6 @@ from ..messages import Admit, Traffic
 from ..tree import Span, ceil_power_of_two, floor_power_of_two, length
 from .member import Member
 
-import os; V=os.environ.get('V','')
 LEAST_TRAVEL_S = 0.05  # a shorter broadcast would not pay for the pieces
 MOST_WAVES = 16  # in the time that the streams take, or in the whole job if that is shorter
 LAST_WAVES = 4  # so few are dealt as waves to the end, since a node that got one too many would end that much later
@@ -83,15 +82,13 @@ class Waves:
         self.are_over = have_come or are_useless or (self._is_probing and any(map(self._has_half, live)))
         return self.are_over or was_probing != self._is_probing
 
-    def next_wave(self, takers: list[Member], dealt: int) -> list[tuple[Member, int]]:
+    def next_wave(self, takers: list[Member]) -> list[tuple[Member, int]]:
         """Those of them that get items now, and the most for each."""
         if self._is_probing:
             takers = [] if self._dealt_to else takers[:1]
         self._dealt_to.update(takers)
-        times_s = [member.heard.status.item_s for member in takers if member.heard.status and member.heard.work.items]
+        times_s = (member.heard.status.item_s for member in takers if member.heard.status and member.heard.work.items)
         each = min(self._travel_s / (max(times_s, default=0) or inf), self._count / self._cores) / MOST_WAVES
-        if 'd' in V and self._count / self._cores * max(times_s, default=0) > 2 * self._travel_s:
-            each = max(each, dealt / self._cores / (2 - V.count('D')))
         return [(member, ceil_power_of_two(ceil(member.cores)) * floor_power_of_two(2 * each)) for member in takers]
 
     def _are_most(self, blocks: ranges.Ranges) -> bool:
