@@ -51,6 +51,16 @@ def test_windows_that_sweep_the_image_are_delivered_in_ever_shorter_sections(cha
     assert coordinator_of(world).reduction.rounds == rounds
 
 
+def test_waves_double_in_a_job_that_is_far_longer_than_its_broadcast():
+    overhead, world = play(streamed_job(waves=512, item_s=0.02))
+    assert overhead < 0.5 and len(coordinator_of(world).reduction.holders) <= 8 * 12
+
+
+def test_a_sweeps_short_tail_is_delivered_before_the_end():
+    _, world = play(streamed_job(waves=17, kind="sparse", has_windows=True, partial_bytes=40 * MB))
+    assert max(coordinator_of(world).reduction.holders)[1] == 256
+
+
 def test_the_next_call_begins_with_the_order_that_the_last_one_found(monkeypatch):
     use = StreamUse(False, False)
     monkeypatch.setattr("simulator.run.StreamUse", lambda *_: use)

@@ -66,7 +66,8 @@ class Dealer:
         """When one node needs more, all get more. Otherwise it would take several waves' items, far ahead of theirs."""
         while needy := [m for m in able if m in hungry and self._queued(m) < self._reserve(m)]:
             most_each = BACKLOG_TIMES * max(self._reserve(member) / member.cores for member in needy)
-            wave = self._waves.next_wave([m for m in able if self._queued(m) <= most_each * m.cores])
+            takers = [member for member in able if self._queued(member) <= most_each * member.cores]
+            wave = self._waves.next_wave(takers, ranges.size(self._goals.dealt))
             for taker, most in wave:
                 if self._sections.has_next():
                     yield taker, self._goals.deal(most)

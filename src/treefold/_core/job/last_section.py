@@ -35,3 +35,6 @@ def cut_a_short_last_section(goals: Goals, sections: Sections, live: list[Member
         if goal[1] > goals.undealt[0][0] and length(goal) > 1.5 * max(goals.count - goal[1], last_items)
     ]:
         sections.cut(long[0])
+    *earlier, tail = goals.open
+    if earlier and 2 * length(tail) < last_items and earlier[-1][0] > goals.undealt[0][0]:
+        goals.put_last(earlier[-1])  # or the job would end with two rounds in a row

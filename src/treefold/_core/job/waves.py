@@ -82,13 +82,16 @@ class Waves:
         self.are_over = have_come or are_useless or (self._is_probing and any(map(self._has_half, live)))
         return self.are_over or was_probing != self._is_probing
 
-    def next_wave(self, takers: list[Member]) -> list[tuple[Member, int]]:
+    def next_wave(self, takers: list[Member], dealt: int) -> list[tuple[Member, int]]:
         """Those of them that get items now, and the most for each."""
         if self._is_probing:
             takers = [] if self._dealt_to else takers[:1]
         self._dealt_to.update(takers)
         times_s = (member.heard.status.item_s for member in takers if member.heard.status and member.heard.work.items)
-        each = min(self._travel_s / (max(times_s, default=0) or inf), self._count / self._cores) / MOST_WAVES
+        item_s, in_all = max(times_s, default=0), self._count / self._cores
+        each = min(self._travel_s / (item_s or inf), in_all) / MOST_WAVES
+        if in_all * item_s > 2 * self._travel_s:  # the streams outrun the items, so the waves may double
+            each = max(each, dealt / self._cores / 2)
         return [(member, ceil_power_of_two(ceil(member.cores)) * floor_power_of_two(2 * each)) for member in takers]
 
     def _are_most(self, blocks: ranges.Ranges) -> bool:
