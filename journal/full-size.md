@@ -8,3 +8,31 @@
 2. What does the user's job cost on 300 nodes, plain and with `stream`, healthy and with a tenth of the machines destroyed, one of them early in a round? The aims are 0.6 and 0.3 floors.
 
 The job is `python -m benchmarks.aperture_job`, on machines of 2 cores with `--workers 32` and links of 500 Mbit/s.
+
+## 100 machines
+
+400,000 shots of 0.4 s at d24b0146, one call each. The ideal is 72.5 s and the floor 38.4 s. Every answer was right.
+
+| Call | Overhead, s | Floors | Before the map, s | The map, s | After it, s |
+|---|---|---|---|---|---|
+| Plain | 28.8 | 0.75 | 12.4 | 79.5 | 9.4 |
+| `stream`: first; repeat | 26.6; 23.8 | 0.69; 0.62 | 0.3; 0.4 | 84 in the repeat | 12 |
+
+The broadcast was hidden: workers waited 0.9 and 2.2 s for it. The sections hid next to nothing. The caller received 1.8 images, and their rounds went on for 12 s after the map.
+Shots overslept by 2 to 4 s in all, since 32 workers share two cores.
+
+A simulator whose pieces are strips of the image showed why (the commit "Try ways to deliver a long sweep's sections sooner", with `simulator/sweep_trial.py`).
+Sixteen waves leave the first section hundreds of pieces. A span of costly shots holds its section until stealing begins, at the end. And the tree's short tail is one more round.
+
+| Seconds over the ideal, in six jobs on 16 to 37 nodes | In all | The worst |
+|---|---|---|
+| No sections | 143 | 25.6 |
+| Sections, as they were | 148 | 38.7 |
+| Late spans taken back, with the tail dealt early; also with spans half as long | 218; 188 | 59.3; 45.0 |
+| Waves that double | 114 | 24.1 |
+| **The same, with the tail dealt early** | **107** | 23.8 |
+| Also a last section twice as long | 106 | 26.7 |
+| That, with stealing while items are still undealt | 128 | 34.8 |
+
+We expected taking back to be the cure. It deals the costly items again in slivers, each of which is a whole strip on the network.
+Waves now double if the map is over twice as long as the broadcast. Costly shots in an early section still put its round after the map.

@@ -129,7 +129,7 @@ def _accumulate(
     rows = as_sequence(items, {"kernel": kernel}, call.deadline) if held is None else held
     length = block_length(len(rows), block)
     leaves = rows.in_blocks(length) if isinstance(rows, Zipped) else in_blocks(rows, length)
-    if not rows:
+    if not len(rows):
         return call.stored(add(options.get("initial"), empty))
     try:
         cluster = options.pop("cluster", None)

@@ -296,3 +296,11 @@ def test_an_elementwise_op_that_raises_while_its_result_is_stored(one_worker):
 
     with pytest.raises(ValueError, match="last chunk"):
         one_worker.map_reduce(fn, treefold.elementwise(op), range(8), timeout=60, check_op=False)
+
+
+def test_accumulate_takes_an_array_of_items(cluster):
+    def count(shot, image):
+        image[shot] += 1
+
+    for shots in (np.arange(4), np.zeros(1, int), np.zeros(0, int)):
+        assert np.array_equal(treefold.accumulate(count, shots, 4, cluster=cluster), np.bincount(shots, minlength=4))
