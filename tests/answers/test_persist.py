@@ -16,6 +16,7 @@ import pytest
 
 import treefold
 from tests.answers.test_imap import wait_until
+from treefold._driver.adapter import _use
 from treefold._report.status import format_status
 
 
@@ -125,6 +126,26 @@ def test_a_write_raises_and_changes_nothing(cluster, kind):
         with pytest.raises(treefold.ImpureFunction, match=r"persist\(shots\) has for .*item"):
             gather(cluster, write, values)
         assert repr([*values]) == repr([*map(make, range(1, 4))])
+
+
+def test_filling_a_cached_property_is_no_write(cluster):
+    class Shot:
+        def __init__(self, traces):
+            self.traces = traces
+
+        @functools.cached_property
+        def peak(self):
+            return self.traces.max()
+
+    with cluster.persist(lambda shot: Shot(record(shot)), range(3)) as shots:
+        assert gather(cluster, lambda shot: shot.peak, shots) == [record(shot).max() for shot in range(3)]
+
+
+def test_a_node_on_demand_is_in_use_while_it_holds_values_of_a_caller_that_answers(cluster):
+    with cluster.persist(abs, [1]):
+        row = next(row for row in cluster.status() if row["persisted"]) | {"idle_s": 99, "jobs": []}
+    uses = [_use(row | {"persisted": [row["persisted"][0] | {"caller_silent": silent}]}) for silent in (False, True)]
+    assert [use.is_in_use for use in uses] == [True, False]
 
 
 def test_a_worker_is_replaced_only_if_fn_keeps_a_value():

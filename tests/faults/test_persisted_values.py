@@ -16,6 +16,7 @@ import treefold
 from tests.answers.test_imap import wait_until
 from tests.answers.test_persist import held, record
 from treefold._launch.local import LocalNodes
+from treefold._report.status import format_status
 
 KEY, SHOTS = "k" * 64, 12
 
@@ -34,12 +35,10 @@ def cluster(nodes):
 
 def holders(cluster):
     """The processes of the nodes that have values, those with the most first."""
-    ports = {
-        each.laddr.port: child
-        for child in psutil.Process().children()
-        for each in child.net_connections()
-        if each.status == psutil.CONN_LISTEN
-    }
+    ports = {}
+    for child in psutil.Process().children():
+        with contextlib.suppress(psutil.Error):  # It has been killed.
+            ports |= {each.laddr.port: child for each in child.net_connections() if each.status == psutil.CONN_LISTEN}
     rows = sorted(
         (row for row in cluster.status() if row.get("persisted")), key=lambda row: -row["persisted"][0]["values"]
     )
@@ -125,6 +124,7 @@ def test_a_value_that_comes_out_otherwise_fails_the_call_by_name(cluster, tmp_pa
             use(doubled)
     path.write_text("2")
     assert [*doubled] == [14]
+    wait_until(lambda: "repair of gains" in format_status(cluster.status()))
 
 
 def test_a_leaving_node_hands_them_over(cluster, tmp_path):

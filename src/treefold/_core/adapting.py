@@ -26,7 +26,7 @@ class NodeUse(NamedTuple):
     workers: int
     gpus: int
     is_in_use: bool
-    """It runs an item, or has the results of some."""
+    """It runs an item, or has the results of some, or persisted values."""
     idle_s: float
     """Since it last had a job, however short."""
     is_leaving: bool

@@ -85,11 +85,7 @@ class Holdings:
                 self._keeps[node].confirmed.append(parcel)
         values = sum(parcel.stop - parcel.start for parcel in series.holders)
         series.nbytes = sum(parcel.nbytes for parcel in series.holders) * series.count // max(values, 1)
-        chain = {each: steps for each, steps in series.since_the_last_copies().items() if not each.has_had_two}
-        calls, chain_s = 1 + max(chain.values()), sum(each.seconds for each in chain)
-        copy_s = series.nbytes / max(len(self._nodes), 1) / min(link_rate, MOST_COPY_RATE)
-        is_long = calls >= LONGEST_CHAIN or (calls >= SHORTEST_CHAIN and chain_s >= COPY_TIMES * copy_s)
-        series.wants_two = is_long and len(self._staying()) > 1 and not any(each.wants_two for each in chain)
+        series.wants_two = len(self._staying()) > 1 and self._ends_a_long_chain(series, link_rate)
         self._has_news = self._may_lack_copies = True
 
     def release(self, series: Series, user: object) -> None:
@@ -219,13 +215,21 @@ class Holdings:
 
     def _keep_only(self, needs: Iterable[Series]) -> None:
         used = [series for series in self.kept.values() if series.is_used]
-        starts = (each for series in used for each in series.since_the_last_copies() if each.wants_two)
+        may_have_starts = used if any(series.wants_two for series in self.kept.values()) else ()
+        starts = (each for series in may_have_starts for each in series.since_the_last_copies() if each.wants_two)
         repaired = [self._repair.series, *self._repair.series.parents] if self._repair else []
         earlier, self.kept = self.kept, {series.id: series for series in (*used, *starts, *needs, *repaired)}
         for series in (series for series in earlier.values() if series.id not in self.kept):
             series.wants_two = series.has_had_two = False
             for parcel in [*series.holders]:
                 self._drop(series, parcel, series.holders[parcel])
+
+    def _ends_a_long_chain(self, series: Series, link_rate: float) -> bool:
+        chain = {each: steps for each, steps in series.since_the_last_copies().items() if not each.has_had_two}
+        calls, chain_s = 1 + max(chain.values()), sum(each.seconds for each in chain)
+        copy_s = series.nbytes / max(len(self._nodes), 1) / min(link_rate, MOST_COPY_RATE)
+        is_long = calls >= LONGEST_CHAIN or (calls >= SHORTEST_CHAIN and chain_s >= COPY_TIMES * copy_s)
+        return is_long and not any(each.wants_two for each in chain)
 
     def _plan_copies(self) -> None:
         staying, owed = self._staying(), set[NodeId]()

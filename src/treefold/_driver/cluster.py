@@ -122,7 +122,9 @@ class Cluster:
         self._loop = self._resources.enter_context(contextlib.closing(LoopThread()))
         self._await = self._loop.run
         self._session = self._loop.call(Session, seeds, keys)
-        self._session.custody.start_repair = functools.partial(start_repair, weakref.WeakMethod(self._launch))
+        self._session.custody.start_repair = functools.partial(
+            start_repair, self._session, weakref.WeakMethod(self._launch)
+        )
         self._resources.callback(self._loop.post, self._session.close)
         self._resources.callback(_cancel_all, self._jobs)
         try:

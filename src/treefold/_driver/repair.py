@@ -16,9 +16,11 @@ from .._core.job.policy import Policy
 from .._core.messages import Admit, NodeId
 from .._core.ranges import Ranges
 from .._wire.pool import in_background_for
+from .._wire.protocol import CallsNeed
 from .call import Call
 from .digest_check import DigestCheck
 from .job import Job, fail
+from .session import Session
 
 
 class FirstRun(NamedTuple):
@@ -33,16 +35,24 @@ Homes = dict[NodeId, Ranges]
 Launch = Callable[[Call, RepeatedJob, Admit, Policy, None, DigestCheck], None]
 
 
-def start_repair(launch_if_open: Callable[[], Launch | None], repair: Repair, homes: Homes, job: Job[Any]) -> None:
+def start_repair(
+    session: Session, launch_if_open: Callable[[], Launch | None], repair: Repair, homes: Homes, job: Job[Any]
+) -> None:
+    """On the loop. It has the priority of the calls that may be waiting for it."""
     if launch := launch_if_open():
-        in_background_for(functools.partial(fail, job), _launch, launch, repair, homes, job)
+        admits = [run.coordinator.admit for run in session.runs.values() if run.coordinator.admit.reads]
+        priority = max(admit.priority for admit in (repair.series.recipe.admit, *admits))
+        in_background_for(functools.partial(fail, job), _launch, session, launch, repair, homes, priority, job)
 
 
-def _launch(launch: Launch, repair: Repair, homes: Homes, job: Job[Any]) -> None:
+def _launch(session: Session, launch: Launch, repair: Repair, homes: Homes, priority: int, job: Job[Any]) -> None:
     recipe, admit, policy = repair.series.recipe
     check = DigestCheck(repair, packed := RepeatedJob(recipe))
     admit = msgspec.structs.replace(admit, job=secrets.token_hex(6), name=f"repair of {admit.name or 'persist'}")
-    admit.items_resumed = admit.count - ranges.size(repair.items)
+    admit.priority, admit.items_resumed = priority, admit.count - ranges.size(repair.items)
     job.id, job.name, call = admit.job, admit.name, Call(None, job)
     call.tally.item_times = ItemTimes(admit.count)
+    need = CallsNeed(job.id, job.name, priority, admit.threads, admit.gpus, admit.count, admit.items_resumed)
+    session.heads.add(job, need)
+    session.witnesses.add(job, need, call.tally.called_at)
     launch(call, packed, admit, replace(policy, agenda=check.agenda(), homes=homes, away_since={}), None, check)

@@ -54,7 +54,8 @@ class PersistedItems:
         rows = columns.rows([row for _, rows in plain for row in rows] if block else plain, values)
         task.items = [(at, rows[at - span[0] :][: len(its)]) for at, its in plain] if block else rows[:]
         others = {key: [v for v in its if not (type(v) in ATOMS or is_plain_array(v))] for key, its in values.items()}
-        lazy, is_checked = LazyFields(), job.manifest.check_fn
+        lazy = LazyFields(tells_of_fills=lambda kind: False)  # No other item sees what a cached property holds.
+        is_checked = job.manifest.check_fn
         marks = _marks(others, lazy, is_first=True) if is_checked else {}
         try:
             yield
