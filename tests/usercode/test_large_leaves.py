@@ -303,4 +303,5 @@ def test_accumulate_takes_an_array_of_items(cluster):
         image[shot] += 1
 
     for shots in (np.arange(4), np.zeros(1, int), np.zeros(0, int)):
-        assert np.array_equal(treefold.accumulate(count, shots, 4, cluster=cluster), np.bincount(shots, minlength=4))
+        image = treefold.accumulate(count, shots, shape=4, cluster=cluster)
+        assert np.array_equal(image, np.bincount(shots, minlength=4))
