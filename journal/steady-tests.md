@@ -20,3 +20,12 @@ The caller may not merge those values, and an error should not wait for a core, 
 | Seven, found by reading | Each needed a callback or a kill to come before its job had ended, or a certain worker to get an item. | Later items wait at a gate, or the cluster has one worker. |
 
 Hypothesis draws the same examples under `CI=true`. 64 seeds of the simulator, eight from each range, gave the same trace under two hash seeds.
+
+## Pauses of up to 2.2 s
+
+These make nodes suspected. Two of 406 tests failed.
+
+| Test | Cause | Change |
+|---|---|---|
+| Later rounds' rows may not be read | A bug, which depended on the tests' order. A failed call counted as under way until it was collected, and while another call is under way, other programs' reads are not watched. So such a read went unrefused. | A call counts until its job is over. |
+| A failed call resumes with the tree's bits | Four items of a suspected node were mapped twice, as the contract allows. | The checkpoint tests allow further items only if the report shows a silent node. |

@@ -76,6 +76,18 @@ def test_later_rounds_rows_may_stay_but_not_be_read(call):
     assert call(round_(0))[1] and not call(round_(2))[1] and rows() == 12
 
 
+def test_a_failed_call_whose_error_is_kept_does_not_end_the_watch(call):
+    for step in range(2):
+        call(round_(step))
+    restart()
+    with pytest.raises(ZeroDivisionError) as _kept:
+        call(lambda shot: 1 / 0)
+    assert call(round_(0))[1]
+    subprocess.run(["wc", "-l", "rows"], check=True)
+    with pytest.raises(treefold.InputChanged, match="rows is read"):
+        call(round_(1))
+
+
 def test_a_saved_call_that_read_an_earlier_rounds_rows_resumes(call):
     for resumes in (False, True):
         assert [call(fn) for fn in (round_(0), rows, round_(1))] == [(0, resumes), (16, resumes), (0, resumes)]

@@ -39,6 +39,7 @@ class CheckpointedJob(PackedJob):
         items: Iterable[Any],
         options: CallOptions,
         states_on_nodes: StatesOnNodes,
+        is_over: Callable[[], bool],
         **given: Any,
     ) -> None:
         super().__init__(fn, op, items, options, **given)
@@ -50,6 +51,7 @@ class CheckpointedJob(PackedJob):
             self.inputs.manifest.ignored_files,
             is_vouched_for=not self.is_watched,
         )
+        self._data_files.skipped_writes.is_over = is_over
         self.on_unwatched: Callable[[Use], None] = lambda use: None
         self._unread_uses = deque[bytes]()
         self._read_notes: set[bytes] = set()

@@ -5,7 +5,7 @@ A later call's save is compared with what the resumed one had left. If that call
 
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from treefold._checkpoint.contents import StatesOnNodes
@@ -29,7 +29,9 @@ class SkippedWrites:
         self._misread: list[tuple[str, SkippedWrite]] = []
         self._added_to: set[str] = set()
         """By this run's items."""
-        _under_way.add(self)
+        self.is_over: Callable[[], bool] = lambda: False
+        """Whether its call is. One that has failed lives on for as long as its error does."""
+        _under_way[self] = None
 
     def ignored_among(self, uses: Iterable[Use]) -> set[str]:
         """The patterns cover only files into which items have put something. One that they only read stays an input."""
@@ -92,9 +94,10 @@ class SkippedWrites:
         both = (earlier | self._own).items()  # Another call's threads may be reading the old table.
         script.skipped_writes = {path: each for path, each in both if not (each.grown and path in self._added_to)}
         grown = {path: each for path, each in script.skipped_writes.items() if each.grown}
-        _under_way.discard(self)
+        _under_way.pop(self, None)
         # `tail -f` reads the caller's log whenever that gets a line, and another call's tracers read what it adds to.
-        read_anyway = {path for path, each in grown.items() if each.grown == LOGGED or _under_way}
+        is_alone = all(other.is_over() for each in _under_way.keyrefs() if (other := each()))
+        read_anyway = {path for path, each in grown.items() if each.grown == LOGGED or not is_alone}
         script.later_rows.watch({path: each.entry for path, each in grown.items()}, read_anyway)
 
     def _now(self, paths: set[str]) -> dict[str, str]:
@@ -102,7 +105,8 @@ class SkippedWrites:
         return {path: _version(max(each)) for path, each in zip(paths, states, strict=True)}
 
 
-_under_way = weakref.WeakSet[SkippedWrites]()
+_under_way = weakref.WeakKeyDictionary[SkippedWrites, None]()
+"""Unlike a `WeakSet`, it can be listed while another thread adds to it."""
 
 
 def _is_still(skipped: SkippedWrite, now: str) -> bool:

@@ -374,7 +374,8 @@ class Cluster:
         states_on_nodes = functools.partial(self._states_on_nodes, preflight.tick)
         if yielder and (on_error := given["on_error"]) is not None:
             given = given | {"on_error": functools.partial(in_a_list, on_error)}
-        pack = functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes) if folder else PackedJob
+        checkpointed = functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes, is_over=job.done)
+        pack = checkpointed if folder else PackedJob
         packed = (persisting.pack if persisting else pack)(
             functools.partial(in_a_list, fn) if yielder else fn,
             op,
