@@ -10,6 +10,8 @@ from . import ranges
 from .stand_ins import Makers
 from .tree import Span, tile
 
+SAMPLE_BYTES = 1 << 20
+
 
 class Joinable(Struct, frozen=True, array_like=True):
     """What tells whether merging two partials would save bytes."""
@@ -47,6 +49,8 @@ class Form(Struct, frozen=True, array_like=True):
     makers: Makers = ()
     making: int = 0
     """The XOR of a random number for each worker's task that it is the sum of. Two attempts at an item differ in it."""
+    sample: frozenset[int] = frozenset()
+    """Each `SAMPLE_BYTES` of the dense form have one fixed place. These are those that it covers. See `node/apart`."""
 
 
 def making_of(forms: Iterable[Form]) -> int:

@@ -5,7 +5,6 @@ import functools
 import itertools
 import operator
 import threading
-import time
 import weakref
 from collections import Counter
 from collections.abc import Callable
@@ -28,7 +27,7 @@ from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope, dial_ahead
 from .._wire.protocol import BoxRequest, Later, PeersRequest, PullAnswer, PullChunks, PullPage, PullPiece
-from .._wire.streams import PASSING_ERRORS, pull_value, send_value
+from .._wire.streams import PASSING_ERRORS, keeping_alive, pull_value, send_value
 from .arena import Segment, Storage, check_on_disk, parts_of
 from .arrivals import Arrivals
 from .block_store import Block, BlockStore
@@ -58,6 +57,7 @@ class Events(Protocol):
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None: ...
     def allocate_answer(self, job: JobId, nbytes: int, storage: Storage) -> Segment | None: ...
     def fetched(self, job: JobId, value: ValueId, segment: Segment, makers: Makers) -> None: ...
+    def has_room_to_store(self, job: JobId) -> bool: ...
     def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None: ...
     def job_failed(self, job: JobId, failure: Failure) -> None: ...
 
@@ -164,7 +164,10 @@ class JobTransfers:
     def _join_storing(self, plan: Round) -> None:
         pieces, pool = {span: self._pieces[span][0] for span in plan.pieces}, self.client.pool
         on_broken, scope = functools.partial(self._flow_broke, plan.id), self._round_scope
-        self._storing = StoringRound(self._job, plan, pieces, self._values, pool, scope, self._traffic, on_broken)
+        has_room = functools.partial(self._events.has_room_to_store, self._job)
+        self._storing = StoringRound(
+            self._job, plan, pieces, self._values, pool, scope, self._traffic, on_broken, has_room
+        )
         self.joined_round = plan.id
         self._changed.notify_all()
 
@@ -213,7 +216,7 @@ class JobTransfers:
                 self.broadcast.serve(channel, request)
             elif isinstance(request, PullAnswer):
                 answer = self._await(lambda: self._answer_for_a_peer(request.question), channel)
-                check_on_disk([answer], _keeping_alive(channel))
+                check_on_disk([answer], keeping_alive(channel))
                 send_value(channel, [answer.view], request, self._count_relayed)
             elif isinstance(request, PullPiece):
                 piece, makers = self._await(lambda: self._pieces.get(request.span), channel)
@@ -221,7 +224,7 @@ class JobTransfers:
                     parts = parts_of(piece, self._values)
                 except KeyError:  # it has just been released
                     raise Cancelled from None
-                check_on_disk(parts, _keeping_alive(channel))
+                check_on_disk(parts, keeping_alive(channel))
                 views = [stored_sides(parts[0].view)] if request.only_sides else _in_a_row(parts)
                 send_value(channel, views, request, self._count_sent, piece, makers)
             elif isinstance(request, BoxRequest):
@@ -355,18 +358,6 @@ class _StripesOf:
             stripes = Stripes(segment.view, self._chunk_bytes)
             found = known[span] = stripes, weakref.ref(segment, lambda _: known.pop(span, None))
         return found[0]
-
-
-def _keeping_alive(channel: Channel) -> Callable[[], None]:
-    due = time.monotonic() + KEEPALIVE_S
-
-    def say_so_if_due() -> None:
-        nonlocal due
-        if time.monotonic() >= due:
-            channel.send(Later())
-            due = time.monotonic() + KEEPALIVE_S
-
-    return say_so_if_due
 
 
 def _in_a_row(parts: list[Segment]) -> list[memoryview]:

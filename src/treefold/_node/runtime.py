@@ -218,6 +218,9 @@ class Runtime:
 
         self._owners.post(job, keep)
 
+    def has_room_to_store(self, job: JobId) -> bool:
+        return self._owners.ask(job, lambda: self.scheduler.has_room_to_store(job))
+
     def transfer_broke(self, job: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None:
         self._owners.post(job, lambda: self.scheduler.transfer_broke(job, peer, round_id, unreachable))
 

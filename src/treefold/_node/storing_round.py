@@ -1,7 +1,7 @@
 """A node's part in a round whose result goes to storage. It sums and stages the boxes that it is asked for."""
 
 import logging
-import time
+import weakref
 from collections.abc import Callable
 
 import numpy as np
@@ -9,7 +9,6 @@ import numpy as np
 from .._core.grid import Box
 from .._core.messages import JobId, Peer, Round, Traffic
 from .._core.node.commands import ValueId
-from .._core.timings import KEEPALIVE_S
 from .._core.tree import Span
 from .._partials.boxes import BoxSum, compacted, runs_within, shaped, touched_boxes
 from .._partials.fused import Flat, stored_flat
@@ -20,9 +19,11 @@ from .._wire.box_frames import pull_runs, send_bytes
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled, Pool, Scope
 from .._wire.protocol import BoxRequest, PullRuns, SumBox, Summed, Survey, Surveyed, Working
-from .._wire.streams import saying_later
-from .arena import Segment, check_on_disk
+from .._wire.streams import keeping_alive, saying_later
+from .arena import Segment
+from .disk import OnDisk
 
+ROOM_AGAIN_S = 0.02
 _log = logging.getLogger("treefold.node")
 
 
@@ -37,42 +38,40 @@ class StoringRound:
         scope: Scope,
         traffic: Traffic,
         on_broken: Callable[[Peer, OSError], None],
+        has_room: Callable[[], bool],
     ) -> None:
         self._job, self.plan, self._values, self._pool, self._scope = job, plan, values, pool, scope
         self._traffic, self._on_broken = traffic, on_broken
-        self._pieces = pieces
+        self._pieces, self._has_room = pieces, has_room
+        self._checked = weakref.WeakSet[OnDisk]()
 
     def serve(self, channel: Channel, request: BoxRequest) -> None:
         with self._scope.using(channel):
             if isinstance(request, Survey):
                 self._survey(channel, request)
             elif isinstance(request, PullRuns):
-                leaf = (flat := self._flat(request.span)).layout.arrays[request.array]
+                leaf = (flat := self._flat(request.span, keeping_alive(channel))).layout.arrays[request.array]
                 runs = compacted(runs_within(flat.arrays[request.array], leaf, request.box), leaf)
                 self._traffic.partials_sent += send_bytes(channel, runs.table) + send_bytes(channel, runs.elements)
             else:
                 self._sum(channel, request)
 
-    def _segment(self, span: Span) -> Segment:
+    def _flat(self, span: Span, on_headway: Callable[[], object] = lambda: None) -> Flat:
+        """From wherever it is now. What is on disk is checked once, as in a striped round."""
         if span not in self._pieces or not (segment := self._values.get(self._pieces[span])):  # just released
             raise Cancelled
-        return segment
-
-    def _flat(self, span: Span) -> Flat:
-        return stored_flat(self._segment(span).view)
+        if segment.on_disk and segment.on_disk not in self._checked:
+            segment.on_disk.check(on_headway)
+            self._checked.add(segment.on_disk)
+        return stored_flat(segment.view)
 
     def _survey(self, channel: Channel, request: Survey) -> None:
-        due = 0.0
-
-        def say_so_if_due() -> None:
-            nonlocal due
-            if time.monotonic() >= due:
-                channel.send(Working())
-                due = time.monotonic() + KEEPALIVE_S
-
-        check_on_disk([self._segment(request.span)], say_so_if_due)
         with saying_later(channel, Working()):
-            flat = self._flat(request.span)
+            while not self._has_room():
+                self._scope.cancelled.wait(ROOM_AGAIN_S)
+                self._scope.check()
+        flat = self._flat(request.span, keeping_alive(channel, Working()))
+        with saying_later(channel, Working()):
             arrays = zip(flat.arrays, flat.layout.arrays, request.grids, strict=False)
             touched = [touched_boxes(runs, leaf, grid) for runs, leaf, grid in arrays]
         channel.send(Surveyed())
@@ -81,7 +80,10 @@ class StoringRound:
         send_bytes(channel, np.array(rows, np.int64))
 
     def _sum(self, channel: Channel, request: SumBox) -> None:
-        peers, leaf = dict(request.pieces), self._flat(request.like).layout.arrays[request.array]
+        peers, leaf = (
+            dict(request.pieces),
+            self._flat(request.like, keeping_alive(channel)).layout.arrays[request.array],
+        )
 
         def read(span: Span, slab: Box) -> Runs:
             self._scope.check()

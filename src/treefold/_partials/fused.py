@@ -10,7 +10,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
-from treefold._core.form import Form
+from treefold._core.form import SAMPLE_BYTES, Form
 from treefold._core.tree import Span, merges_after
 from treefold._native.kernels import TILE_ELEMENTS
 from treefold._native.kernels import fold as fold_tiles
@@ -35,6 +35,7 @@ _MOST_SLICES = 128
 _LEAST_BLANK_BYTES = 1 << 20  # so that a form stays small, however many arrays there are
 _MOST_TABLE_SHARE = 8
 """Sorting tables of runs takes several times their memory, so beyond this share of an array the result is dense."""
+_IRRATIONAL = 0.5**0.5
 _Value = TypeVar("_Value")
 
 
@@ -112,6 +113,17 @@ class FusedValue:
         offsets = packed(*table[:2])[2] if leaf.sparse else table[0]
         is_as_stored = leaf.table_bytes + elements.nbytes == leaf.nbytes and np.array_equal(table[2], offsets)
         return (self._places.arrays[number] + leaf.table_bytes, elements) if is_as_stored else None
+
+    def sample(self) -> frozenset[int]:
+        """See `Form`."""
+        found: list[int] = []
+        for start, leaf, table in zip(self._dense_places.arrays, self._layout.arrays, self._tables, strict=True):
+            if table.size:
+                starts, stops = start + table[:2] * leaf.itemsize
+                numbers = np.arange(starts[0] // SAMPLE_BYTES, stops[-1] // SAMPLE_BYTES + 1)
+                places = (numbers + numbers**2 * _IRRATIONAL % 1) * SAMPLE_BYTES  # in step with no array's rows
+                found += numbers[starts.searchsorted(places, "right") > stops.searchsorted(places, "right")].tolist()
+        return frozenset(found)
 
     def _plan(self, number: int) -> tuple[ArrayLeaf, Array]:
         """How one array of the result is stored, and its runs."""

@@ -4,6 +4,7 @@ import contextlib
 import operator
 import ssl
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -59,6 +60,18 @@ def saying_later(channel: Channel, word: Later | Working | None = None) -> Itera
     finally:
         is_made.set()
         thread.join()
+
+
+def keeping_alive(channel: Channel, word: Later | Working | None = None) -> Callable[[], None]:
+    due = time.monotonic() + KEEPALIVE_S
+
+    def say_so_if_due() -> None:
+        nonlocal due
+        if time.monotonic() >= due:
+            channel.send(word or Later())
+            due = time.monotonic() + KEEPALIVE_S
+
+    return say_so_if_due
 
 
 def send_value(

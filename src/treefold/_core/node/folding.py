@@ -7,13 +7,14 @@ from typing import Literal
 import msgspec
 
 from .. import ranges
-from ..form import Checking, Form
+from ..form import SAMPLE_BYTES, Checking, Form
 from ..joining import join_siblings
 from ..messages import Admit, Copy, Doubt, FailedAttempt, NodeId, Opinion, Orders, Work, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandIns
 from ..timings import UNATTENDED_S
 from ..tree import Span, children, first_span, length
+from .apart import Apart
 from .backlog import Backlog
 from .commands import Command, Task, ValueId
 from .copies import Copies
@@ -47,8 +48,9 @@ class Folding:
         self.shelf = Shelf(admit.job, admit.count, self.backlog, ledger, commands)
         self.unfinished = unfinished = WorkInProgress()
         self.running, self._merges, self._unpaired = unfinished.running, unfinished.merges, unfinished.unpaired
+        self._apart = apart = Apart.of(admit, usable)
         self.peak = Peak(
-            admit.count, slots, unfinished, self.shelf, self.doubts, self.pages, self.sizing, self.work, ledger
+            admit.count, slots, unfinished, self.shelf, self.doubts, self.pages, self.sizing, self.work, ledger, apart
         )
         self._mergeable: Ranges = []
         self._copies = Copies(admit.job, ledger, commands)
@@ -238,7 +240,8 @@ class Folding:
 
     def add_early(self, is_short_of_memory: bool) -> None:
         """Partials wait, since an add of many reads each only once. But not while that holds anything up."""
-        addable = (span for span, partials in self._unpaired.items() if partials[0].form.signature)
+        groups = self._unpaired.items()
+        addable = (span for span, group in groups if group[0].form.signature and not self._apart.keeps(group))
         span = max(addable, key=lambda span: len(self._unpaired[span]), default=None)
         if span is None or len(self._unpaired[span]) == 1:
             return
@@ -302,6 +305,8 @@ class Folding:
         task = Task(value, self._admit.job, step.kind, step.span, operands, spans, into, held_bytes, signature)
         if replaced := self.backlog.retry_plan.replaced:
             task = replace(task, replaced=tuple(replaced))
+        if step.kind == "add" and self._apart.is_on:
+            task = replace(task, is_sampled=sum(each.form.nbytes for each in step.operands) > SAMPLE_BYTES)
         if step.opinion:
             return replace(task, doubted=self.backlog.retry_plan.asked[step.opinion])
         if step.kind == "add" and self.backlog.queue:
@@ -377,10 +382,12 @@ class Folding:
 
     def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
         above = self.backlog.parent(span)
-        is_due = len(partials) >= FAN_IN or 0 < self.backlog.piece_items <= length(span)
+        is_many, are_apart = len(partials) >= FAN_IN or self._apart.are_large(partials), self._apart.keeps(partials)
+        is_due = (is_many and not are_apart) or 0 < self.backlog.piece_items <= length(span)
         if above is None or not ranges.contains(self._mergeable, above) or is_due:
-            if len(partials) == 1:
-                self._publish(partials[0])
+            if len(partials) == 1 or are_apart:
+                for partial in partials:
+                    self._publish(partial)
             else:
                 self._merges.append(combining(span, partials))
             return
@@ -390,7 +397,14 @@ class Folding:
         left, right = (self._unpaired.pop(child) for child in children(above))
         are_alike = left[0].form.signature and left[0].form.signature == right[0].form.signature
         most_side_bytes = max(self._most_side_bytes, left[0].form.dense_bytes * SIDE_SHARE)
-        if (are_alike and side_bytes(left + right) <= most_side_bytes) or are_numbers(left[0], right[0]):
+        is_whole = [len(side) == 1 or self._apart.keeps(side) for side in (left, right)]
+        if self._apart.are_large(left + right) and are_alike and not all(is_whole):  # then the samples can tell
+            for child, side, stays in zip(children(above), (left, right), is_whole, strict=True):
+                if stays:
+                    self._unpaired[child] = side
+                else:
+                    self._merges.append(combining(child, side))
+        elif (are_alike and side_bytes(left + right) <= most_side_bytes) or are_numbers(left[0], right[0]):
             self._settle(above, left + right)
         elif len(left) == len(right) == 1 and not are_alike and (form := join_siblings(left[0].form, right[0].form)):
             value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
@@ -406,6 +420,8 @@ class Folding:
                     self._merges.append(combining(child, side))
 
     def _publish(self, partial: Partial) -> None:
+        if partial.form.sample:  # or every status would carry it
+            partial = replace(partial, form=msgspec.structs.replace(partial.form, sample=frozenset()))
         self.shelf.publish(partial)
         self._mergeable = ranges.subtract(self._mergeable, [partial.span])
         for span in [*self._unpaired] if self.backlog.piece_items else ():  # a short last span may be waiting for it

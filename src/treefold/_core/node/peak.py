@@ -5,6 +5,7 @@ from itertools import chain, islice
 from math import inf
 
 from ..messages import Work
+from .apart import Apart
 from .commands import ValueId
 from .doubts import Doubts
 from .ledger import Ledger
@@ -27,6 +28,7 @@ class Peak:
     _sizing: Sizing
     _work: Work
     _ledger: Ledger
+    _apart: Apart
 
     def output_bytes(self, step: Step) -> int:
         if step.kind == "map":
@@ -35,6 +37,8 @@ class Peak:
         if step.kind == "merge":
             return max(sizes)
         most = step.operands[0].form.dense_bytes + side_bytes(step.operands)
+        if self._apart.is_on and 2 * sum(sizes) <= most:  # so it stays sparse
+            return sum(sizes)
         return min(2 * sum(sizes), most) if not step.targets else 0
 
     def surplus_bytes(self, kind: str, spilling_bytes: int = 0) -> int:
@@ -83,7 +87,8 @@ class Peak:
 
     def long_waiting_values(self, now: float) -> list[ValueId]:
         """The partials that lack a sibling or room to merge, and that have waited for as long as a disk would take."""
-        alone = (partials[0] for partials in self._unfinished.unpaired.values() if len(partials) == 1)
+        groups = self._unfinished.unpaired.values()
+        alone = chain.from_iterable(group for group in groups if len(group) == 1 or self._apart.keeps(group))
         waiting = sorted((*alone, *self._outside_the_round()), key=lambda each: each.made_at)
         waiting += self._unfinished.waiting_operands() + self._doubts.partials
         return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
@@ -91,7 +96,7 @@ class Peak:
     def addable_bytes(self) -> int:
         """What adds could free now."""
         adds = (step.operands for step in self._unfinished.steps() if step.kind == "add")
-        groups = (*self._unfinished.unpaired.values(), *adds)
+        groups = (*(group for group in self._unfinished.unpaired.values() if not self._apart.keeps(group)), *adds)
         sizes = ([each.form.nbytes for each in group] for group in groups if len(group) > 1)
         return sum(sum(each) - max(each) for each in sizes)
 

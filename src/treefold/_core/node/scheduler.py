@@ -180,6 +180,11 @@ class Scheduler:
         job = self._admitted(job_id)
         return job is not None and job.folding.fetched(value, Form(nbytes, makers=makers))
 
+    def has_room_to_store(self, job_id: JobId) -> bool:
+        """For its round's buffers, which are reserved already. If not, it makes room, as by spilling pieces."""
+        job = self._admitted(job_id)
+        return job is None or self.budget.make(0, job, [])
+
     def transfer_broke(self, job_id: JobId, peer: NodeId, round_id: int, unreachable: bool) -> None:
         if job := self.jobs.get(job_id):
             job.broken = [*job.broken[-31:], Broken(next(self._broken_serials), peer, round_id, unreachable)]
