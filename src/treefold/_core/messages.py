@@ -376,6 +376,8 @@ class Work(Struct, array_like=True):
     maps_with_stand_ins: int = 0
     for_streams_s: float = 0.0
     """How long its workers have waited for blocks. That is no part of any task's time."""
+    spilled_bytes: int = 0
+    """What it has put on disk for want of memory."""
 
 
 class Running(Struct, frozen=True, array_like=True, gc=False):

@@ -159,6 +159,7 @@ def _node_report(
         ),
         idle_s=_idle_s(member, *map_phase),
         memory_stops=work.memory_stops,
+        spilled_bytes=work.spilled_bytes,
         waited=Cause.WAITING in member.past_causes,
         id=member.id,
         joined_s=member.joined_at - tally.called_at,

@@ -11,6 +11,7 @@ from treefold._sizes import format_size
 _TOO_SHORT_TO_TUNE_S = 0.05
 _WORTH_TUNING = 0.2  # of the wall time; more nodes would only make such a part larger
 _SMALL_RESULT_BYTES = 4_000_000  # a gigabit link carries that in 30 ms
+_DISK_RATE = 100e6  # bytes a second, to write, sync and check a value
 _ABSENCES = ("lost nodes", "nodes that left")
 _UNEXPLAINED = "starting and between tasks"
 
@@ -91,6 +92,9 @@ def _advice(report: ReportData, target: Cost, idle_cause: str) -> str:
     if target != "math" and (slow := [node for node in report.nodes if node.slow_link_rate]):
         links = [f"{node.address} ({format_size(round(node.slow_link_rate))}/s)" for node in slow]
         return f"A slow link held the job up. Mend it, or drain its node: {first_few(links)}."
+    if max((node.spilled_bytes for node in report.nodes), default=0) / _DISK_RATE >= _WORTH_TUNING * report.wall_s:
+        spilled = format_size(sum(node.spilled_bytes for node in report.nodes))
+        return f"Memory was short, so nodes moved {spilled} of partials to their disks. Give them more, or add nodes."
     again = sum(node.items_mapped for node in report.nodes) + report.items_resumed - report.items
     match target:
         case "waiting for nodes":

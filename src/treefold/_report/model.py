@@ -72,6 +72,8 @@ class NodeReport:
     joined_s: float = 0.0
     slow_link_rate: float = 0.0
     """Bytes a second, if its link held others up. Otherwise 0."""
+    spilled_bytes: int = 0
+    """What it wrote to its own disk because memory was short."""
 
 
 @dataclass(frozen=True)

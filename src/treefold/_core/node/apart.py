@@ -13,7 +13,7 @@ from ..messages import Admit
 from .steps import Partial
 
 LARGE_SHARE, LARGE_BYTES = 1 / 4, 256 << 20  # of the node's memory
-LEAST_SAVING = 1 / 4  # of the operands' bytes
+LEAST_SAVING = 2 / 5  # of the operands' bytes
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,9 @@ class Apart:
     def are_large(self, partials: tuple[Partial, ...]) -> bool:
         is_large = self.is_on and sum(each.form.nbytes for each in partials) >= self.large_bytes
         return is_large and len(partials) > 1 and all(each.form.sparse for each in partials)
+
+    def is_worth_a_spill(self, partial: Partial) -> bool:
+        return partial.form.sparse and 4 * partial.form.nbytes >= self.large_bytes
 
     def keeps(self, partials: tuple[Partial, ...]) -> bool:
         return self.are_large(partials) and _saving(partials) < LEAST_SAVING

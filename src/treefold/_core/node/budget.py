@@ -119,6 +119,8 @@ class MemoryBudget:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
         if self.spill:
             return not self._is_spilling_inputs and self.free_bytes() >= nbytes
+        if job.admit.box_bytes and self._spill_sums(nbytes, job):
+            return self.free_bytes() >= nbytes
         if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), job, warm):
             return True
         if any(worker.ending for worker in self._workers.all.values()):
@@ -142,6 +144,13 @@ class MemoryBudget:
         ]
         # With nothing running and nothing left to spill, only trying can tell.
         return not self._spill(nbytes - self.free_bytes(), resting, job, at_rest) and at_rest
+
+    def _spill_sums(self, nbytes: int, job: NodeJob) -> bool:
+        """A storing job's sums wait until its end. So they go before its workers do, and while those go on."""
+        ahead = job.folding.sizing.mapped_bytes * job.folding.slots * 2 if job.folding.backlog.queue else 0
+        if (short := nbytes + ahead - self.free_bytes() - self._ledger.cached_bytes) > 0:
+            self._begin_spill(short, job.folding.peak.waiting_sums(), set(), job)
+        return self.spill is not None
 
     def is_taken_by_lower_tasks(self, nbytes: int, job: NodeJob) -> bool:
         """Whether it will have `nbytes` once the running tasks of lower priority have ended."""

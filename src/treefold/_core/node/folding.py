@@ -229,6 +229,9 @@ class Folding:
             task, FailedAttempt(serial, task.id, span, work, kind, text, exception, item is None, is_final)
         )
 
+    def count_spills(self) -> None:
+        self.work.spilled_bytes += self._ledger.spilled.pop(self._admit.job, 0)
+
     # What to do next
 
     def next_merge(self) -> Step | None:

@@ -247,6 +247,7 @@ class NodeJob:
 
     def status(self, running: list[Running], most_jobs: int, cores: float, spilling_s: float, now: float) -> Status:
         folding, backlog = self.folding, self.folding.backlog
+        folding.count_spills()
         # Items that are still running cost at least what they have taken so far.
         so_far_s = sum(task.age_s / length(task.span) for task in running) / len(running) if running else 0.0
         mapping = ranges.union(

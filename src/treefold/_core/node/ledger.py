@@ -1,5 +1,6 @@
 """What a node keeps in shared memory: cached blocks, partials and pages of items."""
 
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
@@ -71,6 +72,8 @@ class Ledger:
         self._awaited_until = 0.0
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
+        self.spilled = Counter[JobId]()
+        """The bytes that have gone to disk for want of memory, until the job counts them."""
         self.pinned_bytes = self.cached_bytes = self.value_bytes = 0
         self.most_bytes = 1 << 62
         """What the system's limits let the node keep. The cache leaves half of that to the jobs."""
@@ -159,7 +162,9 @@ class Ledger:
         self.value_bytes += nbytes
         return value
 
-    def resize(self, value: ValueId, nbytes: int, on_disk: bool) -> None:
+    def resize(self, value: ValueId, nbytes: int, on_disk: bool, *, is_optional: bool = False) -> None:
+        if on_disk and not is_optional:
+            self.spilled[self._values[value].job] += nbytes
         self.value_bytes -= self.in_memory(value)
         self._values[value].nbytes, self._values[value].on_disk = nbytes, on_disk
         self.value_bytes += self.in_memory(value)
@@ -195,6 +200,7 @@ class Ledger:
     def release(self, job: JobId, keys: list[BlockKey]) -> None:
         """Drop a job's values. Its blocks stay cached, beside the cache's share if they alone exceed it."""
         self.discard(*(value for value, entry in self._values.items() if entry.job == job))
+        del self.spilled[job]
         for key in dict.fromkeys(keys):
             block = self._blocks[key]
             block.pins.remove(job)
@@ -243,7 +249,7 @@ class Ledger:
         spill, target = Spill([], [], needy, is_last_resort, is_optional), self.used_bytes - nbytes
         for value in values:
             for part in filter(self.in_memory, self.with_parts([value])) if self.used_bytes > target else ():
-                self.resize(part, self._values[part].nbytes, on_disk=True)
+                self.resize(part, self._values[part].nbytes, on_disk=True, is_optional=is_optional)
                 spill.values.append((self._values[part].job, part))
         mapped = self._mapped() if blocks_of else ()
         for key, block in self._blocks.items():

@@ -93,6 +93,13 @@ class Peak:
         waiting += self._unfinished.waiting_operands() + self._doubts.partials
         return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
 
+    def waiting_sums(self) -> list[ValueId]:
+        """Of a storing job, the large ones that no add is likely to need soon. The oldest come first."""
+        groups = (group for group in self._unfinished.unpaired.values() if len(group) == 1 or self._apart.keeps(group))
+        in_use = {operand.value for step in self._unfinished.running.values() for operand in step.operands}
+        sums = sorted(chain(self._shelf.pieces.values(), *groups), key=lambda each: each.made_at)
+        return [each.value for each in sums if self._apart.is_worth_a_spill(each) and each.value not in in_use]
+
     def addable_bytes(self) -> int:
         """What adds could free now."""
         adds = (step.operands for step in self._unfinished.steps() if step.kind == "add")
