@@ -36,7 +36,7 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
         raise Violation(f"a healthy job mapped items twice: {run.id}")
     elif run.sections and _is_undisturbed(world, run):
         _check_partials_of_sections(world, run)
-    elif not run.spec.rebalance and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
+    elif not _may_have_more(run) and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
         raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
 
 
@@ -102,6 +102,11 @@ def _mapped_items_twice(world: Cluster, run: Run) -> bool:
     if run.coordinator.in_order and run.spec.stored_bytes > RUN_BYTES:  # a run that was too large may have been cut
         return mapped > 2 * run.spec.count
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
+
+
+def _may_have_more(run: Run) -> bool:
+    """Than one partial a node. A job that goes to storage leaves large sums of Windows apart."""
+    return bool(run.spec.rebalance or (run.spec.boxes and run.spec.kind == "sparse"))
 
 
 def _most_partials(world: Cluster, run: Run) -> int:

@@ -22,6 +22,7 @@ from treefold._driver.run import DECIDE_S_PER_NODE
 from .clock import Scope, Steps
 from .driver_state import DriverState, Link
 from .network import Route
+from .storing import Storer
 from .stripes import Batch, pull_stripes
 from .transfers import await_piece
 from .values import op, tree
@@ -49,7 +50,7 @@ class Run:
         admit.user, admit.caller, admit.python = spec.user, driver.id, spec.python
         admit.streamed, admit.in_order = spec.streamed, bool(spec.sections and spec.sections.body_s)
         admit.cluster_nodes, admit.priority = len(driver.links), spec.priority
-        admit.status_s = status_s(len(driver.links))
+        admit.status_s, admit.box_bytes = status_s(len(driver.links)), spec.box_bytes
         if driver.world.scenario.acts_large:
             admit.sampled_tasks, admit.status_s = 1, 4 * admit.beat_s
         admit.chunk_bytes = chunk_size(sum(spec.buffer_sizes), len(driver.links), driver.link_rate or ASSUMED_LINK_RATE)
@@ -67,6 +68,7 @@ class Run:
             link_rate=driver.link_rate or (driver.world.scenario.link_rate if spec.aperture else None),
         )
         self._scope, self._merges = Scope(driver), Scope(driver)
+        self.storer = Storer(driver, self.coordinator)
         self._chunks: dict[Span, int] = {}
         """The value that each range of the result's bytes has."""
         self._progress: tuple[int, list[Span]] = (0, [])
@@ -227,8 +229,13 @@ class Run:
         self._chunks = {span: bits for span, bits in self._chunks.items() if ranges.intersect([span], part.kept)}
         self._progress = (part.id, [])
         self._flows_left = len(part.inbound)
-        for flow in part.inbound:
+        if plan.storing:
+            self.storer.store(plan, self._scope, self._progress[1], lambda bits: self._stored(plan, bits))
+        for flow in () if plan.storing else part.inbound:
             self._scope.start(self._receive(plan, flow))
+
+    def _stored(self, plan: CollectRoot, bits: int) -> None:
+        self._driver.after(0, self._collected, plan, {bits}, plan.makers)
 
     def _join(self, span: Span) -> int:
         return self._pieces[span] if span in self._pieces else op(*map(self._join, children(span)))

@@ -37,6 +37,8 @@ FIRST_WITH_CHURN = 400_000_000
 """From here on jobs are longer, and nodes keep being replaced or have links that crawl."""
 FIRST_WITH_IMAP = 500_000_000
 """From here on most jobs are an `imap`, and a tenth of the seeds have churn."""
+FIRST_WITH_OUT = 700_000_000
+"""From here on most jobs go to storage, and a tenth of the seeds have churn."""
 FIRST_WITH_STREAMS = 25_000_000
 """From here to the end of each fifty million, most jobs' models are streams."""
 FIRST_AS_IF_LARGE = 8_000_000
@@ -114,6 +116,20 @@ class JobSpec:
     had_waves: bool = False
     """Whether the last call of its code was one that waves suit."""
     has_windows: bool = False
+    boxes: int = 0
+    """If not 0, its result goes to storage."""
+    box_s: float = 0.0
+    """What the disk takes for one."""
+    overlap: float = 0.0
+    """The share of the boxes that an item touches beside its own."""
+
+    @property
+    def box_bytes(self) -> int:
+        return self.boxes and self.partial_bytes // (16 * self.boxes) + 1
+
+    def boxes_of(self, items: Span) -> range:
+        first, last = (int(self.boxes * at / self.count) for at in (items[0], items[1] - 1))
+        return range(first, min(last + int(self.overlap * self.boxes) + 1, self.boxes))
 
     @property
     def stored_bytes(self) -> int:
@@ -207,11 +223,21 @@ def item_costs(random: Random, count: int, mean_s: float, shape: str) -> list[fl
 
 
 def draw(seed: int) -> Scenario:
+    if seed >= FIRST_WITH_OUT:
+        scenario, random = _draw(seed), Random(f"{seed} out")
+        scenario = _with_churn(scenario, random) if random.random() < 0.1 else scenario
+        return replace(scenario, jobs=[_with_out(random, job) for job in scenario.jobs])
     if seed >= FIRST_WITH_IMAP:
         scenario, random = _draw(seed), Random(f"{seed} imap")
         scenario = _with_churn(scenario, random) if random.random() < 0.1 else scenario
         return replace(scenario, jobs=[_as_imap(random, job) for job in scenario.jobs])
     return _with_churn(_draw(seed), Random(f"{seed} churn")) if seed >= FIRST_WITH_CHURN else _draw(seed)
+
+
+def _with_out(random: Random, job: JobSpec) -> JobSpec:
+    kind = random.choice([job.kind, "sparse"]) if job.kind == "striped" else job.kind
+    boxes, overlap = random.choice([0, 1, 3, 8, 8, 30]), random.choice([0, 0.2, 1])
+    return replace(job, sections=None, kind=kind, boxes=boxes, overlap=overlap, box_s=_between(random, 0.001, 2))
 
 
 def _as_imap(random: Random, job: JobSpec) -> JobSpec:

@@ -5,14 +5,14 @@ from collections.abc import Iterator
 from .chains import FIRST_WITH_PERSIST, draw_chain
 from .needs import also_with_needs
 from .persist import ChainWorld
-from .scenario import FIRST_AS_IF_LARGE, FIRST_WITH_DEPARTURES, FIRST_WITH_IMAP, FIRST_WITH_STREAMS, draw
+from .scenario import FIRST_AS_IF_LARGE, FIRST_WITH_DEPARTURES, FIRST_WITH_IMAP, FIRST_WITH_OUT, FIRST_WITH_STREAMS, draw
 from .world import World
 
 FIRSTS = [
     hundred + offset
     for hundred in range(0, FIRST_WITH_IMAP + 1, FIRST_WITH_DEPARTURES)
     for offset in (*range(0, FIRST_WITH_DEPARTURES, FIRST_WITH_STREAMS), FIRST_AS_IF_LARGE)
-] + [FIRST_WITH_PERSIST]
+] + [FIRST_WITH_PERSIST, FIRST_WITH_OUT]
 """Of each kind of scenario."""
 
 
@@ -22,7 +22,7 @@ def mixed(number: int) -> int:
 
 
 def worlds_of(seed: int, **options) -> Iterator[World]:
-    if seed >= FIRST_WITH_PERSIST:
+    if FIRST_WITH_PERSIST <= seed < FIRST_WITH_OUT:
         return iter([ChainWorld(draw_chain(seed), **options)])
     return (World(scenario, **options) for scenario in also_with_needs(draw(seed)))
 

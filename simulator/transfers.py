@@ -32,6 +32,7 @@ class Transfers(NodeJob):
         self.spans: dict[ValueId, Span] = {}
         """Of each partial that it may still store, in a job with sections."""
         self.stripes: Stripes | None = None
+        self.storing: Round | None = None
         self.joined_round = 0
         self.broadcast = Broadcast(self, lambda: node.post(node.inputs_ready, self.id))
 
@@ -45,8 +46,11 @@ class Transfers(NodeJob):
 
     def set_round(self, plan: Round | None) -> None:
         self._round_scope.cancel()
-        self.stripes, self.traffic.arrivals = None, {}
-        if plan and not plan.chunk_bytes:
+        self.stripes, self.storing, self.traffic.arrivals = None, None, {}
+        if plan and plan.stores:
+            if all(span in self.pieces for span in plan.pieces):
+                self.storing, self.joined_round = plan, plan.id
+        elif plan and not plan.chunk_bytes:
             self.joined_round = plan.id
         elif plan and all(span in self.pieces for span in plan.pieces) and "round" not in self.node.stalled:
             self.joined_round = plan.id
