@@ -9,7 +9,7 @@ from collections.abc import Callable, Generator
 from treefold._core import ranges
 from treefold._core.job.coordinator import Coordinator
 from treefold._core.job.reduction import CollectRoot
-from treefold._core.job.storing import BOX_COPIES, BoxId, Storing
+from treefold._core.job.storing import BOX_COPIES, BoxId, Storing, Writers
 from treefold._core.messages import NodeId
 from treefold._core.tree import Span
 
@@ -18,33 +18,22 @@ from .driver_state import DriverState
 from .network import Route
 from .values import Violation, tree
 
-LOOK_AGAIN_S = 1.0
-
 
 class Storer:
     def __init__(self, driver: DriverState, coordinator: Coordinator) -> None:
         self._driver, self._coordinator, self._job = driver, coordinator, coordinator.admit.job
         self._spec, self._clock = driver.world.specs[self._job], driver.clock
-        self._storing, self._changed = Storing(), Signal()
+        self._storing, self._writers = Storing(), Writers(self._spec.box_bytes)
         self._staged: dict[BoxId, dict[Span, tuple[int, int]]] = {}
-        self.sums = 0
+        self.sums = self.by_the_caller = 0
 
     def store(self, plan: CollectRoot, scope: Scope, progress: list[Span], on_root: Callable[[int], None]) -> None:
-        self._plan, self._progress, self._on_root = plan, progress, on_root
-        self._lanes, self._bits = Scope(self._driver), {}
-        scope.start(self._ending_together())
-
-    def _ending_together(self) -> Steps:
-        lanes = self._lanes
-        for span, node in self._plan.storing.holders.items():
-            lanes.start(self._talking_to(node, self._survey, span))
-        try:
-            yield Signal(), 1e9
-        finally:
-            lanes.cancel()
+        self._plan, self._lanes, self._progress, self._on_root, self._bits = plan, scope, progress, on_root, {}
+        for span, node in plan.storing.holders.items():
+            scope.start(self._talking_to(node, self._survey, span))
 
     def _talking_to(self, node: NodeId, talk: Callable[..., Steps], *args) -> Steps:
-        part, lanes = self._plan.part, self._lanes
+        part = self._plan.part
         route = Route([self._driver, self._driver.world.hosts[node]], part.patience_s)
         try:
             yield from route.answer()
@@ -52,7 +41,6 @@ class Storer:
         except OSError as error:
             source = None if isinstance(error, ConnectionAbortedError) else node
             self._coordinator.collection_broke(part.id, source, self._clock.now)
-            self._driver.after(0, lanes.cancel)
 
     def _joined(self, route: Route) -> Generator:
         source, round_id = route.source, self._plan.part.id
@@ -79,7 +67,7 @@ class Storer:
         self._bits[span] = node.values[job.pieces[span]]
         if len(self._bits) == len(storing.holders):
             touched = {each: {(0, box): 1 for box in self._spec.boxes_of(each)} for each in storing.holders}
-            self._storing.begin(storing, touched, [(0, box) for box in range(self._spec.boxes)], self._clock.now)
+            self._storing.begin(storing, touched, [(0, box) for box in range(self._spec.boxes)])
             self._staged = {box: self._staged[box] for box in self._storing.staged}
             for writer, lanes in storing.lanes.items():
                 for _ in range(lanes):
@@ -87,25 +75,44 @@ class Storer:
 
     def _run_lane(self, route: Route) -> Steps:
         storing, node = self._storing, route.source
-        while not storing.is_complete:
-            if not (box := storing.take(node.id, self._clock.now)):
-                yield self._changed, LOOK_AGAIN_S
-                continue
+        while box := storing.take(node.id):
             node.memory.set(lane := object(), BOX_COPIES * self._spec.box_bytes)
             try:
                 staged = yield from self._stage(route, box)
             finally:
                 node.memory.set(lane, 0)
-            if storing.finished(node.id, box, self._clock.now):
-                self._staged[box] = staged
-                self._progress.append((1, 2))
-        if self._bits:
+            storing.finished(box)
+            self._staged[box] = staged
+            self._progress.append((1, 2))
+        if self._bits and storing.is_complete:
             self._check()
             bits, self._bits = self._bits, {}
             self._on_root(tree(bits, self._plan.goal.span))
-            self._driver.after(0, self._lanes.cancel)
 
     def _stage(self, route: Route, box: BoxId) -> Generator:
+        node, writers = route.source, self._writers
+        while writers.may_stage(node.id, began := self._clock.now):
+            staged = yield from self._sum(route, box)
+            if (yield from self._write(route)):
+                writers.staged(node.id, self._clock.now - began)
+                return staged
+            writers.refused(node.id, self._clock.now)
+        staged = yield from self._sum(route, box)
+        yield from route.carry(self._spec.box_bytes)
+        self.by_the_caller += 1
+        return staged
+
+    def _write(self, route: Route) -> Generator:
+        """False if the node's disk hangs."""
+
+        def is_written() -> bool:
+            return self._clock.now >= began + self._spec.box_s and "round" not in route.source.stalled
+
+        began, write_s = self._clock.now, self._writers.patience_s
+        yield from self._work_while(route, lambda: not is_written() and self._clock.now < began + write_s)
+        return is_written()
+
+    def _sum(self, route: Route, box: BoxId) -> Generator:
         yield from route.answer()
         job, node, staged = (yield from self._joined(route)), route.source, {}
         self.sums += 1
@@ -124,8 +131,6 @@ class Storer:
                 raise ConnectionAbortedError
             piece = source.node.scheduler.jobs[self._job].folding.shelf.pieces[span]
             staged[span] = source.node.values[piece.value], piece.form.making
-        written_at = self._clock.now + self._spec.box_s
-        yield from self._work_while(route, lambda: self._clock.now < written_at or "round" in node.stalled)
         return staged
 
     def _check(self) -> None:

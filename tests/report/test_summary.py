@@ -60,6 +60,11 @@ def test_the_largest_cost_comes_first_and_picks_the_advice(job, cost, advice):
     assert advice in last
 
 
+def test_partials_on_disk_are_blamed_on_memory_if_they_took_a_good_part_of_the_time():
+    assert "Memory was short, so nodes moved 8" in str(report(nodes=nodes(spilled_bytes=2_000_000_000)))
+    assert "Memory was short" not in str(report(nodes=nodes(spilled_bytes=20_000_000)))
+
+
 def test_nodes_that_other_jobs_had_throughout_do_not_count_as_idle():
     text = str(report(nodes=(*nodes(), *nodes(workers=0, busy_s=0, partials=0, waited=True))))
     assert "on 4 nodes (8 workers)" in text and "94% busy" in text

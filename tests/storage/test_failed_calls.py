@@ -14,7 +14,7 @@ from test_out import SHAPE, SHOTS, assert_holds, dense, expected, new_array, win
 
 import treefold
 from treefold._driver import call, storer
-from treefold._storage import staging, target, zarr_folder
+from treefold._storage import assigned, out, staging, target, zarr_folder
 
 UNTOUCHED, MARK = "out= is as it was before the call.", "treefold_unfinished"
 
@@ -48,7 +48,7 @@ class Remote:
 
 
 @pytest.mark.parametrize(
-    ("out", "error", "words"),
+    ("given", "error", "words"),
     [
         ("image.zarr", TypeError, "out must have a shape"),
         ((None, [1.0]), TypeError, r"out\[1\]\[0\] must have a shape"),
@@ -58,9 +58,9 @@ class Remote:
         ({"a": (twice := np.ones(4)), "b": twice[1:]}, ValueError, "same target"),
     ],
 )
-def test_what_is_no_target_is_refused_before_the_job(cluster, out, error, words):
+def test_what_is_no_target_is_refused_before_the_job(cluster, given, error, words):
     with pytest.raises(error, match=words):
-        cluster.map_reduce(never, operator.add, SHOTS, out=out)
+        cluster.map_reduce(never, operator.add, SHOTS, out=given)
 
 
 def test_stores_that_were_opened_to_read_are_refused(cluster, zarr, tmp_path):
@@ -69,9 +69,9 @@ def test_stores_that_were_opened_to_read_are_refused(cluster, zarr, tmp_path):
     with h5py.File(tmp_path / "a.h5", "w") as file:
         file["image"] = np.ones(3)
     with h5py.File(tmp_path / "a.h5") as file:
-        for out in (zarr.open_array(tmp_path / "a", mode="r"), file["image"]):
+        for given in (zarr.open_array(tmp_path / "a", mode="r"), file["image"]):
             with pytest.raises(ValueError, match="read-only"):
-                cluster.map_reduce(never, operator.add, SHOTS, out=out)
+                cluster.map_reduce(never, operator.add, SHOTS, out=given)
 
 
 def test_a_target_that_an_input_holds_is_refused(cluster):
@@ -92,7 +92,7 @@ def test_so_is_a_zarr_array_that_fn_has_opened_too(cluster, zarr, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("fn", "out", "error", "words"),
+    ("fn", "given", "error", "words"),
     [
         (window, np.ones((3, 96, 1501), "f4"), ValueError, r"out has the shape \(3, 96, 1501\)"),
         (dense, np.ones(SHAPE, "f8"), TypeError, "out has the dtype float64"),
@@ -101,9 +101,9 @@ def test_so_is_a_zarr_array_that_fn_has_opened_too(cluster, zarr, tmp_path):
         (lambda shot: (0.5, window(shot)), (np.ones(SHAPE, "f4"),), ValueError, "a tuple with 2 parts"),
     ],
 )
-def test_a_target_that_does_not_fit_is_refused_at_the_first_item(cluster, fn, out, error, words):
+def test_a_target_that_does_not_fit_is_refused_at_the_first_item(cluster, fn, given, error, words):
     with pytest.raises(error, match=words) as raised:
-        cluster.map_reduce(fn, treefold.add, range(2), out=out)
+        cluster.map_reduce(fn, treefold.add, range(2), out=given)
     assert "the result" not in str(raised.value) and cluster.last_report.rounds == 0
     assert UNTOUCHED in raised.value.__notes__
 
@@ -175,9 +175,65 @@ def test_a_passing_fault_of_the_store_is_retried_and_a_lasting_one_is_told(clust
         assert "may hold parts of both" in raised.value.__notes__[-1]
 
 
+def test_two_calls_cannot_share_a_target_of_any_kind(cluster, tmp_path):
+    first = np.lib.format.open_memmap(tmp_path / "a.npy", "w+", np.float32, (2, *SHAPE))
+    second = np.load(tmp_path / "a.npy", mmap_mode="r+")
+    job = cluster.submit(lambda _: threading.Event().wait(), operator.add, range(1), out=first[1])
+    for same in (first[1], second[1]):
+        with pytest.raises(ValueError, match="another call is writing"):
+            cluster.map_reduce(never, operator.add, SHOTS, out=same)
+    assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=second[0]), expected())
+    assert job.cancel()
+
+
+def test_two_handles_of_one_target_are_told_apart_from_two_targets(cluster, zarr, tmp_path):
+    pytest.importorskip("fsspec")
+    url = f"memory://{tmp_path}"
+    pairs = [(new_array(zarr, f"{url}/a"), zarr.open_array(url, path="a"), new_array(zarr, f"{url}/b"))]
+    with pytest.importorskip("h5py").File(tmp_path / "a.h5", "w") as file:
+        file["a"] = file["b"] = np.ones(SHAPE, "f4")
+        for one, same, other in [*pairs, (file["a"], file["a"], file["b"])]:
+            with pytest.raises(ValueError, match="same target"):
+                cluster.map_reduce(never, treefold.add, SHOTS, out=(one, same))
+            cluster.map_reduce(lambda shot: (window(shot), dense(shot)), treefold.add, SHOTS, out=(one, other))
+            assert_holds(same, expected())
+
+
+def test_all_targets_stay_marked_if_any_is_unfinished_and_so_do_their_handles(cluster, zarr, tmp_path):
+    arrays = [new_array(zarr, tmp_path), new_array(zarr, zarr.storage.MemoryStore())]
+    with pytest.raises(KeyError):
+        targets = (arrays[0], Remote(KeyError()), arrays[1])
+        cluster.map_reduce(lambda shot: (window(shot), window(0), window(1)), treefold.add, SHOTS, out=targets)
+    for array in arrays:
+        array.attrs["note"] = "a handle writes all its attributes"
+        assert MARK in zarr.open_array(array.store).attrs
+
+
+def test_a_call_that_was_overtaken_in_a_store_with_no_lock_marks_it_again(cluster, zarr, monkeypatch):
+    array, publish = new_array(zarr, zarr.storage.MemoryStore()), assigned.Assigned.publish
+
+    def overtaken(self, check):
+        monkeypatch.setattr(assigned.Assigned, "publish", publish)
+        monkeypatch.setattr(out, "_open", set())  # as in another process
+        cluster.map_reduce(dense, operator.add, SHOTS, out=zarr.open_array(array.store))
+        publish(self, check)
+
+    monkeypatch.setattr(assigned.Assigned, "publish", overtaken)
+    with pytest.raises(treefold.JobError, match="at the same time"):
+        cluster.map_reduce(window, operator.add, SHOTS, out=array)
+    assert MARK in zarr.open_array(array.store).attrs
+
+
+def test_under_initial_a_wrong_shape_is_early_too_and_the_dtype_may_widen(cluster):
+    with pytest.raises(ValueError, match="a partial result has"):
+        cluster.map_reduce(window, operator.add, SHOTS, initial=0, out=np.ones((3, 96, 7), "f4"))
+    wide = cluster.map_reduce(window, operator.add, SHOTS, initial=np.ones(SHAPE), out=np.ones(SHAPE))
+    assert_holds(wide, expected(initial=np.ones(SHAPE)))
+
+
 def hide_the_folder_from_nodes(monkeypatch):
-    def elsewhere(request, stage):
-        return replace(request, stage=replace(stage, prefix=b"/nowhere" + stage.prefix))
+    def elsewhere(request, stage, **others):
+        return replace(request, stage=replace(stage, prefix=b"/nowhere" + stage.prefix), **others)
 
     replace = storer.replace
     monkeypatch.setattr(storer, "replace", elsewhere)
@@ -222,11 +278,12 @@ def test_a_call_whose_stage_a_later_one_has_swept_changes_nothing_more(cluster, 
     def overtaken(self, source, path):
         if "/c/" in path and not later:
             later.append(None)
+            monkeypatch.setattr(out, "_open", set())  # as in another process
             cluster.map_reduce(dense, operator.add, SHOTS, out=zarr.open_array(tmp_path))
         rename(self, source, path)
 
     monkeypatch.setattr(zarr_folder.ZarrFolder, "_rename", overtaken)
-    with pytest.raises(FileNotFoundError):
+    with pytest.raises(treefold.JobError, match="a later call is writing"):
         cluster.map_reduce(window, operator.add, SHOTS, out=array)
     assert_holds(array, expected(dense))
     assert MARK not in zarr.open_array(tmp_path).attrs

@@ -188,3 +188,17 @@ def test_a_call_inside_fn(cluster):
         return target
 
     assert_holds(cluster.map_reduce(outer, operator.add, [3, 4]), np.full(5, 9.0))
+
+
+def test_sums_that_outgrow_a_node_wait_on_its_disk(tmp_path):
+    shape = (200, 1_000_000)
+
+    def strip(shot):
+        return treefold.Window(np.full((2, shape[1]), shot + 1, np.float32), (2 * shot, 0), shape)
+
+    target = np.lib.format.open_memmap(tmp_path / "a.npy", "w+", np.float32, shape)
+    with treefold.Cluster.local(workers=1, memory="400MB") as cluster:
+        cluster.map_reduce(strip, operator.add, range(48), out=target)
+        (node,) = cluster.last_report.nodes
+    assert (target[:, ::9999].T == np.pad(np.repeat(np.arange(1, 49), 2), (0, 104))).all()
+    assert node.partials > 1 and node.spilled_bytes

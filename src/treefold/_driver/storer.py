@@ -4,7 +4,6 @@ import contextlib
 import functools
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
@@ -14,7 +13,7 @@ from msgspec.structs import replace
 from .._call.packed_job import PackedJob
 from .._core.grid import Grid
 from .._core.job.reduction import CollectRoot, Reduction
-from .._core.job.storing import BoxId, Storing, StoringPlan, lane_bytes
+from .._core.job.storing import BoxId, Storing, StoringPlan, Writers, lane_bytes
 from .._core.messages import DRIVER, JobId, NodeId
 from .._core.tree import Span, children
 from .._errors import OutOfMemory
@@ -32,14 +31,12 @@ from .collector import check_room_for, new_root, share_out
 
 SURVEYS_AT_ONCE = 64
 IN_FLIGHT_BYTES = 64 << 20  # of the boxes that the caller stages itself
-MOST_REFUSALS = 3  # in a row, after which the caller stages a node's boxes
-LOOK_AGAIN_S = 1.0
 _Result = TypeVar("_Result")
 
 
 def box_bytes_for(out: Out | None, node_memory: int) -> int:
     """0 if the result goes to the caller."""
-    if not (out and out.expected):
+    if not (out and out.may_bypass_the_caller):
         return 0
     if lane_bytes(out.box_bytes) > node_memory:
         raise OutOfMemory(
@@ -64,13 +61,13 @@ class Storer:
         """`on_refused` gets an error that is the call's own, such as a wrong shape or a full disk."""
         self._job, self._pool, self._out, self._on_broken, self._on_refused = job, pool, out, on_broken, on_refused
         self._moment, self._codec, self._readers = packed.moment, packed.inputs.originals(), packed.readers
-        self._storing, self._changed = Storing(), threading.Condition()
+        self._storing, self._lock = Storing(), threading.Lock()
         self._remainder: Remainder | None = None
         self._signature = b""
         self._plan: StoringPlan
         self._staged: dict[BoxId, tuple[Any, int]] = {}
         """Each with the floating-point flags that its sum has raised."""
-        self._refusals = Counter[NodeId]()
+        self._writers = Writers(out.box_bytes)
         self._room = threading.Semaphore(max(IN_FLIGHT_BYTES // out.box_bytes, 1))
         self._progress: tuple[int, list[Span]] = (0, [])
         """A round, and a span as long as each box that it has staged."""
@@ -91,15 +88,14 @@ class Storer:
             )
 
         share_out(survey, len(present), min(len(present), SURVEYS_AT_ONCE), scope)
-        self._storing.begin(plan.storing, touched, remainder.boxes_to_write(), time.monotonic())
+        self._storing.begin(plan.storing, touched, remainder.boxes_to_write())
         for box in self._staged.keys() - self._storing.staged:
             if (target := remainder.targets.get(box[0])) and (stale := self._staged[box][0]):
                 target.discard(stale)
             del self._staged[box]
         likes = {self._plan.holders[span]: span for span in present}
         lanes = [(node, span) for node, span in likes.items() for _ in range(self._plan.lanes[node])]
-        with scope.interrupted_by((inner := Scope(scope.arrivals)).cancel):
-            share_out(lambda lane: self._run_lane(plan, remainder, *lanes[lane], inner), len(lanes), len(lanes), scope)
+        share_out(lambda lane: self._run_lane(plan, remainder, *lanes[lane], scope), len(lanes), len(lanes), scope)
         if not self._storing.is_complete:
             raise ConnectionError("the round ended with boxes missing")
         root = new_root(aligned(remainder.nbytes) + side_bytes if side_bytes else remainder.nbytes)
@@ -142,27 +138,19 @@ class Storer:
         return self._exchange(plan, self._plan.holders[span], scope, talk)
 
     def _run_lane(self, plan: CollectRoot, remainder: Remainder, node: NodeId, like: Span, scope: Scope) -> None:
-        storing = self._storing
-        try:
-            while True:
-                with self._changed:
-                    while not (storing.is_complete or scope.cancelled.is_set()):
-                        if box := storing.take(node, time.monotonic()):
-                            break
-                        self._changed.wait(LOOK_AGAIN_S)
-                    else:
-                        return
+        while True:
+            with self._lock:
+                if not (box := self._storing.take(node)):
+                    return
+            try:
                 staged = self._stage(plan, remainder, node, like, box, scope)
-                with self._changed:
-                    if storing.finished(node, box, time.monotonic()):
-                        self._staged[box] = staged
-                        self._progress[1].append((1, 1 + self._out.box_bytes))
-        except OSError:
-            pass  # The round is planned again unless it is complete, and that hides no other lane's error.
-        finally:
-            scope.cancel()  # Also for a lane whose node hangs, once another has done its box.
-            with self._changed:
-                self._changed.notify_all()
+            except OSError:  # The other lanes go on until the round is planned again, and their boxes may count.
+                self._on_broken(plan.part.id, None)
+                return
+            with self._lock:
+                self._storing.finished(box)
+                self._staged[box] = staged
+                self._progress[1].append((1, 1 + self._out.box_bytes))
 
     def _stage(
         self, plan: CollectRoot, remainder: Remainder, node: NodeId, like: Span, which: BoxId, scope: Scope
@@ -174,7 +162,7 @@ class Storer:
 
         def have_it_staged(channel: Channel) -> tuple[Any, Summed]:
             assert target
-            channel.send(replace(request, stage=(stage := target.new_stage())))
+            channel.send(replace(request, stage=(stage := target.new_stage()), write_s=self._writers.patience_s))
             reply = self._reply(channel, Summed)
             return (stage, reply.units), reply
 
@@ -183,12 +171,13 @@ class Storer:
             reply = self._reply(channel, Summed)
             return None if reply.is_broken else receive_bytes(channel, self._count), reply
 
-        while target and target.new_stage() and self._refusals[node] < MOST_REFUSALS:
+        while target and target.new_stage() and self._writers.may_stage(node, began := time.monotonic()):
             receipt, reply = self._exchange(plan, node, scope, have_it_staged)
             _check(reply)
-            self._refusals[node] = self._refusals[node] + 1 if reply.units is None else 0
             if reply.units is not None:
+                self._writers.staged(node, time.monotonic() - began)
                 return receipt, reply.flags
+            self._writers.refused(node, time.monotonic())
         with self._room:
             elements, reply = self._exchange(plan, node, scope, fetch)
             _check(reply)
@@ -221,7 +210,7 @@ class Storer:
             raise Cancelled from None
 
     def _count(self, nbytes: int) -> None:
-        with self._changed:
+        with self._lock:
             self.received_bytes, self._is_working = self.received_bytes + nbytes, True
 
 

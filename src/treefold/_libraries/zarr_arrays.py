@@ -24,7 +24,9 @@ def folder_of(array: Any) -> str:
 
 
 def identity_of(array: Any) -> object:
-    return folder_of(array) or (id(array.store), array.path)
+    if system := getattr(array.store, "fs", None):  # fsspec's, whose path may be divided anywhere
+        return type(system), repr(system.storage_options), os.path.normpath(f"{array.store.path}/{array.path}")
+    return folder_of(array) or str(array.store_path)
 
 
 def unit_of(array: Any) -> tuple[int, ...]:

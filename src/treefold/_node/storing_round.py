@@ -1,12 +1,13 @@
 """A node's part in a round whose result goes to storage. It sums and stages the boxes that it is asked for."""
 
+import contextlib
 import logging
 import weakref
 from collections.abc import Callable
 
 import numpy as np
 
-from .._core.grid import Box
+from .._core.grid import Box, Stage
 from .._core.messages import JobId, Peer, Round, Traffic
 from .._core.node.commands import ValueId
 from .._core.tree import Span
@@ -17,8 +18,8 @@ from .._storage.staging import stage_box
 from .._values.arrays import Array
 from .._wire.box_frames import pull_runs, send_bytes
 from .._wire.channel import Channel
-from .._wire.pool import Cancelled, Pool, Scope
-from .._wire.protocol import BoxRequest, PullRuns, SumBox, Summed, Survey, Surveyed, Working
+from .._wire.pool import Cancelled, Pool, Scope, in_background
+from .._wire.protocol import BoxRequest, Later, PullRuns, SumBox, Summed, Survey, Surveyed, Working
 from .._wire.streams import keeping_alive, saying_later
 from .arena import Segment
 from .disk import OnDisk
@@ -66,12 +67,12 @@ class StoringRound:
         return stored_flat(segment.view)
 
     def _survey(self, channel: Channel, request: Survey) -> None:
-        with saying_later(channel, Working()):
+        with saying_later(channel, Working):
             while not self._has_room():
                 self._scope.cancelled.wait(ROOM_AGAIN_S)
                 self._scope.check()
-        flat = self._flat(request.span, keeping_alive(channel, Working()))
-        with saying_later(channel, Working()):
+        flat = self._flat(request.span, keeping_alive(channel, Working))
+        with saying_later(channel, Working):
             arrays = zip(flat.arrays, flat.layout.arrays, request.grids, strict=False)
             touched = [touched_boxes(runs, leaf, grid) for runs, leaf, grid in arrays]
         channel.send(Surveyed())
@@ -85,10 +86,23 @@ class StoringRound:
             self._flat(request.like, keeping_alive(channel)).layout.arrays[request.array],
         )
 
+        has_moved = False
+
+        def word() -> Later | Working:
+            """If a disk hangs under a piece, the round is seen to stand still."""
+            nonlocal has_moved
+            said, has_moved = has_moved, False
+            return Working() if said else Later()
+
+        def note_headway() -> None:
+            nonlocal has_moved
+            has_moved = True
+
         def read(span: Span, slab: Box) -> Runs:
             self._scope.check()
+            note_headway()
             if span in self._pieces:
-                return runs_within(self._flat(span).arrays[request.array], leaf, slab)
+                return runs_within(self._flat(span, note_headway).arrays[request.array], leaf, slab)
             pull = PullRuns(self._job, self.plan.id, span, request.array, slab)
             try:
                 table, elements = pull_runs(self._pool, peers[span], pull, self.plan.patience_s, self._scope)
@@ -100,21 +114,31 @@ class StoringRound:
             return Runs(np.frombuffer(table, np.int64).reshape(3, -1), np.frombuffer(elements, leaf.code))
 
         total = BoxSum(leaf, request.goal, [*peers], request.absent, read)
-        with saying_later(channel, Working()):
+        with saying_later(channel, word):
             try:
                 elements = total.compute(request.box)
             except OSError:
-                reply = Summed(is_broken=True)
-            else:
-                reply = Summed(total.flags, self._stage(request, shaped(elements, request.box.shape, leaf)))
-        channel.send(reply)
-        if not (request.stage or reply.is_broken):
+                elements = None
+        if elements is None:
+            channel.send(Summed(is_broken=True))
+        elif request.stage:
+            with saying_later(channel, Working):
+                units = self._stage(request.stage, request, shaped(elements, request.box.shape, leaf))
+            channel.send(Summed(total.flags, units))
+        else:
+            channel.send(Summed(total.flags))
             self._traffic.partials_sent += send_bytes(channel, elements)
 
-    def _stage(self, request: SumBox, numbers: Array) -> list[int] | None:
+    def _stage(self, stage: Stage, request: SumBox, numbers: Array) -> list[int] | None:
         """Whatever keeps it from that, such as another disk or a missing codec, the caller may be spared."""
-        try:
-            return stage_box(request.stage, request.box, numbers) if request.stage else None
-        except Exception as error:
-            _log.info("job %s cannot stage its result here: %r", self._job, error)
-            return None
+        staged: list[list[int]] = []
+
+        def write() -> None:
+            try:
+                staged.append(stage_box(stage, request.box, numbers))
+            except Exception as error:
+                _log.info("job %s cannot stage its result here: %r", self._job, error)
+
+        with contextlib.suppress(RuntimeError):  # the system allows no more threads
+            in_background(write).join(request.write_s)
+        return staged[0] if staged else None

@@ -7,8 +7,6 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from .._core.form import NOT_CHECKED, Checking, Form
 from .._core.messages import Failure, JobId
 from .._core.node.commands import Spill, Task, ValueId, WorkerId
@@ -125,7 +123,9 @@ class Values:
         began = time.monotonic()
         check_on_disk(operands.values())
         total = FusedValue([stored_flat(operand.view) for operand in operands.values()], task.spans, task.signature)
-        form = replace(total.form, sample=total.sample()) if task.is_sampled and total.form.sparse else total.form
+        if task.is_sampled:
+            total.take_sample()
+        form = total.form
         result = self.allocate(task.job, task.id, form.nbytes, storage) if task.into is None else operands[task.into]
         if result is None:
             return

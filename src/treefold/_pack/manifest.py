@@ -36,7 +36,7 @@ class Manifest(NamedTuple):
     """The files that workers of the caller's earlier calls have emptied and kept open."""
     persistence: Persistence
     out: Any = None
-    """A `_storage.parts.Expected`, if the nodes are to sum into storage."""
+    """A `_storage.parts.Expected`, if the call has `out=`."""
 
     def streamed_buffers(self) -> list[int]:
         """By their numbers in the job, in which this is the first."""

@@ -114,8 +114,10 @@ class FusedValue:
         is_as_stored = leaf.table_bytes + elements.nbytes == leaf.nbytes and np.array_equal(table[2], offsets)
         return (self._places.arrays[number] + leaf.table_bytes, elements) if is_as_stored else None
 
-    def sample(self) -> frozenset[int]:
-        """See `Form`."""
+    def take_sample(self) -> None:
+        """For its form."""
+        if not self.form.sparse or self.form.nbytes < SAMPLE_BYTES:
+            return
         found: list[int] = []
         for start, leaf, table in zip(self._dense_places.arrays, self._layout.arrays, self._tables, strict=True):
             if table.size:
@@ -123,7 +125,7 @@ class FusedValue:
                 numbers = np.arange(starts[0] // SAMPLE_BYTES, stops[-1] // SAMPLE_BYTES + 1)
                 places = (numbers + numbers**2 * _IRRATIONAL % 1) * SAMPLE_BYTES  # in step with no array's rows
                 found += numbers[starts.searchsorted(places, "right") > stops.searchsorted(places, "right")].tolist()
-        return frozenset(found)
+        self.form = msgspec.structs.replace(self.form, sample=frozenset(found))
 
     def _plan(self, number: int) -> tuple[ArrayLeaf, Array]:
         """How one array of the result is stored, and its runs."""

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from treefold._core.grid import Box, Index
+from treefold._errors import JobError
 from treefold._libraries import zarr_arrays
 from treefold._storage.staging import is_zero
 from treefold._storage.target import MARK, Target
@@ -59,10 +60,23 @@ class Assigned(Target):
         if isinstance(self.array, np.memmap) and self.array.filename and self.array.mode != "c":
             self.retrying(functools.partial(_reserve, self.array.filename), str(self.array.filename))
 
+    def mark(self) -> None:
+        if zarr_arrays.is_zarr(self.array):
+            self.array.metadata.attributes[MARK] = self.token
+            self.retrying(functools.partial(self._written.update_attributes, {MARK: self.token}))
+
+    def unmark(self) -> None:
+        """Such a store has no lock. So a call that finds that another has written meanwhile marks it again."""
+        if zarr_arrays.is_zarr(self.array):
+            self._written = self.retrying(functools.partial(zarr_arrays.reopened, self.array))
+            if self._written.metadata.attributes.pop(MARK, None) != self.token:
+                self.mark()
+                raise JobError(f"another call has written to {self.name} at the same time")
+            self.retrying(functools.partial(self._written.update_attributes, {}))
+            self.array.metadata.attributes.pop(MARK, None)
+
     def publish(self, check: Callable[[], None]) -> None:
-        array, is_zarr = self._written, zarr_arrays.is_zarr(self.array)
-        if is_zarr:
-            self.retrying(functools.partial(array.update_attributes, {MARK: True}))
+        array = self._written
         for box in self.grid:
             check()
             numbers = np.zeros(prod(box.shape), self.dtype)
@@ -73,11 +87,6 @@ class Assigned(Target):
             self.retrying(functools.partial(array.__setitem__, box.slices, numbers.reshape(box.shape)))
         if callable(flush := getattr(array, "flush", None)):
             flush()
-        check()
-        if is_zarr:
-            for each in (array, self.array):
-                each.metadata.attributes.pop(MARK, None)
-            self.retrying(functools.partial(array.update_attributes, {}))
 
     def close(self) -> None:
         with self._lock:

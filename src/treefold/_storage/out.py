@@ -1,6 +1,5 @@
 """A call's `out=`: its targets, from the checks before the job to the last rename."""
 
-import contextlib
 import os
 import threading
 from collections.abc import Iterator
@@ -18,6 +17,7 @@ from treefold._python.objects import reachable
 from treefold._python.reached import reached_from
 from treefold._sizes import format_size
 from treefold._storage.assigned import Assigned
+from treefold._storage.overlap import overlap
 from treefold._storage.parts import Expected, KeyPath, Wanted
 from treefold._storage.target import MARK, Target
 from treefold._storage.zarr_folder import ZarrFolder
@@ -28,6 +28,8 @@ _TOUCHED = (
     f"the attribute {MARK!r}."
 )
 _FINISHED = "out= holds the whole result."
+_open: set["Out"] = set()
+"""Those of this process's running calls."""
 
 
 class Out:
@@ -35,7 +37,7 @@ class Out:
         self.targets: dict[KeyPath, Target] = {}
         self.wanted: list[Wanted] = []
         self.expected: Expected | None = None
-        """None if the result is to go through the caller."""
+        self.may_bypass_the_caller = False
         self.by_nodes: set[KeyPath] = set()
         """The targets that a round has staged. The value then has an empty array in their place."""
         self._retry_on, self._pid = retry_on if isinstance(retry_on, tuple) else (retry_on,), os.getpid()
@@ -55,7 +57,7 @@ class Out:
     def _add(self, part: Any, name: str, path: KeyPath, lengths: tuple[int | None, ...]) -> None:
         if all(hasattr(part, each) for each in ("shape", "dtype", "__setitem__")):
             _check_target(part, name)
-            if twin := next((each for each in self.targets.values() if _is_same(each.array, part)), None):
+            if twin := next((each for each in self.targets.values() if overlap(each.array, part)), None):
                 raise ValueError(f"{twin.name} and {name} are the same target, or overlap")
             kind = ZarrFolder if zarr_arrays.is_zarr(part) and zarr_arrays.folder_of(part) else Assigned
             self.targets[path] = target = kind(part, name, self._retry_on)
@@ -75,12 +77,20 @@ class Out:
             f"the result has to go through the calling process. It takes {format_size(self.nbytes)}, and that may use "
             f"{format_size(callers_memory)} of memory"
         ) * (self.nbytes > callers_memory)
-        if not options_in_the_way:
-            self.expected = Expected([each for each in self.wanted if is_literal(each.path)], why_no_room)
-        elif why_no_room:
+        if options_in_the_way and why_no_room:
             raise OutOfMemory(f"with {options_in_the_way[0]}=, {why_no_room}")
+        wanted, self.may_bypass_the_caller = (
+            [each for each in self.wanted if is_literal(each.path)],
+            not options_in_the_way,
+        )
+        self.expected = Expected(wanted, why_no_room, has_initial="initial" in options_in_the_way)
 
     def open(self) -> None:
+        _open.add(self)  # first, so that of two calls at once at least one sees the other
+        others = [each for out in _open - {self} if out._pid == self._pid for each in out.targets.values()]
+        for target in self.targets.values():
+            if any(overlap(target.array, other.array) for other in others):
+                raise ValueError(f"another call is writing to {target.name}")
         for target in self.targets.values():
             target.open()
 
@@ -89,7 +99,7 @@ class Out:
         for holder, value in holders.items():
             for each in _held_by(value):
                 for target in self.targets.values():
-                    if _is_same(target.array, each):
+                    if overlap(target.array, each):
                         raise ValueError(f"{holder} holds {target.name}, which the call replaces. Store into another.")
 
     def check(self, value: Any) -> None:
@@ -112,8 +122,13 @@ class Out:
         with self._lock:
             self._check_wanted()
             self._state = _TOUCHED
+        for target in self.targets.values():  # All are marked for as long as any may be old.
+            target.mark()
         for target in self.targets.values():
             target.publish(self._check_wanted)
+        self._check_wanted()
+        for target in self.targets.values():
+            target.unmark()
         self._state = _FINISHED
         return replaced(value, {path: target.array for path, target in self.targets.items()})
 
@@ -131,6 +146,7 @@ class Out:
                 add_note(error, self._state)
         for target in self.targets.values() if self._pid == os.getpid() else ():
             target.close()
+        _open.discard(self)
 
     def _check_wanted(self) -> None:
         if self._is_given_up:
@@ -148,16 +164,6 @@ def _check_target(array: Any, name: str) -> None:
     is_locked = isinstance(array, np.ndarray) and not array.flags.writeable
     if is_locked or is_opened_to_read or getattr(array, "read_only", False) is True:
         raise ValueError(f"{name} is read-only")
-
-
-def _is_same(target: Any, other: Any) -> bool:
-    if isinstance(target, np.ndarray) and isinstance(other, np.ndarray):
-        with contextlib.suppress(np.exceptions.TooHardError):
-            return bool(np.shares_memory(target, other, max_work=10_000))  # type: ignore[arg-type, unused-ignore]
-        return True
-    if zarr_arrays.is_zarr(target) and zarr_arrays.is_zarr(other):
-        return zarr_arrays.identity_of(target) == zarr_arrays.identity_of(other)
-    return target is other
 
 
 def _held_by(value: Any) -> Iterator[Any]:

@@ -64,22 +64,25 @@ class Expected(NamedTuple):
     wanted: list[Wanted]
     why_no_room: str
     """Empty if the caller could hold the result."""
+    has_initial: bool
 
     def check(self, value: Any, form: Form) -> None:
         for wanted in self.wanted:
             if form.signature:
-                _check_striped(wanted, wanted.part_of(value, "a partial result", may_lack=True))
+                _check_striped(wanted, wanted.part_of(value, "a partial result", may_lack=True), self.has_initial)
             elif self.why_no_room and _has_an_array(wanted, value):
                 raise OutOfMemory(f"{form.why_whole}, so {self.why_no_room}")
 
 
-def _check_striped(wanted: Wanted, part: Any) -> None:
+def _check_striped(wanted: Wanted, part: Any, has_initial: bool) -> None:
     if container_kind(part.__class__):
         raise wanted.no_array(part)
     if type(part) in (np.ndarray, Window):
         pairs = zip(reversed(part.shape), reversed(wanted.shape), strict=False)
         may_broadcast = len(part.shape) <= len(wanted.shape) and all(edge in (1, size) for edge, size in pairs)
-        if type(part) is Window or part.shape == wanted.shape or not may_broadcast:
+        may_widen = has_initial and np.can_cast(part.dtype, wanted.dtype)
+        is_whole = part.shape == wanted.shape or (type(part) is Window and not has_initial)
+        if not may_broadcast or (is_whole and not may_widen):
             wanted.check(part.shape, part.dtype, "a partial result")
 
 

@@ -1,6 +1,7 @@
 """What all targets have in common."""
 
 import errno
+import secrets
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
@@ -29,6 +30,7 @@ class Target(ABC):
         self._passing: tuple[type[Exception], ...] = (OSError, *retry_on)
         self.shape, self.dtype = tuple(map(int, array.shape)), np.dtype(array.dtype).newbyteorder("=")
         self.nbytes = prod(self.shape) * self.dtype.itemsize
+        self.token = secrets.token_hex(8)
         self.staged: dict[Box, Any] = {}
         """What `stage` has given for the attempt that counts."""
         self.grid = self.grid_for(())
@@ -64,6 +66,13 @@ class Target(ABC):
     @abstractmethod
     def prepare(self) -> None:
         """Raises whatever can be found out before the array is touched."""
+
+    @abstractmethod
+    def mark(self) -> None:
+        """As unfinished, if it can be. The caller's own handle gets the mark too, or its next write would erase it."""
+
+    @abstractmethod
+    def unmark(self) -> None: ...
 
     @abstractmethod
     def publish(self, check: Callable[[], None]) -> None:

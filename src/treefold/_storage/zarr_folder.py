@@ -12,7 +12,7 @@ import itertools
 import os
 import secrets
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -33,7 +33,7 @@ class ZarrFolder(Target):
     def __init__(self, array: Any, name: str, retry_on: tuple[type[Exception], ...]) -> None:
         super().__init__(array, name, zarr_arrays.unit_of(array), retry_on)
         self._folder, self._description = zarr_arrays.folder_of(array), zarr_arrays.description_of(array)
-        self._stage = os.path.join(self._folder, STAGE_PREFIX + secrets.token_hex(8))
+        self._stage = os.path.join(self._folder, STAGE_PREFIX + self.token)
         self._serials, self._locks, self._fresh = itertools.count(), list[int](), array
         has_zero_fill = array.fill_value is not None and is_zero(np.array([array.fill_value], self.dtype))
         self.skips_zeros = has_zero_fill
@@ -56,7 +56,8 @@ class ZarrFolder(Target):
         return Stage(os.fsencode(self._new_path()), self._description, self.unit, self.skips_zeros)
 
     def stage(self, box: Box, numbers: NDArray[Any]) -> tuple[Stage, list[int]]:
-        return self.retrying(lambda: (stage := self.new_stage(), stage_box(stage, box, numbers)), self._folder)
+        with self._unless_swept():
+            return self.retrying(lambda: (stage := self.new_stage(), stage_box(stage, box, numbers)), self._folder)
 
     def discard(self, staged: tuple[Stage, list[int]]) -> None:
         for unit in staged[1]:
@@ -70,13 +71,21 @@ class ZarrFolder(Target):
                 f"the Zarr array {self._folder} has been resized or made anew since {self.name} was opened"
             )
         if self._locks:
-            there = set(self.retrying(functools.partial(os.listdir, os.fsencode(self._stage))))
+            with self._unless_swept():
+                there = set(self.retrying(functools.partial(os.listdir, os.fsencode(self._stage))))
             for stage, units in self.staged.values():
                 if not there.issuperset(os.path.basename(stage.path_of(unit)) for unit in units):
                     raise JobError(f"files that were staged for {self.name} have gone from {self._stage}")
 
+    def mark(self) -> None:
+        self.array.metadata.attributes[MARK] = self.token
+        self._write_metadata({MARK: self.token})
+
+    def unmark(self) -> None:
+        self._write_metadata({})
+        self.array.metadata.attributes.pop(MARK, None)
+
     def publish(self, check: Callable[[], None]) -> None:
-        self._write_metadata({MARK: True})
         folders = {self._folder}
         for box in self.grid:
             check()
@@ -94,9 +103,6 @@ class ZarrFolder(Target):
                     self._rename(*((paths[number], path) if number in paths else (path, self._new_path())))
         for folder in folders:
             self._sync(folder)
-        check()
-        self._write_metadata({})
-        self.array.metadata.attributes.pop(MARK, None)  # It may have been opened after a call that broke off.
 
     def close(self) -> None:
         _remove(self._stage)
@@ -127,7 +133,20 @@ class ZarrFolder(Target):
             if not (next(attempts) and os.path.isdir(self._stage) and not os.path.lexists(source)):
                 os.replace(source, target)
 
-        self.retrying(rename)
+        with self._unless_swept():
+            self.retrying(rename)
+
+    @contextlib.contextmanager
+    def _unless_swept(self) -> Iterator[None]:
+        try:
+            yield
+        except FileNotFoundError:
+            if os.path.isdir(self._stage):
+                raise
+            raise JobError(
+                f"what was staged for {self.name} has gone: the Zarr array {self._folder} has been removed or made"
+                " anew, or a later call is writing to it"
+            ) from None
 
     def _sync(self, folder: str) -> None:
         def sync() -> None:

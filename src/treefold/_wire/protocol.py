@@ -400,6 +400,8 @@ class SumBox(Message):
     """Those that touch the box, in order."""
     absent: list[Span]
     stage: Stage | None = None
+    write_s: float = 0.0
+    """How long it waits for its disk."""
 
 
 class Offer(Message):
@@ -471,7 +473,7 @@ class Later(Message):
 
 
 class Working(Message):
-    """The sender is at the request, which may take as long as a disk does."""
+    """The sender has got further with the request, or is waiting for a disk within its allowance."""
 
 
 class Surveyed(Message):

@@ -45,13 +45,13 @@ def answer_requests(channel: Channel, answer: Callable[[Channel, Request], None]
 
 
 @contextlib.contextmanager
-def saying_later(channel: Channel, word: Later | Working | None = None) -> Iterator[None]:
+def saying_later(channel: Channel, word: Callable[[], Later | Working] = Later) -> Iterator[None]:
     """While a value is being made. A puller that gave up would only ask again, and lengthen the queue."""
 
     def repeat() -> None:
         with contextlib.suppress(OSError):
             while not is_made.wait(KEEPALIVE_S):
-                channel.send(word or Later())
+                channel.send(word())
 
     is_made, thread = threading.Event(), threading.Thread(target=repeat, name="treefold-later", daemon=True)
     thread.start()
@@ -62,13 +62,13 @@ def saying_later(channel: Channel, word: Later | Working | None = None) -> Itera
         thread.join()
 
 
-def keeping_alive(channel: Channel, word: Later | Working | None = None) -> Callable[[], None]:
+def keeping_alive(channel: Channel, word: Callable[[], Later | Working] = Later) -> Callable[[], None]:
     due = time.monotonic() + KEEPALIVE_S
 
     def say_so_if_due() -> None:
         nonlocal due
         if time.monotonic() >= due:
-            channel.send(word or Later())
+            channel.send(word())
             due = time.monotonic() + KEEPALIVE_S
 
     return say_so_if_due

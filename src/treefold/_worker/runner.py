@@ -23,6 +23,7 @@ from treefold._pack.exceptions import capture, rebuild
 from treefold._pack.identity import Originals
 from treefold._pack.manifest import Manifest
 from treefold._partials.encoding import Encoded, encode
+from treefold._partials.fused import FusedValue
 from treefold._python.contexts import around_users_code
 from treefold._supervision.protocol import Compute
 from treefold._system import appending
@@ -164,7 +165,11 @@ class Runner:
             values = checked.fold(mapped, page, observers, leaves.hold)
         for path in appending.newly_written():
             self._ask("appended", path)
-        return _ending_task(leaves.encode(values, span[1]), checked.job)
+        results = leaves.encode(values, span[1])
+        for each in results.values() if self._manifest.out else ():
+            if isinstance(each, FusedValue):
+                each.take_sample()
+        return _ending_task(results, checked.job)
 
     def merge(self, operands: Operands, span: Span) -> Encoded:
         """The value of a span from the encoded partials that it consists of."""

@@ -22,6 +22,8 @@ MOST_LANES, MOST_BOXES_AT_ONCE = 3, 1024
 BOX_COPIES, LANE_BYTES = 2, 16 << 20  # the sum and its encoding; and the operands on their way
 BUFFER_SHARE = 1 / 4  # of a node's memory
 NEARLY_MOST = 0.9  # of the bytes; among nodes that have so many, the least busy one writes
+MOST_REFUSALS = 3  # in a row
+SLOWEST_DISK_RATE = 2e6  # bytes a second, for one box among many
 OVERDUE_TIMES = 4  # the longest that a box has taken
 
 
@@ -59,15 +61,12 @@ class Storing:
         self._pieces: dict[BoxId, list[Span]] = {}
         self._left: set[BoxId] = set()
         self._queues: dict[NodeId, deque[BoxId]] = {}
-        self._in_hand: dict[NodeId, dict[BoxId, float]] = {}
-        self._finished_at: dict[NodeId, float] = {}
-        self._longest_s = 0.0
 
     @property
     def is_complete(self) -> bool:
         return not self._left
 
-    def begin(self, plan: StoringPlan, touched: Touched, boxes: Iterable[BoxId], now: float) -> None:
+    def begin(self, plan: StoringPlan, touched: Touched, boxes: Iterable[BoxId]) -> None:
         """A round. `boxes` have to be written even if no piece touches them."""
         holders, forms = plan.holders, plan.forms
         old, new = remade(self._forms, forms) if self._forms else ([], [])
@@ -81,11 +80,10 @@ class Storing:
             for box in touched[span]:
                 self._pieces.setdefault(box, []).append(span)
         self._left = self._pieces.keys() - self.staged
-        writers = dict.fromkeys(holders[span] for span in sorted(touched))
+        writers = [*dict.fromkeys(holders[span] for span in sorted(touched))]
         self._queues = {node: deque() for node in writers}
-        self._in_hand, self._finished_at = {node: {} for node in writers}, dict.fromkeys(writers, now)
         for turn, box in enumerate(sorted(self._left, key=lambda box: (len(self._pieces[box]) != 1, box))):
-            self._queues[self._writer_of(box, [*writers][turn % len(writers)])].append(box)
+            self._queues[self._writer_of(box, writers[turn % len(writers)])].append(box)
 
     def _writer_of(self, box: BoxId, otherwise: NodeId) -> NodeId:
         held: dict[NodeId, int] = defaultdict(int)
@@ -98,39 +96,31 @@ class Storing:
     def sources(self, box: BoxId) -> Sources:
         return Sources([(span, self._holders[span]) for span in self._pieces[box]], self._absent)
 
-    def take(self, node: NodeId, now: float) -> BoxId | None:
-        """Its own next box, or else one of a node whose disk seems to hang. None if there is none for now."""
-        in_hand, queue = self._in_hand[node], self._queues[node]
-        while queue and (queue[0] not in self._left or queue[0] in in_hand):
-            queue.popleft()
-        box = queue.popleft() if queue else self._take_over(node, now)
-        if box is not None:
-            if not in_hand:
-                self._finished_at[node] = now
-            in_hand[box] = now
-        return box
+    def take(self, node: NodeId) -> BoxId | None:
+        return self._queues[node].popleft() if self._queues[node] else None
 
-    def _take_over(self, node: NodeId, now: float) -> BoxId | None:
-        """Two attempts at a box are staged apart and have the same bits, so either may count."""
-        since = now - max(STILL_S, OVERDUE_TIMES * self._longest_s)
-        stuck = {other for other, at in self._finished_at.items() if at < since and self._in_hand[other]}
-        if not stuck or node in stuck:
-            return None
-        tried = Counter(box for other, boxes in self._in_hand.items() if other not in stuck for box in boxes)
-        for other in sorted(stuck):
-            while self._queues[other]:
-                if (box := self._queues[other].pop()) in self._left:
-                    return box
-            for box in self._in_hand[other]:
-                if box in self._left and not tried[box]:
-                    return box
-        return None
+    def finished(self, box: BoxId) -> None:
+        self._left.remove(box)
+        self.staged.add(box)
 
-    def finished(self, node: NodeId, box: BoxId, now: float) -> bool:
-        """False if another attempt has been quicker."""
-        began, self._finished_at[node] = self._in_hand[node].pop(box), now
-        if is_first := box in self._left:
-            self._longest_s = max(self._longest_s, now - began)
-            self._left.remove(box)
-            self.staged.add(box)
-        return is_first
+
+class Writers:
+    """Which nodes stage their own boxes. One whose disk refuses or hangs sends its sums to the caller for a while."""
+
+    def __init__(self, box_bytes: int) -> None:
+        self.patience_s = STILL_S + box_bytes / SLOWEST_DISK_RATE
+        """For the writing of one box."""
+        self._refusals, self._last_at = Counter[NodeId](), dict[NodeId, float]()
+
+    def may_stage(self, node: NodeId, now: float) -> bool:
+        """The fault may have been the store's, which the caller alone would take far longer to fill."""
+        beyond = self._refusals[node] - MOST_REFUSALS
+        return beyond < 0 or now >= self._last_at[node] + self.patience_s * 2**beyond
+
+    def refused(self, node: NodeId, now: float) -> None:
+        self._refusals[node] += 1
+        self._last_at[node] = now
+
+    def staged(self, node: NodeId, seconds: float) -> None:
+        del self._refusals[node]
+        self.patience_s = max(self.patience_s, OVERDUE_TIMES * seconds)

@@ -13,6 +13,7 @@ from ..messages import Admit
 from .steps import Partial
 
 LARGE_SHARE, LARGE_BYTES = 1 / 4, 256 << 20  # of the node's memory
+MOST_IN_LARGE = 4  # smaller ones are added while they are in memory, since each piece is in every status
 LEAST_SAVING = 2 / 5  # of the operands' bytes
 
 
@@ -33,14 +34,17 @@ class Apart:
         return is_large and len(partials) > 1 and all(each.form.sparse for each in partials)
 
     def is_worth_a_spill(self, partial: Partial) -> bool:
-        return partial.form.sparse and 4 * partial.form.nbytes >= self.large_bytes
+        return partial.form.sparse and MOST_IN_LARGE * partial.form.nbytes >= self.large_bytes
 
     def keeps(self, partials: tuple[Partial, ...]) -> bool:
-        return self.are_large(partials) and _saving(partials) < LEAST_SAVING
+        if not self.are_large(partials):
+            return False
+        are_few = MOST_IN_LARGE * sum(each.form.nbytes for each in partials) >= len(partials) * self.large_bytes
+        return are_few and _saving(partials) < LEAST_SAVING
 
 
 @functools.lru_cache(maxsize=64)
 def _saving(partials: tuple[Partial, ...]) -> float:
-    """Only an add's result has a sample. Any other partial may lie wholly within the rest."""
+    """One that has no sample may lie wholly within the rest."""
     covered = len(frozenset[int]().union(*(each.form.sample for each in partials)))
     return 1 - covered / sum(len(each.form.sample) or each.form.nbytes / SAMPLE_BYTES for each in partials)

@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from .. import ranges
-from ..form import SAMPLE_BYTES, Checking, Form
+from ..form import Checking, Form
 from ..joining import join_siblings
 from ..messages import Admit, Copy, Doubt, FailedAttempt, NodeId, Opinion, Orders, Work, WorkKind
 from ..ranges import Ranges
@@ -309,7 +309,7 @@ class Folding:
         if replaced := self.backlog.retry_plan.replaced:
             task = replace(task, replaced=tuple(replaced))
         if step.kind == "add" and self._apart.is_on:
-            task = replace(task, is_sampled=sum(each.form.nbytes for each in step.operands) > SAMPLE_BYTES)
+            task = replace(task, is_sampled=True)
         if step.opinion:
             return replace(task, doubted=self.backlog.retry_plan.asked[step.opinion])
         if step.kind == "add" and self.backlog.queue:
