@@ -5,7 +5,14 @@ from collections.abc import Iterator
 from .chains import FIRST_WITH_PERSIST, draw_chain
 from .needs import also_with_needs
 from .persist import ChainWorld
-from .scenario import FIRST_AS_IF_LARGE, FIRST_WITH_DEPARTURES, FIRST_WITH_IMAP, FIRST_WITH_OUT, FIRST_WITH_STREAMS, draw
+from .scenario import (
+    FIRST_AS_IF_LARGE,
+    FIRST_WITH_DEPARTURES,
+    FIRST_WITH_IMAP,
+    FIRST_WITH_OUT,
+    FIRST_WITH_STREAMS,
+    draw,
+)
 from .world import World
 
 FIRSTS = [

@@ -97,9 +97,11 @@ def test_large_sums_stay_apart_unless_an_add_would_save_much():
     def sums(*samples, sparse=True):
         return tuple(Partial((0, 1), 0, Form(100 << 20, sparse=sparse, sample=frozenset(each))) for each in samples)
 
-    apart = Apart(large_bytes=200 << 20)
+    apart = Apart(large_bytes=200 << 20, in_memory_bytes=200 << 20)
     assert apart.keeps(sums(range(100), range(80, 180)))
     assert not apart.keeps(sums(range(100), range(10, 110)))
     assert not apart.keeps(sums(range(100), ()))
     assert not apart.keeps(sums(range(100), range(100, 200), sparse=False))
-    assert not Apart(large_bytes=300 << 20).keeps(sums(range(100), range(100, 200)))
+    assert not Apart(300 << 20, 400 << 20).keeps(sums(range(100), range(100, 200)))
+    assert apart.keeps(sums(range(100), range(10, 110), range(20, 120)))
+    assert not apart.keeps(sums(*[range(100)] * 4))

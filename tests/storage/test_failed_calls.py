@@ -14,6 +14,7 @@ from test_out import SHAPE, SHOTS, assert_holds, dense, expected, new_array, win
 
 import treefold
 from treefold._driver import call, storer
+from treefold._driver.job import fail
 from treefold._storage import assigned, out, staging, target, zarr_folder
 
 UNTOUCHED, MARK = "out= is as it was before the call.", "treefold_unfinished"
@@ -150,7 +151,7 @@ def test_a_second_call_is_refused_until_the_first_is_cancelled(cluster, zarr, tm
     assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=array), expected())
 
 
-def test_a_job_that_has_begun_to_publish_cannot_be_cancelled(cluster):
+def test_neither_a_cancel_nor_a_timeout_stops_a_job_that_has_begun_to_publish(cluster):
     began, may_go_on = threading.Event(), threading.Event()
 
     class Slow(Remote):
@@ -161,6 +162,7 @@ def test_a_job_that_has_begun_to_publish_cannot_be_cancelled(cluster):
 
     job = cluster.submit(window, operator.add, SHOTS, out=Slow())
     began.wait()
+    fail(job, treefold.JobTimeout())
     assert not job.cancel()
     may_go_on.set()
     assert_holds(job.result().numbers, expected())

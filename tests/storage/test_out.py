@@ -200,5 +200,5 @@ def test_sums_that_outgrow_a_node_wait_on_its_disk(tmp_path):
     with treefold.Cluster.local(workers=1, memory="400MB") as cluster:
         cluster.map_reduce(strip, operator.add, range(48), out=target)
         (node,) = cluster.last_report.nodes
-    assert (target[:, ::9999].T == np.pad(np.repeat(np.arange(1, 49), 2), (0, 104))).all()
+    assert (np.pad(np.repeat(np.arange(1, 49), 2), (0, 104)) == target[:, ::9999].T).all()
     assert node.partials > 1 and node.spilled_bytes

@@ -80,6 +80,8 @@ class Call:
                     raise ValueError(f"timeout must be a number of seconds, not {self._timeout!r}")
                 self.deadline = self.tally.called_at + self._timeout
             result = work(self)
+            if self.out and not self.is_submitted:  # it has published in this thread
+                self.tally.ended_at = time.monotonic()
             is_going_on = self.is_submitted and not self.job._reporter.done()
             return result
         except BaseException as error:

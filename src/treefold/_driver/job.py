@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import InvalidStateError
 from typing import Any, TypeVar
 
-from .._errors import JobError, OutOfMemory
+from .._errors import JobError, JobTimeout, OutOfMemory
 from .._report.lines import describe
 from .._report.model import Progress
 from .._report.notebook import bar_html, text_html
@@ -93,10 +93,14 @@ class Job(Outcome[Result]):
     def cancel(self) -> bool:
         """False if it is over, or has begun to write its result to `out=`."""
         if (out := self._out) and not self.done():
-            if not out.call_off():
-                return False
+            if not out.call_off(self._claim):
+                return self.cancelled()
             out.close()
         return super().cancel()
+
+    def _claim(self) -> bool:
+        """The right to end it."""
+        return not self.done() and self._is_settling.acquire(blocking=False)
 
     def _settle(self, put: Callable[[], None], error: BaseException | None = None) -> None:
         """The user's callbacks get a thread that Python waits for. It starts before the main one can wake and end."""
@@ -112,7 +116,8 @@ class Job(Outcome[Result]):
             for latch in self._afterwards:
                 latch.wait()
 
-        if self.done() or not self._is_settling.acquire(blocking=False):
+        # Like a cancel, a timeout lets it finish writing to `out=`.
+        if not (self._out.call_off(self._claim) if self._out and isinstance(error, JobTimeout) else self._claim()):
             raise InvalidStateError("the job is over")
         if self._threads:
             with contextlib.suppress(RuntimeError):  # no thread can start

@@ -2,7 +2,7 @@
 
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from typing import Any
 
@@ -132,11 +132,12 @@ class Out:
         self._state = _FINISHED
         return replaced(value, {path: target.array for path, target in self.targets.items()})
 
-    def call_off(self) -> bool:
-        """False if it is too late to leave the targets as they were."""
+    def call_off(self, claim: Callable[[], bool]) -> bool:
+        """False if it is too late to leave the targets as they were, or if `claim` then says so."""
         with self._lock:
-            self._is_given_up |= self._state == _UNTOUCHED
-            return self._state == _UNTOUCHED
+            is_called_off = self._state == _UNTOUCHED and claim()
+            self._is_given_up |= is_called_off
+            return is_called_off
 
     def close(self, error: BaseException | None = None) -> None:
         """Nothing more is published, and what was staged is removed. `error` is what the call ends with."""

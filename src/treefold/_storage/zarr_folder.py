@@ -24,8 +24,10 @@ from treefold._libraries import zarr_arrays
 from treefold._storage.staging import is_zero, stage_box, write_synced
 from treefold._storage.target import MARK, Target
 from treefold._system.file_stamps import opened
+from treefold._system.threads import Threads
 
 STAGE_PREFIX = ".treefold-"
+_SYNCS_AT_ONCE = 16  # since they share the disk's flushes
 _SWEEPS = 5  # a writer that had the folder's path in hand may add a last file
 
 
@@ -101,8 +103,8 @@ class ZarrFolder(Target):
                         folders.add(parent)
                         parent = os.path.dirname(parent)
                     self._rename(*((paths[number], path) if number in paths else (path, self._new_path())))
-        for folder in folders:
-            self._sync(folder)
+        with Threads(_SYNCS_AT_ONCE, "treefold-sync") as threads:
+            list(threads.map(self._sync, folders))
 
     def close(self) -> None:
         _remove(self._stage)

@@ -14,16 +14,18 @@ from .steps import Partial
 
 LARGE_SHARE, LARGE_BYTES = 1 / 4, 256 << 20  # of the node's memory
 MOST_IN_LARGE = 4  # smaller ones are added while they are in memory, since each piece is in every status
-LEAST_SAVING = 2 / 5  # of the operands' bytes
+IN_MEMORY_SHARE = 2 / 5  # operands of up to so much fit beside their sum
+LEAST_SAVING, LEAST_SAVING_ON_DISK = 1 / 4, 2 / 3  # of the operands' bytes
 
 
 @dataclass(frozen=True)
 class Apart:
     large_bytes: float
+    in_memory_bytes: float
 
     @classmethod
     def of(cls, admit: Admit, usable: int) -> "Apart":
-        return cls(min(LARGE_SHARE * usable, LARGE_BYTES) if admit.box_bytes else inf)
+        return cls(min(LARGE_SHARE * usable, LARGE_BYTES) if admit.box_bytes else inf, IN_MEMORY_SHARE * usable)
 
     @property
     def is_on(self) -> bool:
@@ -39,8 +41,9 @@ class Apart:
     def keeps(self, partials: tuple[Partial, ...]) -> bool:
         if not self.are_large(partials):
             return False
-        are_few = MOST_IN_LARGE * sum(each.form.nbytes for each in partials) >= len(partials) * self.large_bytes
-        return are_few and _saving(partials) < LEAST_SAVING
+        nbytes = sum(each.form.nbytes for each in partials)
+        least = LEAST_SAVING if nbytes <= self.in_memory_bytes else LEAST_SAVING_ON_DISK
+        return MOST_IN_LARGE * nbytes >= len(partials) * self.large_bytes and _saving(partials) < least
 
 
 @functools.lru_cache(maxsize=64)
