@@ -173,9 +173,23 @@ To keep a stalled item on proven nodes alone would blame it for a fault of the o
 |---|---|---|
 | 300004414 | A dead caller's hung items held all the cores of a node, and only a driver stops those. The resumed job waited for that node's second opinion. | A node ends a silent driver's idle task after the driver's allowance, if another job wants to run |
 | 150000383 | Under `on_error`, every sound item failed on the only node while it was sick. The verdict then waited a minute for a restart, and the node's last chance went on a bad item. | After such a wait, the search starts again once |
-| 400001312, 500000227 | A crawling link had no other to be compared with | See [slow-links.md](slow-links.md) |
+| 400001312, 408060370, 425070031, 450070043, 475070039, 500000227 and two more | A crawling link had no other to be compared with, or no measured rate | See [slow-links.md](slow-links.md) |
 | 400010046 | A merge hung for its allowance of 516 s, and was tried on the same node for twice that, since no other had finished a merge | A merge that was idle moves to any other node. The check now waits out a merge's first allowance, as it does an item's. |
 | 408010097 | The check's own. One item took 493 s on a slow node, and only `speculate` would race it. | The check waits for one running item on a slow node |
 | 150060110 | The check's own. Every item was bad, so the job had to fail, and a sick node's merge failed first. | That error is allowed there |
-| 425070031 | **Open.** Under `on_error` a bad item is asked of a node whose link crawls, and the verdict waits about 20 minutes for that node's inputs. | Not changed. To take the try back could give a good item a stand-in, as in `bad_item_waits_for_a_busy_restarted_node`. |
+| 400100152 | The check's own. The only node refused connections, and restarted behind a partition. | A node that the driver could never reach does not count against `NoNodesLeft` |
 | 125004162 | The check's own. The mended node was too small for a gathered merge, and the others were cut off, so `NoNodesLeft` was right. | A node that has long been out of reach does not count against that error |
+
+Seed 425000209 hangs at b17ef87f, and 9bd79edc mended it.
+
+### What a seed costs
+
+A seed of this mix takes about 0.6 s of a busy machine's core, so 100,000 take 1,000 core-minutes. Those with churn take twice that, and the slowest 1.4% take a fifth of the time.
+The profile is flat. Nodes' decisions are half of it and the driver's a quarter, and no function has 4% by itself. Most events are heartbeats, which the checks need.
+
+| Option | Verdict |
+|---|---|
+| **An optimized build of Python** | 40 seeds took 24 s on a plain build of 3.11, and 15 s on conda-forge's 3.14. In another run its 3.11 took 5% longer than its 3.14. We use that, since floats add up there as in the tests. |
+| **Rarer collections of garbage** | A tenth less, in one run |
+| **Fewer objects in `ranges`** | It had 6% of the time. Not measured alone. |
+| Compiling `_core` with mypyc | Dropped. It turns generators into lists, so the seeds would test other code. |

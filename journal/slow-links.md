@@ -40,8 +40,9 @@ A node's copies and inputs now count towards its rate, the usual rate is at most
 - Seed 475070039: slow relays had held the broadcast to a 60th of the links' rate, which then passed for the usual one. A whole value that has crossed another link now counts too.
 - Seed 400001312: one node held all sections of a checkpoint, so each round was one flow to the driver, with nothing to compare it with. See below.
 - Seed 408060370: every flow of a whole round on three nodes had an end on the slow one. It gets the same guess.
-- Seed 450070043 is **open**. A relay's link crawls, and the model is too small for the broadcast to measure, so the node behind it waits 20 minutes for 28 kB, and both keep their items.
-  To turn every node that lags by 30 s to one that has the inputs was not built: where half the nodes have a large model cached, that would undo the trees.
+- Seeds 450070043, 400100067, 450109702 and 425070031: a link crawled, and the model was too small for the broadcast to measure. That node, and those behind it, kept their items or a bad item's last try for a quarter of an hour or more.
+  A node that lacks the inputs two minutes after others have run out of work now sits out until it has them. That holds only while there are as many idle nodes, or one that had a large model cached would get all the work.
+  To turn every node that lags to a source that has the inputs was not built: where half the nodes have a large model cached, that would undo the trees.
 
 ## A lone flow
 

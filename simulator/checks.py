@@ -205,7 +205,8 @@ def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
 
     def is_out_of_reach(node: Node) -> bool:
         is_cut = node.paused or node.machine.loses_large_out or world.network.blocks(driver, node.machine)
-        return node.alive and is_cut and now >= world.scenario.heal_at + NO_NODES_S
+        is_unknown = node.id not in run.coordinator.members  # it has restarted behind the cut
+        return node.alive and is_cut and (is_unknown or now >= world.scenario.heal_at + NO_NODES_S)
 
     return now >= NO_NODES_S and not any(
         isinstance(node, Node)

@@ -118,6 +118,8 @@ def test_a_lone_flow_that_crawls_is_tried_from_one_other_node(slow, most_s):
     assert [member.id for member in members if member.reason] == [holder.id] * (slow == "node")
 
 
-@pytest.mark.parametrize("seed", [125004162, 150000383, 300004414, 400001312, 408060370, 475070039, 500000227])
+@pytest.mark.parametrize(
+    "seed", [125004162, 150000383, 300004414, 400001312, 408060370, 450070043, 475070039, 500000227]
+)
 def test_seeds_that_once_failed_keep_every_promise(seed):
     assert try_seed(seed) == ""

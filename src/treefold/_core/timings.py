@@ -94,6 +94,8 @@ CRAWL_S = 2.0
 """A link is slow if it alone holds up a round for so long, twice in a row."""
 SLOW_LINK_S = 600.0
 """A node that was set aside for its link is tried again after so long."""
+NO_INPUTS_S = 120.0
+"""A node that has items and lacks the inputs is waited for so long, once another has run out of work."""
 LEAST_AT_RISK_S, MOST_AT_RISK_S = 4.0, 12.0
 """How often a job that is losing nodes makes its work safe, unless transfers are long. A loss may cost twice that."""
 

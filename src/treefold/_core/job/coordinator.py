@@ -15,6 +15,7 @@ from .handover import Handover
 from .health import Health
 from .in_order import InOrder
 from .kinds import Kind, Kinds
+from .latecomers import Latecomers
 from .likely_peers import DialAhead, LikelyPeers
 from .losses import Losses
 from .member import Member
@@ -121,6 +122,7 @@ class Coordinator:
         self.reduction = Reduction(admit, roster, pieces)
         self.in_order = InOrder(roster, pieces, sections, self.reduction) if admit.in_order else None
         self._slow_links = SlowLinks(roster, pieces, self.reduction)
+        self._latecomers = Latecomers(roster)
         self._losses = Losses(roster, now)
         self.safekeeping = Safekeeping(roster, self._losses, pieces, sections, self.reduction)
         self._likely_peers = LikelyPeers(admit.count, roster)
@@ -295,6 +297,7 @@ class Coordinator:
             self._health.wake(now)
             self._health.check(now, is_reducing=self.reduction.is_tiled)
             self._slow_links.check(self.link_rate, now)
+            self._latecomers.check(now)
             self._losses.check(self.reduction.root_bytes, now)
             self.attempts.decide(now)
             self.pieces.review(now)

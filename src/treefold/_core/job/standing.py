@@ -15,6 +15,7 @@ class Cause(Enum):
     STALLED = auto()
     NO_DATA = auto()
     SLOW_LINK = auto()
+    NO_INPUTS = auto()
     FLAPPING = auto()
     GONE = auto()
     RESTARTING = auto()
@@ -45,6 +46,7 @@ TERMS = {
     Cause.MERGES_FAIL: Terms("sat out", True, True, "{}"),
     Cause.STALLED: Terms("sat out", True, True, "its own add or write made no headway for {}, as on a hung disk"),
     Cause.SLOW_LINK: Terms("sat out", True, True, "its link carried only {}, so its items were mapped again"),
+    Cause.NO_INPUTS: Terms("sat out", True, True, "it still lacked the inputs {} after others had run out of work"),
     Cause.GONE: Terms("lost", False, False, "it stopped or restarted"),
     Cause.NO_DATA: Terms("lost", True, True, "it answered, but moved no data", "it moved no data for a while"),
     Cause.FLAPPING: Terms("lost", True, True, "it kept going silent", "it kept going silent for a while"),
