@@ -21,7 +21,7 @@ import psutil
 import pytest
 
 import treefold
-from tests.checkpoints.test_losses import Gated
+from tests.checkpoints.test_losses import Gated, assert_mapped
 from treefold._checkpoint.folder import MOST_FINISHED
 from treefold._values.compare import digest
 
@@ -139,7 +139,7 @@ def test_a_failed_call_resumes_with_the_trees_bits(cluster, tmp_path, name, subm
     assert (type(result), digest(result)) == (type(expected), digest(expected))
     report = cluster.last_report
     assert report.items_resumed >= max(reported)
-    assert sum(node.items_mapped for node in report.nodes) == 107 - report.items_resumed
+    assert_mapped(report, 107 - report.items_resumed)
 
 
 @pytest.mark.parametrize("count", [1, 2, 7, 8, 9, 17, 33, 3000, 20_000])
@@ -194,7 +194,8 @@ def test_progress_and_the_report_are_the_whole_calls(cluster, tmp_path):
     assert any(0 < each.items_saved < 300 for each in seen)
     assert [each.phase for each in seen].count("done") == 1
     assert (seen[-1].phase, seen[-1].items_saved, report.items, report.items_saved) == ("done", 300, 300, 300)
-    assert sum(node.items_mapped for node in report.nodes) == len(report.item_costs) == 300
+    assert_mapped(report, 300)
+    assert len(report.item_costs) == 300
     assert sum(report.phases_s.values()) == pytest.approx(report.wall_s)
     assert sum(node.busy_s for node in report.nodes) >= 300 * 0.02
     assert len(report.nodes) == 2

@@ -51,6 +51,13 @@ class Gated:
         return job
 
 
+def assert_mapped(report, count):
+    """A busy machine can make a node silent, and only then may its items be mapped twice."""
+    mapped = sum(node.items_mapped for node in report.nodes)
+    states = {each for node in report.nodes for each in (node.outcome, *(it.kind for it in node.timeline))}
+    assert mapped >= count if states & {"silent", "lost"} else mapped == count
+
+
 @pytest.fixture
 def start_node(monkeypatch):
     """It gives the node's address, and a function that kills it or sends it another signal."""
@@ -290,7 +297,8 @@ def test_the_report_counts_what_a_merge_on_a_worker_moves(cluster, tmp_path):
 
     cluster.map_reduce(noise, lambda a, b: np.where(a > b, a, b), range(16), checkpoint=tmp_path)
     report = cluster.last_report
-    assert report.driver_item_bytes_sent >= 2 * 2_000_000 and sum(node.items_mapped for node in report.nodes) == 16
+    assert report.driver_item_bytes_sent >= 2 * 2_000_000
+    assert_mapped(report, 16)
 
 
 @pytest.mark.parametrize("ending", ["result", "submitted", "timeout", "callback's error"])

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.checkpoints.test_losses import Gated
+from tests.checkpoints.test_losses import Gated, assert_mapped
 from tests.memory.gauge import wait_until
 
 CELLS = 600_000
@@ -45,5 +45,5 @@ def test_the_result_is_right_whatever_becomes_of_the_saved_files(cluster, tmp_pa
         file.write_bytes(file.read_bytes()[:-8] + b"damaged!")
     with gated.opened():
         assert job.result().tobytes() == treefold.serial_map_reduce(image, op, range(64)).tobytes()
-    assert sum(node.items_mapped for node in job.report.nodes) == (64 if harm == "removed" else 96)
+    assert_mapped(job.report, 64 if harm == "removed" else 96)
     assert treefold.read_checkpoint(gated.saved).value.tobytes() == job.result().tobytes()
