@@ -40,7 +40,8 @@ class Shot:
 
 
 class Solver:
-    def __init__(self, shape, samples, receivers):
+    def __init__(self, shape, samples, receivers, born):
+        """With `born`, it records only the waves that `self.change` scatters, to first order."""
         self.samples = samples
         padded = tuple(cells + 2 * BORDER for cells in shape)
         grid = Grid(padded, extent=[SPACING * (cells - 1) for cells in padded], origin=[-SPACING * BORDER] * 2)
@@ -53,11 +54,18 @@ class Solver:
         self.receivers = SparseTimeFunction(name="receivers", grid=grid, npoint=receivers, nt=samples)
 
         wave, scale = self.m * u.dt2 - u.laplace, grid.time_dim.spacing**2 / self.m
+        self.recorded, scattering = u, []
+        if born:
+            self.change = Function(name="change", grid=grid)
+            self.recorded = du = TimeFunction(name="du", grid=grid, time_order=2, space_order=8)
+            scattered = self.m * du.dt2 - du.laplace + damping * du.dt + self.change * u.dt2
+            scattering = [Eq(du.forward, solve(scattered, du.forward))]
         self._forward = Operator(
             [
                 Eq(u.forward, solve(wave + damping * u.dt, u.forward)),
                 self.source.inject(u.forward, self.source * scale),
-                self.receivers.interpolate(u),
+                *scattering,
+                self.receivers.interpolate(self.recorded),
                 Eq(saved, u.dt2),
             ]
         )
@@ -87,7 +95,7 @@ class Solver:
         return np.array(self.gradient.data[BORDER:-BORDER, BORDER:-BORDER])
 
     def _run(self, operator):
-        self.u.data[:] = 0
+        self.u.data[:] = self.recorded.data[:] = 0
         operator.apply(dt=STEP, time_m=0, time_M=self.samples - 1)
 
 
@@ -100,12 +108,17 @@ cached_solver = functools.cache(Solver)  # building one takes seconds, so each p
 WORK_SPACE = [cached_solver]  # every shot overwrites a solver's fields before it reads them
 
 
-def solver_for(velocity, shot):
-    return cached_solver(velocity[shot.columns].shape, *shot.traces.shape)
+def solver_for(velocity, shot, born=False):
+    return cached_solver(velocity[shot.columns].shape, *shot.traces.shape, born)
 
 
-def misfit_and_gradient(velocity, shot, frequency):
-    """Half the squared residual, and its gradient with respect to squared slowness in `shot.columns`."""
-    solver = solver_for(velocity, shot)
+def misfit_and_gradient(velocity, shot, frequency, change=None):
+    """Half the squared residual, and its gradient with respect to squared slowness in `shot.columns`.
+
+    With a `change` to the squared slowness, the traces are set against the waves that it scatters.
+    """
+    solver = solver_for(velocity, shot, born=change is not None)
+    if change is not None:
+        solver.change.data[:] = np.pad(change[shot.columns], BORDER)
     residual = solver.forward(velocity, shot, frequency) - shot.traces
     return 0.5 * float(np.sum(residual.astype(np.float64) ** 2)), solver.backward(residual)

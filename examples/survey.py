@@ -1,4 +1,4 @@
-"""What both examples share: their options, the velocity model, and a synthetic survey in a SEG-Y file."""
+"""What the examples share: their options, the velocity model, and a synthetic survey in a SEG-Y file."""
 
 import argparse
 import functools
@@ -19,7 +19,7 @@ import treefold
 SPREAD_CELLS = 301
 
 
-def option_parser(description):
+def option_parser(description, can_resume=True):
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--velocity", type=Path, required=True, help="m/s as little-endian float32, in 20 m cells")
     parser.add_argument("--shape", type=int, nargs=2, default=(851, 176), metavar=("X", "Z"))
@@ -34,13 +34,14 @@ def option_parser(description):
         default=treefold.map_reduce,
         help="run in this process, to compare the digests",
     )
-    parser.add_argument(
-        "--checkpoint",
-        dest="map_reduce",
-        type=lambda folder: functools.partial(treefold.map_reduce, checkpoint=folder),
-        metavar="FOLDER",
-        help="save the work there, so that the same command resumes after any death",
-    )
+    if can_resume:
+        parser.add_argument(
+            "--checkpoint",
+            dest="map_reduce",
+            type=lambda folder: functools.partial(treefold.map_reduce, checkpoint=folder),
+            metavar="FOLDER",
+            help="save the work there, so that the same command resumes after any death",
+        )
     return parser
 
 

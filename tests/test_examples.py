@@ -87,6 +87,15 @@ def test_inversion_survives_a_killed_node_and_lowers_the_misfit(small_survey, te
     assert output == run_serially("inversion.py", options)
 
 
+def test_least_squares_migration_has_the_serial_bits_and_lowers_the_misfit(small_survey):
+    options = [*small_survey, "--shots", 4, "--iterations", 4]
+    argv = [sys.executable, "-m", "treefold", "run", "--workers", "2", EXAMPLES / "least_squares.py"]
+    output = subprocess.check_output([*argv, *map(str, options)], text=True)
+    misfits = [float(number) for number in re.findall(r"misfit (\S+),", output)]
+    assert misfits[-1] < misfits[0] / 2
+    assert output == run_serially("least_squares.py", options)
+
+
 def test_the_gpu_migration_has_the_serial_bits_and_finds_the_reflector(tmp_path):
     """With numpy in the place of a GPU's library, on made-up devices."""
     options = ["--library", "numpy", "--shape", 160, 120, "--shots", 4, "--steps", 900, "--out", tmp_path / "image.npy"]
