@@ -49,6 +49,7 @@ def describe(history: History, verdict: Verdict) -> str:
         f"Results by reduction: {_tally(call.report['reduction'] for call in history.succeeded if call.report)}",
         f"Results of jobs that a fault hit, by their reports: {sum(call.was_hit for call in history.succeeded)}",
         f"Results by feature: {_tally(name for call in history.succeeded for name in _features(call))}",
+        f"Repairs of persisted values seen in status(): {len(_repairs(history))}",
         f"Seconds in which a node had spilled: {sum(each['disk_bytes'] > 0 for each in history.events['memory'])}",
         f"Faults: {_tally(fault['kind'] for fault in history.faults) or 'not recorded'}",
     ]
@@ -82,11 +83,20 @@ def _features(call: Call) -> list[str]:
         "changed file": spec["file"].endswith("changed"),
         "on_error": spec["replaced"],
         "records": spec["records"],
+        "imap": spec["imap"],
+        "persisted items": spec["chain"],
+        "stream": spec["stream"],
+        f"out={spec['out']}": spec["out"],
         "long list": spec["records"] and spec["count"] > 8192,
         "dense": spec["size"] >= DENSE_ELEMENTS[0],
         "turned away by a node": any(node["waited"] for node in call.nodes),
     }
     return [name for name, has in features.items() if has]
+
+
+def _repairs(history: History) -> set[str]:
+    nodes = (node for status in history.events["status"] for node in status["nodes"])
+    return {job["id"] for node in nodes for job in node.get("jobs", ()) if job["name"].startswith("repair of")}
 
 
 def _tally(names: Iterable[str]) -> str:

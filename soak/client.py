@@ -14,7 +14,6 @@ import signal
 import socket
 import threading
 import time
-import traceback
 import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import wait
@@ -24,15 +23,18 @@ from typing import Any
 import numpy as np
 
 import treefold
-from soak import jobs, outputs, work
+from soak import features, jobs, outputs, work
 from soak.attempts import attempt
-from soak.history import AFTERMATH_S
+from soak.chains import Chain
+from soak.history import AFTERMATH_S, describe_error
 from soak.record import Recorder, fingerprint
+from soak.targets import Target
 
 MOST_AT_ONCE = 3
 TICK_S = 0.5
 STATUS_S = 2.0
 METERED_GAP_S = 0.5
+CHAIN_SHARE, CHAIN_END_SHARE = 0.4, 0.05
 UNFINISHED = "unfinished.json"
 BALLAST_BYTES = 256 * jobs.MIB
 
@@ -49,8 +51,10 @@ class Client:
         file: Path | None,
         outputs_top: Path | None,
         long: bool,
+        targets_top: Path | None,
     ) -> None:
-        self._file, self._outputs_top = file, outputs_top
+        self._file, self._outputs_top, self._targets_top = file, outputs_top, None if metered else targets_top
+        self._chain, self._targets = Chain(cluster, record, folder), dict[int, Target]()
         usual = jobs.draw_saved if saves else jobs.draw_long if long else jobs.draw
         self._saves, self._draw = saves, jobs.draw_metered if metered else usual
         self._cluster, self._record, self._metered, self._folder = cluster, record, metered, folder
@@ -73,7 +77,7 @@ class Client:
         """Start a few jobs, changing the model and the records in place between them, and wait for all."""
         waiters = []
         for place in range(1 if self._metered or self._saves else self._rng.randint(1, MOST_AT_ONCE)):
-            spec = self._draw(self._rng, self._recipe, self._records_recipe)
+            spec = self._next_spec()
             spec["priority"] = place * (spec["seed"] % 3 == 0)  # so that it overtakes those that are running
             if self._file:
                 self._write_file(spec, str(spec["seed"]))
@@ -85,6 +89,18 @@ class Client:
             waiter.join()
         self._invert_inputs()
         time.sleep(METERED_GAP_S if self._metered else self._rng.uniform(0, 0.3))
+
+    def _next_spec(self) -> jobs.Spec:
+        """It may make or release persisted values, while the batch's earlier jobs are reading them."""
+        rng, last = self._rng, (self._recipe, self._records_recipe)
+        if not self._targets_top:
+            return self._draw(rng, *last)
+        if rng.random() < CHAIN_END_SHARE:
+            self._chain.release()
+        if self._draw is jobs.draw and rng.random() < CHAIN_SHARE:
+            self._chain.grow_to(features.draw_chain(rng, self._chain.recipe))
+            return features.draw_ways(rng, jobs.draw(rng, *last, self._chain.recipe))
+        return features.draw_ways(rng, self._draw(rng, *last))
 
     def resume(self) -> None:
         """Repeat the call in which the last driver with this folder was killed."""
@@ -123,7 +139,9 @@ class Client:
         """Returns the thread that waits for the job, if it is still running."""
         captured = spec | {"file": ""}  # only the file itself may show that it has changed
         own = {"add": treefold.add, "window": treefold.Window, "read_file": self._file.read_text if self._file else str}
-        fn, op, items, initial, scratch, on_error = jobs.build(captured, self._model, self._records, **own)
+        model = treefold.stream(self._model) if spec["stream"] else self._model
+        records = self._chain.items() if spec["chain"] else self._records
+        fn, op, items, initial, scratch, on_error = jobs.build(captured, model, records, **own)
         work.latest_seed = spec["seed"]
         fn = functools.partial(work.with_the_calls_global, spec["seed"], fn)
         if folder := outputs.folder_for(self._outputs_top, spec):
@@ -137,6 +155,9 @@ class Client:
         options |= {"check_op": op not in work.GROUPING_OPS, "costs": jobs.costs(spec), "scratch": scratch}
         options |= {"on_error": on_error, "checkpoint": self._saves if spec["saved"] else None}
         number = next(self._numbers)
+        if spec["out"]:
+            self._targets[number] = Target(self._targets_top, spec)
+            options["out"] = self._targets[number].array
         self._record("call", call=number, spec=spec)
         reduce = functools.partial(self._reduce_here, number) if spec["imap"] else self._cluster.map_reduce
         if spec["blocking"] and spec["trouble"] == "cancel":
@@ -165,7 +186,7 @@ class Client:
         try:
             job = self._cluster.submit(fn, op, items, **options)
         except Exception as error:
-            self._record("end", call=number, error=_describe(error))
+            self._record_error(number, error)
             return []
         waiter = threading.Thread(target=self._follow, args=(number, spec, job), daemon=True)
         waiter.start()
@@ -239,22 +260,25 @@ class Client:
         fields = dataclasses.asdict(dataclasses.replace(report, item_costs=()))
         self._record("report", call=number, report=fields | {"item_costs": len(report.item_costs)})
 
+    def _record_error(self, number: int, error: BaseException) -> None:
+        self._record("end", call=number, error=describe_error(error))
+        if target := self._targets.pop(number, None):
+            self._record("target", call=number, **target.read_and_remove()[1])
+
     def _record_ending(self, number: int, spec: jobs.Spec, result: Callable[[], Any]) -> None:
         try:
             value = result()
         except (Exception, KeyboardInterrupt) as error:
-            self._record("end", call=number, error=_describe(error))
+            self._record_error(number, error)
         else:
             at, writable = time.time(), _is_writable(value)
+            if target := self._targets.pop(number, None):
+                value, facts = target.read_and_remove()
+                self._record("target", call=number, **facts)
             if folder := outputs.folder_for(self._outputs_top, spec):
                 self._record("outputs", call=number, missing=outputs.missing(folder, spec))
             value, draws = work.without_draws(value) if spec["kind"] == "unseeded" else (value, 0)
             self._record("end", call=number, at=at, result=fingerprint(value), writable=writable, draws=draws)
-
-
-def _describe(error: BaseException) -> dict[str, Any]:
-    kinds = [kind.__name__ for kind in type(error).__mro__]
-    return {"types": kinds, "message": str(error), "traceback": "".join(traceback.format_exception(error))}
 
 
 def _is_writable(value: Any) -> bool:
@@ -289,6 +313,9 @@ def main() -> None:
     parser.add_argument("--file", type=Path, help="with --saves: an input to write, in a folder that the nodes share")
     parser.add_argument("--outputs", type=Path, metavar="FOLDER", help="a shared one, in which items write files")
     parser.add_argument("--long", action="store_true", help="only jobs of about 80 core-seconds")
+    parser.add_argument(
+        "--targets", type=Path, metavar="FOLDER", help="a shared one for out=. Jobs then also use persist and stream"
+    )
     options = parser.parse_args()
     if options.saves:
         options.saves.mkdir(exist_ok=True)
@@ -299,7 +326,7 @@ def main() -> None:
         deadline, stop = time.monotonic() + options.seconds, threading.Event()
         faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)
         places = options.attempts, options.saves, options.file, options.outputs
-        client = Client(cluster, record, options.seed, options.metered, *places, options.long)
+        client = Client(cluster, record, options.seed, options.metered, *places, options.long, options.targets)
         # A gap between ticks tells the checker that this process was not running.
         watchers = [_repeat(lambda: record("tick"), TICK_S, stop), _repeat(client.record_status, STATUS_S, stop)]
         client.resume()

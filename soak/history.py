@@ -1,5 +1,6 @@
 """The records of all drivers, and of the faults if there is one, joined into calls."""
 
+import traceback
 from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
 from collections.abc import Iterable
@@ -15,6 +16,11 @@ from soak.record import Event
 HARMLESS_NOTES = ("", "its link was slow")  # load alone can cause these
 STALL_S = 1.5
 AFTERMATH_S = 5.0  # connections are made again, and suspicion ends, some time after a fault does
+
+
+def describe_error(error: BaseException) -> Event:
+    kinds = [kind.__name__ for kind in type(error).__mro__]
+    return {"types": kinds, "message": str(error), "traceback": "".join(traceback.format_exception(error))}
 
 
 class Attempt(NamedTuple):
@@ -110,6 +116,11 @@ class History:
     def start_of(self, driver: str) -> Event:
         (start,) = (event for event in self.events["start"] if event["driver"] == driver)
         return start
+
+    def driver_named(self, owner: str) -> str | None:
+        """The one that `status()` calls so."""
+        names = {f"{start['host']}, pid {start['pid']}": start["driver"] for start in self.events["start"]}
+        return names.get(owner.partition("@")[2])
 
     def was_killed(self, driver: str) -> bool:
         pid = self.start_of(driver)["pid"]

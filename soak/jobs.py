@@ -61,7 +61,7 @@ def build(
         "unseeded": (work.with_a_draw, operator.add),
     }[spec["kind"]]
     items: Iterable[Any] = range(spec["count"])
-    if spec["records"]:
+    if spec["records"] or spec["chain"]:
         items = records
     elif spec["item_words"]:
         items = ((index, work.words([spec["seed"], index], spec["item_words"])) for index in range(spec["count"]))
@@ -146,15 +146,19 @@ def draw_model(rng: random.Random, last: Spec | None) -> Spec:
     return {"seed": rng.getrandbits(48), "bytes": nbytes, "texture": texture, "edits": []}
 
 
-def draw(rng: random.Random, last_model: Spec | None, last_records: Spec | None = None) -> Spec:
+def draw(
+    rng: random.Random, last_model: Spec | None, last_records: Spec | None = None, chain: Spec | None = None
+) -> Spec:
+    """With `chain`, the items are its values."""
     kind, trouble, habit = _pick(rng, KINDS), _pick(rng, TROUBLES), _pick(rng, HABITS)
     most_items = {"hash": 5000, "list": 2000, "window": 600}.get(kind, 200)
     count = rng.choice([_log_uniform(rng, 1, most_items), rng.randint(8, 100), 2 ** rng.randint(2, 7) + 1])
-    records = draw_records(rng, last_records) if kind not in ("window", "unseeded") and rng.random() < 0.15 else None
-    count = records["shape"][0] if records else count
+    may_have_records = kind not in ("window", "unseeded") and not chain
+    records = draw_records(rng, last_records) if may_have_records and rng.random() < 0.15 else None
+    count = given["shape"][0] if (given := records or chain) else count
     most_size = MOST_RESULT_ELEMENTS if kind == "window" else min(MOST_RESULT_ELEMENTS, MOST_ELEMENTS_A_JOB // count)
     size = rng.choice([_log_uniform(rng, 1, most_size), most_size])
-    if kind not in ("hash", "list", "window") and not records and rng.random() < 0.2:
+    if kind not in ("hash", "list", "window") and not given and rng.random() < 0.2:
         count, size = rng.randint(8, 70), rng.randint(*DENSE_ELEMENTS)
     may_have_habit = not trouble and count > 1 and kind != "unseeded" if habit == "impure" else kind in ARRAY_KINDS
     serial_s = rng.uniform(10, 30) if trouble in ("cancel", "timeout") else rng.choice([0, 0.5, 2, 6])
@@ -167,7 +171,7 @@ def draw(rng: random.Random, last_model: Spec | None, last_records: Spec | None 
         "habit": habit if may_have_habit else "",
         "hint": rng.choice(["", "", "", "right", "wrong"]),
         "records": records,
-        "item_words": min(_log_uniform(rng, 1000, 100_000), MIB // count) if rng.random() < 0.2 else 0,
+        "item_words": min(_log_uniform(rng, 1000, 100_000), MIB // count) if not chain and rng.random() < 0.2 else 0,
         "item_s": seconds,
         "slow_factor": 8 if seconds < 0.1 and rng.random() < 0.3 else 1,
         "model": draw_model(rng, last_model),
@@ -183,6 +187,9 @@ def draw(rng: random.Random, last_model: Spec | None, last_records: Spec | None 
         "priority": 0,
         "file": "",
         "replaced": "",
+        "chain": chain,
+        "stream": False,
+        "out": "",
     }
     spec["blocking"] |= trouble == "cancel" and spec["seed"] % 2 == 1  # by Ctrl-C
     spec["imap"] = spec["blocking"] and spec["seed"] % 5 < 2

@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import combinations, pairwise
 
 from soak import reference
+from soak.features import LINK_NAME
 from soak.history import AFTERMATH_S, Attempt, Call, History
 from soak.jobs import ARRAY_KINDS, METERED_MODEL_BYTES, MIB, REFUSED_HABITS, state_name
 from soak.record import Event
@@ -239,6 +240,49 @@ def outputs_are_there(history: History) -> Findings:
         yield _unless(not missing, call, f"its result came without the output of items {missing}")
 
 
+def chains_grow(history: History) -> Findings:
+    for link in history.events["link"]:
+        subject = f"driver {link['driver']}, link {link['chain']['links']} of {link['chain']['seed']}"
+        took_s = link["at"] - link["start"] - history.stalled_s(link["driver"], link["start"], link["at"])
+        if error := link.get("error"):
+            yield f"{subject}: {error['types'][0]}: {error['message']}"
+        else:
+            is_right = all(value == reference.expected_value(link["chain"], index) for index, value in link["fetched"])
+            facts = {f"it took {took_s:.0f} s": took_s <= LONGEST_CALL_S, "a fetched value is wrong": is_right}
+            yield _all_hold(facts, subject)
+
+
+def chains_are_freed(history: History) -> Findings:
+    """Values are needed while their driver lives and has a chain, and by a call that still reads a released one."""
+    for status in history.events["status"]:
+        at = status["asked_at"]
+        for node, held in ((row, each) for row in status["nodes"] for each in row.get("persisted", ())):
+            driver = history.driver_named(held["owner"])
+            changes = [
+                each for each in history.events["chain"] if each["driver"] == driver and each["at"] <= status["at"]
+            ]
+            reading = (call.stop for call in history.by_driver[driver] if call.spec["chain"] and call.start <= at)
+            needed = at if changes[-1]["is_held"] else max([changes[-1]["at"], *reading])
+            if (needed := min(needed, history.last_seen(driver))) < at:
+                late_s = at - needed - history.stalled_s(driver, needed, at)
+                in_time = late_s <= (FREED_S if history.faults else LONGEST_CALL_S)
+                excused = _may_not_have_heard(history, driver, node["address"], at)
+                yield _unless(in_time or excused, node["address"], f"held {held} for {late_s:.0f} s too long")
+
+
+def target_is_never_torn(history: History) -> Findings:
+    """`same_bits` judges what a call with a result has left there."""
+    for call in (call for call in history.calls if "target" in call.later and "end" in call.later):
+        target, notes = call.later["target"], call.error["traceback"] if call.error else ""
+        is_late = call.raised("KeyboardInterrupt") and "out= is as it was" not in notes  # it may come after the call
+        facts = {
+            f"it changed, though the call ended with {_ending(call)}": call.result or target["is_untouched"],
+            "it is marked as unfinished": not target["is_marked"],
+            "staged files are left": not (target["is_staged"] and call.result and history.was_healthy(call)),
+        }
+        yield "" if is_late or "out= was being written" in notes else _all_hold(facts, call)
+
+
 def drains_end(history: History) -> Findings:
     for fault in (fault for fault in history.faults if fault["kind"] == "drained"):
         yield _unless(fault["statuses"] == [0, 0], fault["nodes"], f"the command and node exited {fault['statuses']}")
@@ -441,26 +485,30 @@ def _may_delay_news(fault: Event, address: str, at: float) -> bool:
     return in_the_way and fault["start"] <= at <= fault["at"] + max(FREED_S, fault["at"] - fault["start"])
 
 
+def _may_not_have_heard(history: History, driver: str, address: str, at: float) -> bool:
+    """A driver that dies while it is cut off never says so, and the node keeps what it has for a day."""
+    moments = [at, history.last_seen(driver)] if history.was_killed(driver) else [at]
+    return any(_may_delay_news(fault, address, moment) for fault in history.faults for moment in moments)
+
+
 def ended_jobs_are_freed(history: History) -> Findings:
     """Each job that a node lists must be a call of its owner that ended at most a moment ago."""
-    owners = {f"{start['host']}, pid {start['pid']}": start["driver"] for start in history.events["start"]}
     seen = {  # The last sighting of each job at work, and the last of it idle, since their limits differ.
         (job["id"], bool(job["running"])): (status["asked_at"], status["at"], node["address"], job)
         for status in sorted(history.events["status"], key=lambda status: status["asked_at"])
         for node in status["nodes"]
         for job in node.get("jobs", ())
+        if not job["name"].endswith(LINK_NAME)  # `nothing_left` judges those
     }
     for at, answered_at, address, job in seen.values():
-        driver = owners.get(job["owner"].partition("@")[2])
+        driver = history.driver_named(job["owner"])
         calls = [call for call in history.by_driver.get(driver, ()) if call.spec["count"] == job["items"]]
         if stops := [min(call.stop, history.last_seen(driver)) for call in calls if call.start <= answered_at]:
             # A partition holds the news up, and only the record of faults would show one.
             limit_s = FREED_S if history.faults else LONGEST_CALL_S
             if not job["running"]:  # a killed driver's job is kept, but idle, for as long as it had run
                 limit_s += max([0, *(max(stops) - call.start for call in calls if "end" not in call.later)])
-            # A driver that dies while it is cut off never says so, and the node keeps its job for a day.
-            moments = [at, history.last_seen(driver)] if history.was_killed(driver) else [at]
-            excused = any(_may_delay_news(fault, address, moment) for fault in history.faults for moment in moments)
+            excused = _may_not_have_heard(history, driver, address, at)
             late_s = at - max(stops) - history.stalled_s(driver, max(stops), at)
             yield _unless(late_s <= limit_s or excused, address, f"held {job} for {late_s:.0f} s after it ended")
 
@@ -473,6 +521,7 @@ def nothing_left(history: History) -> Findings:
             continue
         facts = {
             f"it holds {node['jobs']}": not node["jobs"],
+            f"it keeps {node['persisted']}": not node["persisted"],
             f"it has {idle['processes']} processes": idle["processes"] <= IDLE_PROCESSES + node["workers"],
             f"it has {idle['descriptors']} descriptors": idle["descriptors"] <= IDLE_DESCRIPTORS,
             f"it uses {idle['bytes']} bytes": idle["bytes"] <= node["cache_bytes"] + IDLE_BYTES,
@@ -501,6 +550,9 @@ PROMISES: list[Callable[[History], Findings]] = [
     only_bad_items_replaced,
     saves_are_kept,
     outputs_are_there,
+    chains_grow,
+    chains_are_freed,
+    target_is_never_torn,
     drains_end,
     refused_at_submit,
     timeout_bounds,

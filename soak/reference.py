@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from soak import jobs, work
+from soak import features, jobs, work
 from soak.record import fingerprint
 
 
@@ -32,7 +32,8 @@ def dense_window(data, offset, shape):
 
 def expected(spec: jobs.Spec) -> str:
     """The fingerprint of the job's result, with every item starting from the caller's state, and without any draws."""
-    inputs = jobs.make_model(spec["model"]), jobs.make_records(spec["records"])
+    records = features.make_chain(chain, range(spec["count"])) if (chain := spec["chain"]) else None
+    inputs = jobs.make_model(spec["model"]), records or jobs.make_records(spec["records"])
     job = jobs.build(spec | {"habit": ""}, *inputs, add=add_leaves, window=dense_window, read_file=lambda: spec["file"])
 
     def value_of(item):
@@ -42,3 +43,8 @@ def expected(spec: jobs.Spec) -> str:
     root = tree(value_of, job.op, list(job.items))
     value = job.op(job.initial["initial"], root) if job.initial else root
     return fingerprint(value % work.DRAW_UNIT if spec["kind"] == "unseeded" else value)
+
+
+def expected_value(chain: jobs.Spec, index: int) -> str:
+    ((_, value),) = features.make_chain(chain, [index])
+    return fingerprint(value)

@@ -29,6 +29,8 @@ FIRST_WIDER_SEED = 1_000_000
 """From here on items write files, and there are more kinds of fault. Lower seeds keep their workloads."""
 FIRST_CHURN_SEED = 2_000_000
 """From here on nodes are also replaced in turn, and one driver's jobs last long enough to lose several."""
+FIRST_CHAIN_SEED = 3_000_000
+"""From here on jobs also read persisted values and streams, and sum into `out=`."""
 
 
 class Nodes(BedCluster):
@@ -44,7 +46,7 @@ class Nodes(BedCluster):
 class Site:
     def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: int, scratch: str) -> None:
         self.bed, self.folder, self.scratch, self.is_wider = bed, folder, scratch, seed >= FIRST_WIDER_SEED
-        self.has_churn = seed >= FIRST_CHURN_SEED
+        self.has_churn, self._has_chains = seed >= FIRST_CHURN_SEED, seed >= FIRST_CHAIN_SEED
         self.record = Recorder(folder / "faults.jsonl")
         hosts = range(drivers, bed.hosts)
         options = {"workers": WORKERS, "memory": memory, "hosts": hosts, "tell_racks": bool(bed.rack_size)}
@@ -66,6 +68,7 @@ class Site:
         argv += ["--seconds", max(self.seconds_left(), 0), "--record", self.folder / f"client{seed}.jsonl"]
         argv += ["--attempts", self.folder, *["--outputs", self.folder / "outputs"] * self.is_wider]
         argv += ["--long"] * (self.has_churn and host == LONG_HOST)
+        argv += ["--targets", self.folder / "targets"] * self._has_chains
         if host == SAVING_HOST:
             argv += ["--saves", self.folder / "saves", "--file", self.folder / "input.txt"]
         self.clients[host] = start_logged(self.bed, host, argv, self.folder / f"client{seed}.log", self.nodes.env)

@@ -95,8 +95,12 @@ def container(seed, size):
     return {"misfit": float(doubles(seed + 1, 1)[0]), "parts": (image, [(image[:999] > 0).astype(np.int64), 1])}
 
 
+def image_shape(size):
+    return IMAGE_ROWS, size // IMAGE_ROWS + 8
+
+
 def window(make_window, seed, size):
-    shape = (IMAGE_ROWS, size // IMAGE_ROWS + 8)
+    shape = image_shape(size)
     rows, columns = 1 + seed % 64, 1 + (seed >> 8) % (shape[1] // 2)
     offset = ((seed >> 24) % (shape[0] - rows + 1), (seed >> 40) % (shape[1] - columns + 1))
     return make_window(singles(seed, rows * columns).reshape(rows, columns), offset, shape)

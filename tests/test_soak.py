@@ -12,13 +12,15 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from soak import jobs, reference, work
+import treefold
+from soak import features, jobs, reference, work
 from soak.__main__ import soak
 from soak.attempts import PULSE_S, attempt
 from soak.check import describe, judge
+from soak.client import Client
 from soak.history import History
-from soak.promises import PROMISES
-from soak.record import fingerprint, read
+from soak.promises import PROMISES, chains_grow, target_is_never_torn
+from soak.record import Recorder, fingerprint, read
 from tests.memory.gauge import wait_until
 from treefold._wire.codec import Encoder
 
@@ -33,6 +35,7 @@ SPEC = {
     **{"habit": "", "hint": "", "records": None, "replaced": "", "blocking": False, "imap": False},
     "model": {"seed": 1, "bytes": MODEL_BYTES, "texture": "noise", "edits": []},
 }
+CHAIN = {"seed": 3, "shape": (7, 10), "links": 2}
 RIGHT = reference.expected(SPEC)
 BASES = {"WorkerCrashed": ["JobError"], "InputTooLarge": ["JobError"], "JobTimeout": ["JobError", "TimeoutError"]}
 
@@ -43,6 +46,22 @@ def test_a_short_soak_keeps_every_promise(tmp_path):
     history = History(event for path in tmp_path.glob("*.jsonl") for event in read(path))
     verdict = judge(history)
     assert verdict.passed, describe(history, verdict)
+
+
+@pytest.mark.parametrize("out", ["array", "zarr"])
+def test_a_job_with_a_chain_a_stream_and_a_target_gives_the_references_bits(tmp_path, monkeypatch, out):
+    """The short soak's seed draws none of these."""
+    pytest.importorskip("zarr")
+    monkeypatch.setattr("soak.client.CHAIN_SHARE", 1)
+    monkeypatch.setattr(features, "draw_chain", lambda *_: CHAIN)
+    monkeypatch.setattr(features, "draw_ways", lambda *_: SPEC | {"chain": CHAIN, "stream": True, "out": out})
+    monkeypatch.setattr("soak.client.MOST_AT_ONCE", 1)
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        record = Recorder(tmp_path / "record", driver="d")
+        Client(cluster, record, 0, False, None, None, None, None, False, tmp_path).run_batch()
+    history = History(read(tmp_path / "record"))
+    assert [call.result for call in history.calls] == [reference.expected(SPEC | {"chain": CHAIN})]
+    assert [*chains_grow(history), *target_is_never_torn(history)] == [""] * 4
 
 
 def test_the_checker_imports_nothing_of_treefold():
@@ -134,12 +153,24 @@ class SoundRecord:
         self.outputs = self.add("outputs", call=self.plain["call"]["call"], missing=[])
         self.replaced = self.call(replaced="raises", bad_item=0, **tiny)
         self.replaced["report"]["bad_items"] = {"0": "BadShot"}
+        self.add("chain", is_held=True)
+        fetched = [[1, reference.expected_value(CHAIN, 1)]]
+        self.link = self.add("link", chain=CHAIN, start=self.now, fetched=fetched)
+        self.add("chain", is_held=False)
+        self.held = {"address": NODE, "error": "", "persisted": [{"owner": "me@host0, pid 7"}]}
+        self.holding = self.add("status", asked_at=self.now + 1, at=self.now + 1, nodes=[self.held])
+        clean = {"is_untouched": True, "is_marked": False, "is_staged": False}
+        self.stored, self.kept = (
+            self.add("target", call=c["call"]["call"], **clean) for c in (self.plain, self.raises)
+        )
         for _ in range(16):
             self.call(**tiny)
         empty = {"address": NODE, "workers": 2, "memory_bytes": 10**9, "memory_used_bytes": 0, "cache_bytes": 0}
-        self.node = {**empty, "jobs": [{"id": "a", "owner": "me@host0, pid 7", "items": 1, "running": 0}]}
+        self.node = {**empty, "jobs": [{"id": "a", "name": "", "owner": "me@host0, pid 7", "items": 1, "running": 0}]}
         self.add("status", asked_at=self.now, nodes=[self.node])
-        self.idle = self.add("idle", status={**empty, "jobs": []}, processes=2, descriptors=20, bytes=0)
+        self.idle = self.add(
+            "idle", status={**empty, "jobs": [], "persisted": []}, processes=2, descriptors=20, bytes=0
+        )
         self.now += 5
         self.hit = self.call()
         self.hit["node"]["note"] = "it went silent"
@@ -281,6 +312,13 @@ PLANTED = {
     "a bad item not listed": ("only_bad_items_replaced", lambda r: r.replaced["report"].update(bad_items={})),
     "a save lost": ("saves_are_kept", lambda r: r.resumed["report"].update(items_resumed=0)),
     "output lost": ("outputs_are_there", lambda r: r.outputs.update(missing=[3])),
+    "a link that fails": ("chains_grow", lambda r: r.link.update(error=error("InputChanged"))),
+    "a value of an earlier link": ("chains_grow", lambda r: r.link.update(chain=CHAIN | {"links": 3})),
+    "released values kept": ("chains_are_freed", lambda r: r.holding.update(asked_at=r.holding["at"] + 12)),
+    "values left": ("nothing_left", lambda r: r.idle["status"].update(persisted=r.held["persisted"])),
+    "a failed call that wrote": ("target_is_never_torn", lambda r: r.kept.update(is_untouched=False)),
+    "a mark left": ("target_is_never_torn", lambda r: r.stored.update(is_marked=True)),
+    "staged files left": ("target_is_never_torn", lambda r: r.stored.update(is_staged=True)),
     "a drain that fails": ("drains_end", lambda r: r.drain.update(statuses=[1, 0])),
     "two partials": ("one_partial", lambda r: r.plain["node"].update(partials=2)),
     "a partial sent twice": ("one_partial", lambda r: r.plain["node"].update(partial_bytes_sent=9000)),
@@ -393,7 +431,7 @@ def test_a_killed_drivers_job_may_stay_idle_for_as_long_as_it_had_run(after_s, r
     record.add("call", at=100, driver="dead", call=0, spec=SPEC)
     record.add("tick", at=120, driver="dead")
     record.add("fault", at=121, kind="driver killed", start=120, nodes=[], restarts=0, pid=8)
-    job = {"id": "b", "owner": "me@host1, pid 8", "items": SPEC["count"], "running": running}
+    job = {"id": "b", "name": "", "owner": "me@host1, pid 8", "items": SPEC["count"], "running": running}
     record.add("status", at=120 + after_s, asked_at=120 + after_s, nodes=[record.node | {"jobs": [job]}])
     record.add("status", at=149.5, asked_at=149.5, nodes=[record.node | {"jobs": [job | {"running": 0}]}])
     assert ("ended_jobs_are_freed" not in record.verdict().broken) == is_freed
