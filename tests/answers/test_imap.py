@@ -95,6 +95,11 @@ def test_no_value_of_an_impure_function_is_yielded(cluster):
     assert until_it_raises(values, treefold.ImpureFunction, "calls")[0] == [0] * 700
 
 
+def test_a_write_is_named_as_map_reduce_names_it(cluster):
+    values = cluster.imap(functools.partial(list.append, []), range(3))
+    until_it_raises(values, treefold.ImpureFunction, r"changes `fn\.args\[0\]`")
+
+
 def test_no_value_is_yielded_from_a_cache_that_differs(cluster):
     pid = functools.cache(lambda: os.getpid())
     seen, _ = until_it_raises(cluster.imap(lambda item: time.sleep(0.05) or pid(), range(400)), treefold.JobError)

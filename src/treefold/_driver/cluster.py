@@ -32,7 +32,6 @@ from .._launch.hosted import checked_request
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
 from .._ops.initial import empty_result
-from .._ops.listing import in_a_list
 from .._options import (
     NOT_FOR_IMAP,
     NOT_FOR_PERSIST,
@@ -45,6 +44,7 @@ from .._options import (
 )
 from .._pack.packages import added_folders
 from .._pack.settings import note_inheritance
+from .._python.listing import in_a_list
 from .._report.notebook import text_html
 from .._report.progress import Sink, progress_sink
 from .._report.report import Report

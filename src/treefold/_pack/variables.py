@@ -28,6 +28,7 @@ from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot, digest_of
 from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit
+from treefold._python.listing import in_a_list
 from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state, walk
 from treefold._values.arrays import Array
 
@@ -116,6 +117,8 @@ def leaves(
 ) -> Iterator[tuple[str, Any]]:
     if type(value) is Telling:
         value = value.__wrapped__
+    elif type(value) is functools.partial and value.func is in_a_list:  # The user knows nothing of `imap`'s wrapper.
+        (value,) = value.args
     if id(value) in exempt or id(value) in above:
         return
     parts = None if type(value) in ATOMS else named_parts(value, lazy)
