@@ -166,7 +166,9 @@ def goes_on_without_the_lost(history: History) -> Findings:
         together = [other for other in history.faults if other["start"] < stop and start < other["at"]]
         if stop - start >= LASTING_S and all(other["kind"] in NODE_LOSSES for other in together):
             ended = (call for call in history.succeeded if start + NOTICED_S < call.stop < stop)
+            links = (link for link in history.events["link"] if start <= link["start"] and "error" not in link)
             went_on = any(_mapped_after(call, start) for call in ended)
+            went_on |= any(start + NOTICED_S < link["at"] < stop for link in links)
             yield _unless(went_on, f"{fault['kind']} at {start}", f"no job was done in its {stop - start:.0f} s")
 
 
