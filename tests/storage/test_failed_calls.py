@@ -60,8 +60,9 @@ class Remote:
     ],
 )
 def test_what_is_no_target_is_refused_before_the_job(cluster, given, error, words):
-    with pytest.raises(error, match=words):
+    with pytest.raises(error, match=words) as raised:
         cluster.map_reduce(never, operator.add, SHOTS, out=given)
+    assert raised.value.__notes__ == [UNTOUCHED]
 
 
 def test_stores_that_were_opened_to_read_are_refused(cluster, zarr, tmp_path):

@@ -42,9 +42,13 @@ class Out:
         """The targets that a round has staged. The value then has an empty array in their place."""
         self._retry_on, self._pid = retry_on if isinstance(retry_on, tuple) else (retry_on,), os.getpid()
         self._state, self._is_given_up, self._lock = _UNTOUCHED, False, threading.RLock()
-        self._add(out, "out", (), ())
-        if not self.targets:
-            raise ValueError(f"out names no target: {out!r}")
+        try:
+            self._add(out, "out", (), ())
+            if not self.targets:
+                raise ValueError(f"out names no target: {out!r}")
+        except Exception as error:
+            add_note(error, _UNTOUCHED)
+            raise
 
     @property
     def nbytes(self) -> int:
