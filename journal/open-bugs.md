@@ -51,3 +51,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `op_that_only_counts_a_table_is_refused` | [The check of changed keys](bugs/op-changed-its-own-key.md) knows which tables `op` names, and not what it asks of them. | Skip a table that the code passes only to `len`. Not tried. |
 | `load_of_a_cached_dataset_is_refused` | Not traced. `load()` replaces each variable's lazy data, which seems to count as a write. | Not tried. |
 | `op_that_reads_a_keys_cached_property_is_refused` | Not traced. Filling the property seems to count as a change by `op`, so the item stays a copy that the set lacks. | Not tried. |
+
+## A crashing item's error waited for churn to stop
+
+`python -m soak --minutes 3 --seed 2000000 --nodes 4 --drivers 2 --only churn "churn with notice"` broke `no_hang` in one of 29 calls, in its one run, at 1c7266f8 and a load of about 100.
+A job of two items, of which one crashes its worker, raised the right `WorkerCrashed` after 168 s. That was 39 s after the last of five spells in which three of the four nodes were replaced in turn.
+Not traced. A verdict waits up to a minute for a node that is restarting, and each newcomer's try may begin that minute again.
