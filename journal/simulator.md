@@ -193,3 +193,16 @@ The profile is flat. Nodes' decisions are half of it and the driver's a quarter,
 | **Rarer collections of garbage** | A tenth less, in one run |
 | **Fewer objects in `ranges`** | It had 6% of the time. Not measured alone. |
 | Compiling `_core` with mypyc | Dropped. It turns generators into lists, so the seeds would test other code. |
+
+### How many have run
+
+**The aim of 100,000 seeds on one commit is not met.** The machine was shared, and the seeds had only its idle time.
+
+| Code | Seeds | Failed |
+|---|---|---|
+| a1eff59a | 3,443 | 2 |
+| Five states between that and b0019f64 | 24,474 | 7 |
+| 1c7266f8 | 8,461 | 3 |
+| b0019f64, on which all those 12 have been mended | 1,154 | 0 |
+
+None gave wrong bits. Two of the 12 were faults of the new checks of saves and of rounds.
