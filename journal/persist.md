@@ -19,7 +19,7 @@ Only the last row's alternatives were measured. The others lost by argument.
 | What is kept for a repair? | The bytes that were sent: blocks, pages and answers, in one unnamed file | The snapshot of `submit`. It refers to every global of the program, so twenty links would keep twenty models. |
 | In what order? | One repair at a time, the oldest ancestor first. One that loses its own inputs is cancelled. | Each repair asking for the next. Twenty jobs would pin twenty models at once. |
 | How is a write found? | Copy-on-write, and a look at the page table after the task. Other objects are marked before and after. | Read-only arrays, which Cython's typed views and `ctypes.from_buffer` refuse. |
-| What is the digest of? | A pickle with no memo, in which sets, arrays and classes stand as their own digests | The stored bytes, which depend on addresses. Or the digest of `verify=`, which takes a list for a tuple and fills in a Window. |
+| What is the digest of? | A pickle that does not tell equal strings apart, in which sets, arrays and classes stand as their own digests | The stored bytes, which depend on addresses. Or the digest of `verify=`, which takes a list for a tuple and fills in a Window. |
 | When is there a second copy? | After 8 links, or 3 that took 8 times as long as the copy | Never, or always: see below |
 
 ## When a second copy pays
@@ -63,6 +63,7 @@ Placing a parcel on the node's loop, and not in a thread, took the nodes' share 
 - The simulator hung in 4 of its first 200 seeds. A repair's page asked for all its items' values, but only those of the lost items had been made again.
 - It found a copy that went on after its node had forgotten the caller. Had that caller come back, the parcel would have named a place in files that its new workers do not have.
 - Reading a cached property counted as a write.
+- The digest first had no memo at all, and read a shared table once for each of 2,000 references to it: 5 s a value.
 
 ## Not done
 

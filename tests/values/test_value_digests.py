@@ -39,5 +39,15 @@ def test_a_copy_has_the_same(number):
     assert digest_of_value(pickle.loads(pickle.dumps(VALUES[number]))) == digest_of_value(VALUES[number])
 
 
+@pytest.mark.parametrize("kind", [list, tuple])
+def test_a_shared_part_is_read_once(kind):
+    def nested(value):
+        for _ in range(60):
+            value = kind([value, value])
+        return digest_of_value(value)
+
+    assert nested([0]) == nested([0]) != nested([1])
+
+
 def test_the_identity_of_strings_and_the_order_of_sets_do_not_count():
     assert digest_of_value(["ab", "ab", {0, 8}]) == digest_of_value(["ab", "".join("ab"), {8, 0}])

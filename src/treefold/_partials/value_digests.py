@@ -13,7 +13,8 @@ from treefold._libraries.torch import is_tensor
 from treefold._python.objects import CONSTANTS
 from treefold._values import compare
 
-_WRITTEN_OUT = {int, float, bool, str, bytes, type(None), list, tuple, dict}
+_WRITTEN_OUT = {int, float, bool, str, bytes, type(None)}
+_MOST_IN_A_SMALL_TUPLE = 16
 
 
 def is_plain_array(value: Any) -> bool:
@@ -28,20 +29,22 @@ def digest_of_value(value: Any) -> bytes:
     def stand_in(obj: Any) -> bytes | str | int | None:
         if type(obj) in _WRITTEN_OUT:
             return None
+        if type(obj) is tuple and len(obj) <= _MOST_IN_A_SMALL_TUPLE and _WRITTEN_OUT.issuperset(map(type, obj)):
+            return None  # Python may share equal ones, as it does strings.
+        if id(obj) in seen:
+            return seen[id(obj)][0]
+        seen[id(obj)] = len(seen), obj
         if is_plain_array(obj):
             return _of_an_array(obj)
         if issubclass(type(obj), (np.ndarray, set, frozenset, *CONSTANTS)) or is_tensor(obj) or is_cupy_array(obj):
             return compare.digest(obj)
-        if id(obj) in seen:
-            return seen[id(obj)][0]
-        seen[id(obj)] = len(seen), obj
         return None
 
     pickler: Any = pickle.Pickler(types.SimpleNamespace(write=hasher.update), 4)
     pickler.fast, pickler.persistent_id = True, stand_in  # A memo would tell equal strings apart.
     try:
         pickler.dump(value)
-    except Exception:  # A list may hold itself, or an object need one of our reducers.
+    except Exception:  # An object may need one of our reducers.
         return bytes.fromhex(compare.digest(value))
     return hasher.digest(DIGEST_BYTES)
 
