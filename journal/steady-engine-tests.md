@@ -27,6 +27,7 @@ In CI each of xdist's processes now calls `setsid`. Then all 148 cases of each f
 | All nodes restart in a whole round | They were killed in turn, and the last had time to map everything and send it. | They are killed together. |
 | Nodes that keep restarting | A life of 2 s included Python's start, so the nodes never joined. | It begins when the node listens. |
 | A restart of `up --adapt` keeps the nodes | The test's nodes left after 4 s without a head, and the head took longer to start. | They wait 600 s. |
+| A bad frame ends its own connection | It required that a driver is sent nothing, but since `persist` a node greets each with an empty `Holds`. We first took that for `Busy`, which a late loop sends to all. | It decodes the answer, and allows only those two. |
 | Waiting jobs fail with the first | It gave them 20 s. Failing all 400 takes 0.75 s of the processor, and took 8 s in a session of its own. | None but the session. It can still fail on an overloaded machine. |
 | A thousand jobs | They take 80 s on idle cores, and passed their 300 s at a load of over 100. | None but the session |
 

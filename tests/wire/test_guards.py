@@ -14,9 +14,11 @@ from tests.memory.gauge import WatchedNode, wait_until
 from tests.sharing.gates import Gates
 from tests.wire.test_frames import flipped, header
 from treefold._core.messages import Ping
+from treefold._core.parcels import Holds
 from treefold._wire.addresses import split_address
+from treefold._wire.frames import HEADER_BYTES, TAG_BYTES, MessageReader
 from treefold._wire.handshake import credentials, dial
-from treefold._wire.protocol import PullPiece
+from treefold._wire.protocol import Busy, PullPiece
 
 either_role = pytest.mark.parametrize("role", ["control", "pull"])
 
@@ -70,6 +72,16 @@ def answer_before_hanging_up(connection, data=b"", *, then_close=False):
     return answer
 
 
+def answer_to_an_insider(connection, data, **how):
+    """Less what a node says unasked: that it holds no values of a new driver's, and that its loop runs late."""
+    answer = answer_before_hanging_up(connection.socket, data, **how)
+    for message in MessageReader(connection.receiving).feed(answer):
+        said = msgspec.msgpack.decode(message, type=Busy | Holds)
+        assert isinstance(said, Busy) or not (said.added or said.lacking)
+        answer = answer[HEADER_BYTES + len(message) + TAG_BYTES :]
+    return answer
+
+
 def test_garbage_gets_at_most_a_tls_alert(node, tripwire):
     noise = random.Random(0)
     samples = [tripwire, b"GET / HTTP/1.1\r\n\r\n", header(100, 0), b"\x16\x03\x01\xff\xff" + bytes(70_000)]
@@ -99,7 +111,7 @@ def test_clients_that_say_nothing_keep_nobody_out_and_are_dropped(node):
 def test_oversized_damaged_and_truncated_frames_end_their_own_connection(node, tripwire, role):
     def attempt(make_data, **how):
         connection = insider(node, role)
-        return answer_before_hanging_up(connection.socket, make_data(connection.sending), **how)
+        return answer_to_an_insider(connection, make_data(connection.sending), **how)
 
     ping = msgspec.msgpack.encode(Ping([]))
     assert attempt(lambda cipher: header(2**32 - 1, 0)) == b""
@@ -115,4 +127,4 @@ def test_a_sealed_message_that_does_not_decode_ends_its_own_connection(node, rol
     nested = bytes([message[0] + 1]) + message[1:] + b"\x91" * 10**6  # one more field, of lists in lists
     for data in (message.replace(b"job", b"\xff\xfe\xfd"), message[:-1], message + b"\0", nested, b""):
         connection = insider(node, role)
-        assert answer_before_hanging_up(connection.socket, connection.sending.seal(data)) == b""
+        assert answer_to_an_insider(connection, connection.sending.seal(data)) == b""
