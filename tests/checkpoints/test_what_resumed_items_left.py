@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._checkpoint.later_rows import LaterRows
 from treefold._checkpoint.script import script
 
 
@@ -206,3 +207,10 @@ def test_an_output_that_a_repeat_has_torn_before_its_task_ends_is_not_taken_as_i
     else:
         with pytest.raises(treefold.InputChanged, match=r"left in \S+/out0"):
             call(fn)
+
+
+def test_a_grown_file_that_cannot_be_watched_is_refused(tmp_path):
+    later_rows = LaterRows()
+    with pytest.raises(treefold.InputChanged, match="inotify cannot watch"):
+        later_rows.watch({str(tmp_path / "absent"): tmp_path / "saved"}, set())
+    later_rows.watch({}, set())

@@ -43,6 +43,11 @@ class LaterRows:
             libc = ctypes.CDLL(None)
             self._inotify = libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
             self._watched = {libc.inotify_add_watch(self._inotify, os.fsencode(it), _WAS_READ): it for it in paths}
+            if unwatched := self._watched.get(-1):
+                raise InputChanged(
+                    f"the checkpoint is kept, but {unwatched} has grown since the resumed call left it, and inotify "
+                    "cannot watch who reads it. Raise the fs.inotify limits, or list it in ignore_files=[...]."
+                )
 
     def check(self) -> None:
         """A call's own checks read the files too, so this ends the watch for other reads than Python's."""
