@@ -29,3 +29,9 @@ These make nodes suspected. Two of 406 tests failed.
 |---|---|---|
 | Later rounds' rows may not be read | A bug, which depended on the tests' order. A failed call counted as under way until it was collected, and while another call is under way, other programs' reads are not watched. So such a read went unrefused. | A call counts until its job is over. |
 | A failed call resumes with the tree's bits | Four items of a suspected node were mapped twice, as the contract allows. | The checkpoint tests allow further items only if the report shows a silent node. |
+
+## From a loaded run of CI
+
+| Test | Cause | Change |
+|---|---|---|
+| A named semaphore is no input | A bug. A worker reads the links in `/proc/PID/fd` to see what its programs wait for. The tracer followed them, and noted the node's unnamed files as inputs, so the job never resumed. | A look at only such a link is no use of the file. |

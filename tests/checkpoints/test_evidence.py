@@ -697,6 +697,8 @@ OUTPUTS = {
     "in a new folder": "os.makedirs(f'out/{i}', exist_ok=True); np.save(f'out/{i}/image', i)",
     "by renaming": "open(f'draft{i}', 'w').close(); os.replace(f'draft{i}', f'qc{i}')",
     "beside another Python's modules": "subprocess.check_call([sys.executable, '-c', 'import colorsys'])",
+    "the names of its descriptors": "[os.readlink(each) for fd in range(99) "
+    "if os.path.islink(each := f'/proc/{os.getpid()}/fd/{fd}')]",
     "a named semaphore": "lock = __import__('multiprocessing').get_context('spawn').Lock(); "
     "os.stat('/dev/shm/sem.' + lock._semlock.name[1:])",
     "in a folder that is renamed": "os.mkdir(f'run{i}'); open(f'run{i}/out', 'w').close(); "

@@ -69,6 +69,7 @@ _OF_A_SYSTEM = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec")
 _NOTICE = struct.Struct("iIII")
 _IN_A_SITE = re.compile(r"(.*/(?:site|dist)-packages)/([^/]+)(/?)")
 _NO_DATA = re.compile(r"(/__pycache__|\.(dist|egg)-info)(/|$)|^/dev/(?!shm/(?!sem\.)|std)|^[^/]")
+_DESCRIPTOR, _NO_FOLLOW = re.compile(r"/proc/\w+/fd/\d+"), 0x100
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -170,6 +171,8 @@ class Recorder:
         self._note_pythons_listings()
         if path.startswith(SIGNS):
             self._heed(thread, path.removeprefix(SIGNS))
+        elif _DESCRIPTOR.fullmatch(path) and _looks_only_at_a_link(call, rest):
+            pass  # As the worker does to see what its programs wait for. That is no use of the file.
         elif how == "moved":
             self._moved(path, path_in(thread, rest[:width]))
         elif how == "linked":
@@ -411,6 +414,12 @@ def _is_fresh(path: str) -> bool:
     with contextlib.suppress(OSError):
         return abs(time.time() - os.stat(path).st_ctime) < _CLOCK_TICK_S
     return True
+
+
+def _looks_only_at_a_link(call: str, after_the_path: Sequence[int]) -> bool:
+    if call in ("newfstatat", "statx"):
+        return bool(after_the_path[call == "newfstatat"] & _NO_FOLLOW)
+    return call in ("lstat", "readlink", "readlinkat")
 
 
 def _how_opened(flags: int) -> str:
