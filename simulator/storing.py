@@ -76,11 +76,7 @@ class Storer:
     def _run_lane(self, route: Route) -> Steps:
         storing, node = self._storing, route.source
         while box := storing.take(node.id):
-            node.memory.set(lane := object(), BOX_COPIES * self._spec.box_bytes)
-            try:
-                staged = yield from self._stage(route, box)
-            finally:
-                node.memory.set(lane, 0)
+            staged = yield from self._stage(route, box)
             storing.finished(box)
             self._staged[box] = staged
             self._progress.append((1, 2))
@@ -116,6 +112,7 @@ class Storer:
         yield from route.answer()
         job, node, staged = (yield from self._joined(route)), route.source, {}
         self.sums += 1
+        node.memory.set(("boxes", self._job), self._plan.storing.lanes[node.id] * BOX_COPIES * self._spec.box_bytes)
         for span, holder in self._storing.sources(box).pieces:
             source, peer = job, self._plan.storing.reach(node.id, holder)
             try:

@@ -47,6 +47,7 @@ class Transfers(NodeJob):
     def set_round(self, plan: Round | None) -> None:
         self._round_scope.cancel()
         self.stripes, self.storing, self.traffic.arrivals = None, None, {}
+        self.node.memory.set(("boxes", self.id), 0)
         if plan and plan.stores:
             if all(span in self.pieces for span in plan.pieces):
                 self.storing, self.joined_round = plan, plan.id

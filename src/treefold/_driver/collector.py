@@ -37,7 +37,8 @@ def check_room_for(result_bytes: int) -> None:
     if result_bytes > memory_bytes():
         raise OutOfMemory(
             f"the result takes {format_size(result_bytes)}, and the calling process may use"
-            f" {format_size(memory_bytes())} of memory. If fn returns a Window, check its shape."
+            f" {format_size(memory_bytes())} of memory. If fn returns a Window, check its shape. With out=, a"
+            " result can go to storage."
         )
 
 
