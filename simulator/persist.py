@@ -48,6 +48,11 @@ class Custodian(Driver):
                 case CancelRepair():
                     self.runs[self.world.repairs[-1][0]].end(Cancelled())
 
+    def _adopt(self, link: Link) -> None:
+        super()._adopt(link)
+        self.holdings.connected(link.node.id)
+        self.decide()
+
     def _heard(self, link: Link, message: Message) -> None:
         if isinstance(message, Holds):
             self.holdings.heard(link.node.id, message)

@@ -6,7 +6,6 @@ Tell it what happened, then call `decide` and carry out the commands.
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import count
 
 from . import ranges
 from .messages import DRIVER, Admit, NodeId, Peer
@@ -52,7 +51,7 @@ class Holdings:
     def __init__(self) -> None:
         self.kept: dict[SeriesId, Series] = {}
         """Those whose values nodes may have. Other ancestors are known only to their children."""
-        self._ids = count(1)
+        self._last_id = 0
         self._nodes: Mapping[NodeId, str] = {}
         """The addresses of those that answer."""
         self._leaving: dict[NodeId, int] = {}
@@ -72,7 +71,8 @@ class Holdings:
     # The caller's events
 
     def begin(self, items: int, name: str, parents: Sequence[Series], user: object) -> Series:
-        series = Series(next(self._ids), items, name, parents, {user})
+        self._last_id += 1
+        series = Series(self._last_id, items, name, parents, {user})
         self.kept[series.id] = series
         return series
 
@@ -144,6 +144,11 @@ class Holdings:
         return failed
 
     # The nodes' events
+
+    def connected(self, node: NodeId) -> None:
+        """Messages may have been lost with its last connection, or it may have forgotten this driver."""
+        if self._last_id:
+            self._keeps[node].asks_for_all = True
 
     def note_nodes(self, answering: Mapping[NodeId, str]) -> None:
         if answering != self._nodes:

@@ -1,6 +1,6 @@
 """What a driver and a node tell each other about the values that `persist` leaves on nodes.
 
-Unlike a job's messages, these state changes, since a node may have many thousands. Each new connection begins with all.
+Unlike a job's messages, these state changes, since a node may have thousands. On a new connection it is asked for all.
 """
 
 from msgspec import Struct, field
@@ -48,3 +48,4 @@ class Keep(Message):
     """They have the digests that counted, so a job may read them without asking."""
     may_leave_after: int = 0
     """It has nothing to hand over, unless it has sent a `Holds` with a higher serial."""
+    asks_for_all: bool = False

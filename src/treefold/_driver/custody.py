@@ -44,9 +44,12 @@ class Custody:
             self.recipes.close()
 
     def heard(self, node: NodeId, holds: Holds) -> None:
-        if self.holdings.kept or holds.added or holds.is_leaving:
-            self.holdings.heard(node, holds)
-            self.decide(looks_at_nodes=holds.is_whole or holds.is_leaving)
+        self.holdings.heard(node, holds)
+        self.decide(looks_at_nodes=holds.is_whole or holds.is_leaving)
+
+    def connected(self, node: NodeId) -> None:
+        self.holdings.connected(node)
+        self.decide(looks_at_nodes=False)
 
     def gone(self, node: NodeId) -> None:
         self.holdings.gone(node)

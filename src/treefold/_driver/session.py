@@ -246,6 +246,7 @@ class Session:
 
     def connected(self, link: Link) -> None:
         self._say_alive([link])
+        self.custody.connected(link.facts.node)
         if link.facts.workers and is_undecided(link.facts):
             ask_for_builds(link, self.links.folders)
         if link.facts.node in self._overviews:

@@ -26,8 +26,8 @@ class _Account:
     """In order."""
     untold: dict[Parcel, bool] = field(default_factory=dict)
     """Whether each is here."""
-    is_new: bool = True
-    """Its driver has yet to hear anything on this connection."""
+    is_whole: bool = False
+    """Whether those are all."""
     told: int = 0
     may_leave_after: int = 0
 
@@ -59,9 +59,9 @@ class Store:
         return found
 
     def connected(self, driver: DriverId) -> None:
-        account = self._accounts.setdefault(driver, _Account())
-        account.untold, account.is_new = dict.fromkeys(account.parcels, True), True
-        self._changed[driver] = None
+        self._accounts.setdefault(driver, _Account())
+        if self._is_leaving:
+            self._changed[driver] = None
 
     def reserve(self, driver: DriverId, nbytes: int, free_bytes: int) -> tuple[ValueId, bool]:
         """Room for a parcel, and whether that is on disk. `stored` or `abandon` follows."""
@@ -102,6 +102,9 @@ class Store:
     def obey(self, driver: DriverId, keep: Keep) -> None:
         account = self._accounts.setdefault(driver, _Account())
         self.lacks(driver, keep.drop)
+        if keep.asks_for_all:
+            account.untold |= dict.fromkeys(account.parcels, True)
+            account.is_whole, self._changed[driver] = True, None
         for parcel in sorted(parcel for parcel in keep.confirmed if parcel in account.parcels):
             account.confirmed.setdefault(parcel.series, []).append(parcel)
         account.may_leave_after = max(account.may_leave_after, keep.may_leave_after)
@@ -134,9 +137,9 @@ class Store:
             added = [parcel for parcel, is_here in account.untold.items() if is_here]
             lacking = [parcel for parcel, is_here in account.untold.items() if not is_here]
             account.told = next(self._serials)
-            holds = Holds(account.told, added, lacking, account.is_new, self._is_leaving)
+            holds = Holds(account.told, added, lacking, account.is_whole, self._is_leaving)
             self._commands.append(SendHolds(driver, holds))
-            account.untold, account.is_new = {}, False
+            account.untold, account.is_whole = {}, False
         self._changed.clear()
 
     def resting(self, jobs: Iterable[NodeJob]) -> list[ValueId]:
