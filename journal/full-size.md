@@ -36,3 +36,8 @@ Sixteen waves leave the first section hundreds of pieces. A span of costly shots
 
 We expected taking back to be the cure. It deals the costly items again in slivers, each of which is a whole strip on the network.
 Waves now double if the map is over twice as long as the broadcast. Costly shots in an early section still put its round after the map.
+
+### Sections without a stream
+
+The plain call's round took 9.4 s, so we gave the same six jobs, with no stream, those sections from the start. They took 162 s over the ideal without, 169 with a last section of an eighth, and 174 with a quarter.
+Only even shots on 16 nodes gained, from 21.0 to 16.9 s. Each section's round carries a whole aperture from every piece, and the stealing at the end adds pieces to all that are open. So the plain call keeps its one round.

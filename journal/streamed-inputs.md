@@ -120,5 +120,4 @@ So the next step is to hand a worker its next task before it has finished the la
 
 - A waiting item keeps its core, so another job cannot use that meanwhile.
 - In a function's first call, the other nodes load the job only once the first has shown what it reads. That took over a second on a machine that was short of cores.
-- Jobs without a stream get no short last section. They have one span a node, and would have to be dealt again.
-- It has not run on separate machines, nor beyond 16 real nodes.
+- Jobs without a stream get no short last section, which [did not pay in a trial](full-size.md#sections-without-a-stream).
