@@ -8,7 +8,7 @@ from treefold._core.job.in_order import RUN_BYTES
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
-from treefold._core.timings import DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S
+from treefold._core.timings import DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S, UNREACHED_S
 
 from .cluster import Cluster
 from .common import Mishap
@@ -206,7 +206,7 @@ def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
     def is_out_of_reach(node: Node) -> bool:
         is_cut = node.paused or node.machine.loses_large_out or world.network.blocks(driver, node.machine)
         is_unknown = node.id not in run.coordinator.members  # it has restarted behind the cut
-        return node.alive and is_cut and (is_unknown or now >= world.scenario.heal_at + NO_NODES_S)
+        return node.alive and is_cut and (is_unknown or now >= world.scenario.heal_at + UNREACHED_S)
 
     return now >= NO_NODES_S and not any(
         isinstance(node, Node)

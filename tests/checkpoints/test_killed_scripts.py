@@ -79,6 +79,11 @@ RESTARTS = {
         64,
     ),
     "a log": ("call(log); result = len({line for each in glob.glob('out/log*') for line in open(each)})", 32),
+    "a log that the script adds to": (
+        "[log(0, each) for each in glob.glob('out/log*')]; call(log)\n"
+        "result = treefold.last_report().items_resumed > 0",
+        True,
+    ),
     "a log that the script adds to and reads": (
         "logs = lambda: glob.glob('out/log*'); [log(0, each) for each in logs()]; call(log)\n"
         "result = len({line for each in logs() for line in open(each)})",
@@ -153,7 +158,8 @@ RESTARTS = {
     ),
     "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", 32),
 }
-HARMLESS = {"a log", "a shared log", "an item that the script tries first", "verified items"}
+HARMLESS = {"a log", "a shared log", "a log that the script adds to"}
+HARMLESS |= {"an item that the script tries first", "verified items"}
 
 
 @pytest.mark.parametrize("how", RESTARTS)

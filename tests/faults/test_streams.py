@@ -77,6 +77,7 @@ def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(stage):
             least_s = (BULK - stage.sent()[DRIVER]) * 8 / (MBIT * 1e6)
         report = stage.finish()
         waited_s = min(node.idle_s["streams on their way"] for node in report.nodes)
+        assert max(report.item_costs) < 1
         assert least_s < waited_s < time.monotonic() - began - max(report.item_costs)
     assert {row for _, row, _ in stage.trace.read("started")[earlier:][:4]} == {0, 16, 32, 48}
 

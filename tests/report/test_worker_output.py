@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import numpy as np
+import pytest
 
 from treefold._report.output import OutputPrinter, logging_levels
 
@@ -38,12 +39,13 @@ def test_no_count_is_lost_among_many_distinct_lines(capsys):
     assert capsys.readouterr().out.count("[2 more times]") == 5000
 
 
-def test_an_ascii_or_closed_stream_does_not_fail_the_job(monkeypatch):
+@pytest.mark.parametrize("is_terminal", [True, False])
+def test_an_ascii_or_closed_stream_does_not_fail_the_job(monkeypatch, is_terminal):
     monkeypatch.setattr(sys, "stdout", io.TextIOWrapper(io.BytesIO(), encoding="ascii"))
     monkeypatch.setattr(sys, "__stdout__", sys.stdout)
-    sys.stdout.isatty = lambda: True
+    sys.stdout.isatty = lambda: is_terminal
     OutputPrinter().write("n1", 1, "5 µs\n")
-    assert sys.stdout.buffer.getvalue() == b"[n1] 5 \\xb5s\n"
+    assert sys.stdout.buffer.getvalue() == (b"[n1] 5 \\xb5s\n" if is_terminal else "5 µs\n".encode())
     sys.stdout.close()
     OutputPrinter().write("n1", 1, "unseen\n")
 
