@@ -4,7 +4,6 @@ import queue
 from collections.abc import Callable, Generator, Sequence
 from typing import TypeVar
 
-from treefold._core.trial import knob
 from treefold._pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
 from treefold._system.cores import use_own_cores
 from treefold._system.threads import Threads
@@ -20,7 +19,6 @@ class Hashers:
         self._many, self._few = (
             Threads(count, "treefold-hash", use_own_cores) for count in (HASH_THREADS, _SMALL_BLOCKS_THREADS)
         )
-        self._two = Threads(2, "treefold-hash", use_own_cores)
 
     def map(self, work: Callable[[memoryview], _Result], blocks: Sequence[Buffer]) -> Generator[_Result, None, None]:
         """In batches that are worth handing to a thread. Once it has ended or been closed, no thread reads them."""
@@ -35,8 +33,6 @@ class Hashers:
             yield from map(work, map(memory_of, blocks))
             return
         threads = self._many if sum(map(len, blocks)) > _SMALL_BLOCK_BYTES * len(blocks) else self._few
-        if knob("hashers") and len(blocks) > 32:
-            threads = self._few if knob("hashers") == 4 else self._two
         readers = Readers()
         results = [queue.SimpleQueue[list[_Result] | BaseException]() for _ in batches]
 

@@ -6,7 +6,6 @@ from itertools import accumulate
 from blake3 import blake3
 
 from .tree import ceil_power_of_two, floor_power_of_two
-from .trial import knob
 
 DIGEST_BYTES = 16
 TREES = (0, 1)
@@ -70,4 +69,4 @@ def chunk_size(input_bytes: int, nodes: int, link_rate: float) -> int:
     """Large chunks cost less to handle, and small ones reach the last node sooner. Shorter ones fill such a frame."""
     hops = max(nodes.bit_length() * 3 // 2 - 1, 1)
     wanted = max(input_bytes // (hops * CHUNKS_PER_HOP), int(link_rate * LEAST_CHUNK_S), UNIT_BYTES)
-    return floor_power_of_two(min(wanted, MOST_PATH_BYTES // hops, knob("chunk", 8) << 20))
+    return floor_power_of_two(min(wanted, MOST_PATH_BYTES // hops, MOST_CHUNK_BYTES))

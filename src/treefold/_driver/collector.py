@@ -26,8 +26,6 @@ from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Pool, Scope, in_background, in_background_for
 from .._wire.protocol import PullPiece, PullStripes, StripeFrame
 from .._wire.streams import Pulled, pull_value
-from .._core.trial import knob, mark
-from .._system import libc
 from .._wire.stripe_frames import Stream, chunks_in, pull_stripes, read_body, streams_of
 from .pacer import QUEUE_BYTES, Pacer
 
@@ -46,11 +44,7 @@ def check_room_for(result_bytes: int) -> None:
 
 def new_root(nbytes: int) -> memoryview:
     check_room_for(nbytes)
-    root = zeros_outside_the_heap(nbytes)
-    for part in np.array_split(np.asarray(root), knob("c")) if knob("c") else ():
-        in_background(libc._advise, part.ctypes.data & -4096, len(part), libc._MADV_POPULATE_WRITE)
-    mark("root")
-    return root
+    return zeros_outside_the_heap(nbytes)
 
 
 def _root_bytes(form: Form, side_bytes: int) -> int:
@@ -231,8 +225,6 @@ class Collector:
             self.received_bytes += channel.body_bytes
             self._chunk_count, self._flags = frame.total, self._flags | frame.flags
             self._chunks += frame.bounds
-            if len(self._chunks) in (1, frame.total // 4, frame.total // 2, frame.total * 3 // 4, frame.total):
-                mark("part")
 
 
 def share_out(work: Callable[[int], None], count: int, most_threads: int, scope: Scope) -> None:

@@ -7,7 +7,6 @@ from itertools import islice, pairwise, takewhile
 from .._call.hashers import Hashers
 from .._core.blocks import digest
 from .._core.messages import JobId, Names
-from .._core.trial import knob
 from .._pack.buffers import AT_ONCE_BYTES, Buffer
 
 INSTALMENTS = (1 / 32, 1 / 4)  # each takes about as long to send as one core takes to hash the next
@@ -17,7 +16,7 @@ def name_blocks(
     job: JobId, blocks: list[Buffer], hashers: Hashers, is_over: Callable[[], bool] = lambda: False
 ) -> Generator[Names, None, None]:
     """In instalments, so that the first blocks travel while the rest are hashed."""
-    shares = ((1/32, 1/16, 1/8, 3/16, 1/4, 3/8, 1/2, 5/8, 3/4) if knob("names") else INSTALMENTS) if sum(map(len, blocks)) > AT_ONCE_BYTES else ()
+    shares = INSTALMENTS if sum(map(len, blocks)) > AT_ONCE_BYTES else ()
     stops = sorted({int(share * len(blocks)) + 1 for share in shares} | {len(blocks)})
     yield Names(job, 0, b"".join(hashers.map(digest, blocks[: stops[0]])))  # alone, or the rest would slow it
     with contextlib.closing(hashers.map(digest, blocks[stops[0] :])) as digests:

@@ -8,7 +8,6 @@ from typing import Protocol
 import numpy as np
 
 from .._core.blocks import UNIT_BYTES, BlockKey, digest, half
-from .._core.trial import knob
 from .arena import Segment, Storage
 from .pages_ahead import PagesAhead, Stretch
 from .relayed import Relayed
@@ -139,7 +138,7 @@ class BlockStore:
 
     def check(self, *blocks: Block) -> None:
         """The link is checked already. This catches a caller that changed its array after it was hashed."""
-        verdicts = [bool(knob("nohash")) or block.matches(block.segment.view) for block in blocks]
+        verdicts = [block.matches(block.segment.view) for block in blocks]
         with self.changed:
             for block, intact in zip(blocks, verdicts, strict=True):
                 self._checked(block, intact)

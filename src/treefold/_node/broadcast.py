@@ -13,7 +13,6 @@ from math import inf
 from .._core.blocks import MOST_CHUNK_BYTES, TREES, UNIT_BYTES, Place, all_block_sizes, block_sizes, chunks
 from .._core.messages import Admit, Peer, Sources, Traffic
 from .._core.timings import MOST_PATIENCE_S, PATIENCE_S
-from .._core.trial import knob, mark
 from .._wire.channel import Channel
 from .._wire.chunks import Frame, answered, asked_for, frame_of, plain_bytes, read_chunks, send_frame
 from .._wire.codec import Encoder, decode
@@ -68,18 +67,16 @@ class Broadcast:
         self._unverified: dict[Block, int] = {}
         self._lacking = [Lacking(self.blocks, each) for each in traffic.trees]
         self._sources: list[Peer | None] = [None, None]
-        self._lanes: list[tuple[int, Peer]] = []
+        self._lanes: set[tuple[int, Peer]] = set()
         self._has_children = [False, False]
         self._damaged_frames = [0, 0]
         self._encoder = Encoder()
         self._serving: set[Channel] = set()
         self._served_at = -inf
-        self._came, self._all = 0, sum(self._sizes)
         with store.changed:
             store.listeners.add(self)
 
     def add(self, blocks: list[Block]) -> None:
-        mark("names")
         with self._store.changed:
             self._claim_shifted(blocks)
             for block in blocks:
@@ -247,12 +244,11 @@ class Broadcast:
 
     def _advance(self) -> None:
         if len(self.blocks) == len(self._sizes) and not self._unverified:
-            mark("ready")
             self._on_ready()
         for tree in TREES:
             source = self._sources[tree]
-            while source and self._lacking[tree] and self._lanes.count((tree, source)) < knob("lanes", 1):
-                self._lanes.append((tree, source))
+            if source and self._lacking[tree] and (tree, source) not in self._lanes:
+                self._lanes.add((tree, source))
                 self._traffic.trees[tree].done = False
                 self._start(self._pull, tree, source)
         self._store.changed.notify_all()
@@ -302,7 +298,7 @@ class Broadcast:
     def _exchange(
         self, channel: Channel, tree: int, source: Peer, asked: deque[Place], handed_over: HandedOver
     ) -> None:
-        window = RequestWindow(knob("asked") << 20 or min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
+        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
         asked_bytes, is_starved = 0, True
         while asked or self._is_wanted(tree, source):
             most_bytes = self._most_asked_bytes(tree, window)
@@ -323,7 +319,7 @@ class Broadcast:
                 with self._store.changed:
                     if self._is_wanted(tree, source):
                         self._store.changed.wait(STARVED_S)
-            elif isinstance(reply := channel.receive(whole=False), Chunk):
+            elif isinstance(reply := channel.receive(), Chunk):
                 nbytes = self._read(channel, reply, tree, asked, handed_over)
                 asked_bytes, is_starved = asked_bytes - nbytes, False
                 window.arrived(nbytes, channel.body_bytes, time.monotonic())
@@ -371,9 +367,6 @@ class Broadcast:
         on_wire = sum(map(len, came))
         with self._store.changed:
             self._traffic.trees[tree].count(plain_bytes(places), on_wire)
-            before, self._came = self._came, self._came + plain_bytes(places)
-            if not before or 5 * before // self._all != 5 * self._came // self._all:
-                mark("part")
             if self._has_children[tree]:
                 keys = zip(map(self._key, places), came, strict=True)
                 encoded = {key: chunk if len(chunk) < key[2] - key[1] else None for key, chunk in keys}

@@ -20,7 +20,6 @@ from .._core import ranges
 from .._core.messages import Flow, JobId, Peer, Round, Traffic
 from .._core.timings import KEEPALIVE_S
 from .._core.tree import Span, children
-from .._core.trial import knob
 from .._partials.stripes import Stripes
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
@@ -196,7 +195,7 @@ class StripedRound:
                 raise Cancelled
             # A paced frame waits for a round trip, so it takes all that is ready.
             most_bytes = min(inf if request.paced else self._rate() * FRAME_S, outbox.most_bytes / 4, MOST_FRAME_BYTES)
-            with threading.Lock() if knob("nolock") else self._making:
+            with self._making:
                 frame, body, is_view = self._make_frame(outbox, max(int(most_bytes), LEAST_FRAME_BYTES))
             if frame.chunks:
                 self._send(channel, frame, self._keep(outbox, frame, body, is_view), request.paced)

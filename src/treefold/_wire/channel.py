@@ -1,7 +1,6 @@
 """A connection for bulk data, used by one thread at a time in each direction."""
 
 import contextlib
-import functools
 import select
 import socket
 import struct
@@ -10,9 +9,7 @@ import time
 import msgspec
 
 from .._core.messages import Arrived, Message
-from .._core.trial import knob
-from .._system.threads import Threads
-from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, decode, read_header, records_of, sealed_bytes
+from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, decode, read_header
 from .handshake import Connection
 from .in_flight import InFlightLimit
 from .protocol import Reply, Request
@@ -27,11 +24,6 @@ _TCP_NOTSENT_LOWAT = 25  # conda-forge's Python does not name it
 _TCP_INFO = struct.Struct("=68xI76xI")  # tcpi_rtt and tcpi_min_rtt, in microseconds
 
 
-@functools.cache
-def _threads():
-    return Threads(8, "treefold-seal")
-
-
 class Channel:
     def __init__(self, connection: Connection) -> None:
         self._socket, self._sending, self._receiving = connection.socket, connection.sending, connection.receiving
@@ -41,10 +33,6 @@ class Channel:
         self._unseen_s = connection.unseen_round_trip_s
         self._header = bytearray(HEADER_BYTES)
         self._body = memoryview(b"")
-        self.body_bytes = 0
-        self._tuned = (64, 0)
-        self._wake = 1
-        self._behind, self._other = None, memoryview(b"")
         self.arrived: Arrived | None = None
         """Counts the bodies of frames as they come."""
 
@@ -63,55 +51,31 @@ class Channel:
         return InFlightLimit(self._socket, chunk_bytes, self.round_trips().least_s)
 
     def send(self, message: Message, body: memoryview | None = None) -> None:
-        encoded = msgspec.msgpack.encode(message)
-        if (tuned := (knob("unsent", 64), knob("cubic"))) != self._tuned:
-            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, tuned[0] << 10)
-            if tuned[1] != self._tuned[1]:
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, [b"bbr", b"cubic", b"reno"][tuned[1]])
-            self._tuned = tuned
-        if body and len(body) > 2 << 20 and knob("b") == 2:
-            self._sending._buffer, self._other = self._other, self._sending._buffer
-            (sealed,) = self._sending.seal_with(encoded, body)
-            if self._behind:
-                self._behind.result()
-            self._behind = _threads().submit(self._socket.sendall, sealed, socket.MSG_NOSIGNAL)
-            return
-        if self._behind:
-            self._behind = self._behind.result()
-        if body and knob("b") == 1:
-            for sealed in self._sending.seal_ahead(encoded, body, _threads()):
-                self._socket.sendall(sealed, socket.MSG_NOSIGNAL)
-            return
-        for sealed in self._sending.seal_with(encoded, body) if body else [self._sending.seal(encoded)]:
-            self._socket.sendall(sealed, socket.MSG_NOSIGNAL)
+        self._socket.sendall(self._sending.seal(msgspec.msgpack.encode(message), body), socket.MSG_NOSIGNAL)
 
     def has_input(self) -> bool:
         poll = select.poll()
         poll.register(self._socket, select.POLLIN)
         return bool(poll.poll(0))
 
-    def receive(self, *, whole: bool = True) -> Request | Reply:
+    def receive(self) -> Request | Reply:
         """The next message. If `body_bytes` is then not 0, `read_body` has to be called."""
         self._fill(memoryview(self._header))
         header = bytes(self._header)
-        message_bytes, self.body_bytes = read_header(header)
-        now_bytes = self.body_bytes if whole else min(self.body_bytes, knob("record", 8192) << 10)
-        sealed = self._receiving.scratch(message_bytes + sealed_bytes(now_bytes))
-        self._fill_ahead(sealed, self.body_bytes - now_bytes, self.arrived if now_bytes else None)
+        message_bytes, body_bytes = read_header(header)
+        sealed = self._receiving.scratch(message_bytes + body_bytes)
+        self._fill(sealed, self.arrived if body_bytes else None)
         self._body = sealed[message_bytes:]
         return decode(_DECODER, self._receiving.open(header, sealed[:message_bytes]))
+
+    @property
+    def body_bytes(self) -> int:
+        return max(len(self._body) - TAG_BYTES, 0)
 
     def read_body(self, out: memoryview) -> memoryview:
         if len(out) != self.body_bytes:
             raise BadFrame(f"a chunk of {self.body_bytes} bytes came where {len(out)} were due")
-        header, come = bytes(self._header), self._body
-        left = len(out)
-        for record in records_of(out):
-            left -= len(record)
-            if not come:
-                self._fill_ahead(come := self._receiving.scratch(len(record) + TAG_BYTES), left, self.arrived)
-            self._receiving.open_into(header, come[: len(record) + TAG_BYTES], record)
-            come = come[len(record) + TAG_BYTES :]
+        self._receiving.open_into(bytes(self._header), self._body, out)
         return out
 
     def drop_buffers(self) -> None:
@@ -127,20 +91,6 @@ class Channel:
 
     def close(self) -> None:
         self._socket.close()
-
-    def _fill_ahead(self, buffer, later_bytes, arrived):
-        if (wake := knob("a") << 10) and (early := min(len(buffer), len(buffer) + later_bytes - wake)) >= wake:
-            self._wake_at(wake)
-            self._fill(buffer[:early], arrived)
-            buffer = buffer[early:]
-        if buffer or not later_bytes:
-            self._wake_at(1)
-            self._fill(buffer, arrived)
-
-    def _wake_at(self, nbytes):
-        if nbytes != self._wake:
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, nbytes)
-            self._wake = nbytes
 
     def _fill(self, buffer: memoryview, arrived: Arrived | None = None) -> None:
         silent_slices, began = 0, time.monotonic()

@@ -5,7 +5,6 @@ Each is AES-GCM under a key of this connection and direction, with a counter as 
 Both ends count what a key has sealed, and derive the next key at the same point.
 """
 
-import functools
 import struct
 import zlib
 from collections.abc import Iterator
@@ -17,7 +16,6 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from .._core.trial import knob
 from .._errors import NotSerializable
 
 _LENGTHS = struct.Struct("!II")
@@ -62,16 +60,7 @@ def read_header(header: bytes) -> tuple[int, int]:
         raise BadFrame("a frame's header is damaged")
     if excess := _excess(message_bytes, body_bytes):
         raise BadFrame(excess)
-    return message_bytes + TAG_BYTES, body_bytes
-
-
-def records_of(body: memoryview) -> list[memoryview]:
-    size = knob("record", 8192) << 10
-    return [body[start : start + size] for start in range(0, len(body), size)]
-
-
-def sealed_bytes(body_bytes: int) -> int:
-    return body_bytes + -(-body_bytes // (knob("record", 8192) << 10)) * TAG_BYTES
+    return message_bytes + TAG_BYTES, body_bytes and body_bytes + TAG_BYTES
 
 
 class Cipher:
@@ -82,38 +71,19 @@ class Cipher:
         self._uses = self._key_bytes = 0
         self._buffer = memoryview(bytearray())
 
-    def seal(self, message: bytes) -> bytes:
-        return self._seal_start(message, 0)
-
-    def seal_with(self, message: bytes, body: memoryview) -> Iterator[memoryview]:
-        """The frame, a record at a time. Each is valid until the next."""
-        start = self._seal_start(message, len(body))
-        header = start[:HEADER_BYTES]
-        for record in records_of(body):
-            sealed = self.scratch(len(start) + len(record) + TAG_BYTES)
-            sealed[: len(start)] = start
-            self._aes_for(len(record)).encrypt_into(self._nonce(), record, header, sealed[len(start) :])
-            yield sealed
-            start = b""
-
-    def seal_ahead(self, message, body, threads):
-        start = self._seal_start(message, len(body))
-        header, frame = start[:HEADER_BYTES], self.scratch(len(start) + sealed_bytes(len(body)))
-        frame[: len(start)] = start
-        at, steps = len(start), []
-        for record in records_of(body):
-            out = frame[at : (at := at + len(record) + TAG_BYTES)]
-            steps.append((functools.partial(self._aes_for(len(record)).encrypt_into, self._nonce(), record, header, out), at))
-        begun, at = [None, *(threads.submit(step) for step, _ in steps[1:])], 0
-        for (step, stop), future in zip(steps, begun):
-            step() if future is None or future.cancel() else future.result()
-            yield frame[at : (at := stop)]
-
-    def _seal_start(self, message: bytes, body_bytes: int) -> bytes:
+    def seal(self, message: bytes, body: memoryview | None = None) -> bytes | memoryview:
+        """The frame. One with a body is valid until the next call."""
+        body_bytes = len(body) if body else 0
         if excess := _excess(len(message), body_bytes):  # not a ConnectionError, since trying again cannot help
             raise NotSerializable(f"{excess}, so it cannot be sent")
         header = _header(len(message), body_bytes)
-        return header + self._aes_for(len(message)).encrypt(self._nonce(), message, header)
+        start = header + self._aes_for(len(message)).encrypt(self._nonce(), message, header)
+        if not body:
+            return start
+        frame = self.scratch(len(start) + len(body) + TAG_BYTES)
+        frame[: len(start)] = start
+        self._aes_for(len(body)).encrypt_into(self._nonce(), body, header, frame[len(start) :])
+        return frame
 
     def open(self, header: bytes, sealed: memoryview | bytes) -> bytes:
         try:

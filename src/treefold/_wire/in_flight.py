@@ -8,7 +8,6 @@ import socket
 import time
 from typing import Self
 
-from .._core.trial import knob
 from .window import ASSUMED_RATE
 
 LEAST_SEGMENTS = 4  # a receiver may delay its acknowledgement of a single one
@@ -26,7 +25,7 @@ class InFlightLimit:
         self._least_bytes = max(chunk_bytes // 2, LEAST_SEGMENTS * segment_bytes)
         self._tuned_bytes = self._buffer_bytes()
         self._began, self._sent_bytes, self._nbytes = time.monotonic(), 0, 0.0
-        self._is_on = not knob("nolimit")
+        self._is_on = True
 
     def __enter__(self) -> Self:
         try:

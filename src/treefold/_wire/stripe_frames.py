@@ -114,7 +114,7 @@ def pull_stripes(
     def pull(channel: Channel) -> Iterator[None]:
         nonlocal first
         channel.send(msgspec.structs.replace(request, first=first))
-        while not isinstance(reply := channel.receive(whole=False), Done):
+        while not isinstance(reply := channel.receive(), Done):
             if isinstance(reply, Ready) and turn:
                 with turn(reply.nbytes):
                     channel.send(reply)

@@ -9,7 +9,6 @@ from typing import NamedTuple
 from .. import ranges
 from ..form import Form
 from ..messages import DRIVER, Flow, NodeId, Peer, Round
-from ..trial import knob
 from ..tree import Span, ceil_power_of_two, children, floor_power_of_two
 
 LEAST_PERIOD, MOST_PERIOD = 4, 32
@@ -44,7 +43,7 @@ def stripe_bytes(dense_bytes: int, pieces: int, least_memory: int, link_rate: fl
     chunks = LEAST_PERIODS_OF_LARGE * stripe_period(pieces, dense_bytes)
     large = min(dense_bytes / chunks, least_memory * BUFFER_SHARE / BUFFER_CHUNKS, LARGE_CHUNK_BYTES)
     if large >= 2 * MOST_CHUNK_BYTES and not (link_rate and link_rate < SLOW_LINK_RATE):
-        return knob("stripe") << 10 or floor_power_of_two(large)
+        return floor_power_of_two(large)
     return min(max(floor_power_of_two(dense_bytes / 256), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
 
 
@@ -166,7 +165,7 @@ class _Planner:
         if source != target:
             share = self._share(value, phases)
             self._received[target] += share
-            lanes = max(min(ceil(share * knob("lanes", MOST_LANES)), int(share * self._dense_bytes / LANE_BYTES)), 1)
+            lanes = max(min(ceil(share * MOST_LANES), int(share * self._dense_bytes / LANE_BYTES)), 1)
             self.parts[source].outbound.append(Flow(value.span, phases, Peer(target), lanes, value.blank))
             self.parts[target].inbound.append(Flow(value.span, phases, self._peer(target, source), lanes, value.blank))
 
