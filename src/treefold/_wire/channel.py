@@ -18,6 +18,7 @@ from .window import RoundTrips
 UNSENT_BYTES = 64 << 10  # with more queued in the kernel, a sender could not keep its flows in step
 KEEPALIVE = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 12}
 """Or an idle connection from a machine that lost power would keep its thread for two hours."""
+WAKE_BYTES = 512 << 10  # of a large frame; otherwise each packet would wake its reader
 PATIENCE_SLICES = 8  # a call that times out with part of a chunk does not say for how long it heard nothing
 _DECODER: msgspec.msgpack.Decoder[Request | Reply] = msgspec.msgpack.Decoder(Request | Reply)
 _TCP_NOTSENT_LOWAT = 25  # conda-forge's Python does not name it
@@ -63,8 +64,14 @@ class Channel:
         self._fill(memoryview(self._header))
         header = bytes(self._header)
         message_bytes, body_bytes = read_header(header)
-        sealed = self._receiving.scratch(message_bytes + body_bytes)
-        self._fill(sealed, self.arrived if body_bytes else None)
+        last = sealed = self._receiving.scratch(message_bytes + body_bytes)
+        arrived = self.arrived if body_bytes else None
+        if len(sealed) >= 2 * WAKE_BYTES:  # Only while so much is sure to follow, or the reader would not be woken.
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, WAKE_BYTES)
+            self._fill(sealed[:-WAKE_BYTES], arrived)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+            last = sealed[-WAKE_BYTES:]
+        self._fill(last, arrived)
         self._body = sealed[message_bytes:]
         return decode(_DECODER, self._receiving.open(header, sealed[:message_bytes]))
 
