@@ -15,6 +15,8 @@ MOST_CHUNK_BYTES = 8 << 20
 MOST_PATH_BYTES = 48 << 20  # a chunk for each hop; a relay also takes time to decode one
 CHUNKS_PER_HOP = 100  # a chunk takes two turns on the link at each hop, so filling the trees adds 2 parts in this many
 LEAST_CHUNK_S = 0.002  # on the link; a chunk holds up a relay's GIL for up to 1 ms, whatever its size
+FAST_LINK_RATE = 1.25e9  # one lane to a tree fills 10 Gbit/s, and there a second would only overtake it
+TWO_LANES_CHUNK_BYTES, TWO_LANES_CORES = 4 << 20, 6  # with less, the GIL or the cores are the limit
 
 BlockKey = tuple[bytes, int]
 """A block's BLAKE3 digest and its size."""
@@ -70,3 +72,14 @@ def chunk_size(input_bytes: int, nodes: int, link_rate: float) -> int:
     hops = max(nodes.bit_length() * 3 // 2 - 1, 1)
     wanted = max(input_bytes // (hops * CHUNKS_PER_HOP), int(link_rate * LEAST_CHUNK_S), UNIT_BYTES)
     return floor_power_of_two(min(wanted, MOST_PATH_BYTES // hops, MOST_CHUNK_BYTES))
+
+
+def lane_count(chunk_bytes: int, received: int, on_wire: int, link_rate: float, cores: int) -> int:
+    """For each tree. One thread cannot seal and send half of a fast link.
+
+    Chunks that shrink keep to one lane. Their decoding is the limit, and the ledger counts one lane's buffers for it.
+    """
+    is_plain = received - on_wire < chunk_bytes <= on_wire
+    return 1 + (
+        is_plain and link_rate > FAST_LINK_RATE and chunk_bytes >= TWO_LANES_CHUNK_BYTES and cores >= TWO_LANES_CORES
+    )

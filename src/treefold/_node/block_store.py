@@ -73,6 +73,8 @@ class BlockStore:
         self.relayed = Relayed()
         self.recent = RecentBuffers()
         self.spare_cores = SpareCores()
+        self.link_rate = 0.0
+        """The fastest that any job's chunks have come, in bytes a second on the wire."""
         self._blocks: dict[BlockKey, Block] = {}
 
     def get(self, keys: list[BlockKey]) -> list[Block]:

@@ -1,7 +1,7 @@
 """One job's inputs on one node: pulls the chunks that it lacks, and serves those that it has.
 
-A lane is a thread and a connection that pull from one source. Each tree has one. It hands the decoding and
-hashing of large chunks to spare cores, since more lanes would only queue for the GIL (journal/fast-links.md).
+A lane is a thread and a connection that pull from one source. Each tree has one, or two on a fast link. It hands the
+decoding and hashing of large chunks to spare cores, since more lanes would queue for the GIL (journal/fast-links.md).
 """
 
 import time
@@ -9,8 +9,9 @@ from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from itertools import accumulate, takewhile
 from math import inf
+from typing import NamedTuple
 
-from .._core.blocks import MOST_CHUNK_BYTES, TREES, UNIT_BYTES, Place, all_block_sizes, block_sizes, chunks
+from .._core.blocks import MOST_CHUNK_BYTES, TREES, UNIT_BYTES, Place, all_block_sizes, block_sizes, chunks, lane_count
 from .._core.messages import Admit, Peer, Sources, Traffic
 from .._core.timings import MOST_PATIENCE_S, PATIENCE_S
 from .._wire.channel import Channel
@@ -19,7 +20,7 @@ from .._wire.codec import Encoder, decode
 from .._wire.frames import BadFrame
 from .._wire.pool import Pool, Scope
 from .._wire.protocol import Chunk, Later, PullChunks
-from .._wire.window import RequestWindow
+from .._wire.window import SLACK_S, RequestWindow
 from .arena import Segment
 from .block_store import Block, BlockStore, units
 from .lacking import Lacking
@@ -36,6 +37,12 @@ DAMAGE_SHARE = 1 / 32  # of what a link brings, the most that its damaged frames
 LEAST_SHIFTED_BYTES = 256 << 10  # a smaller array shares its buffer
 MOST_MISSES = 2  # blocks that an earlier buffer fails to give, beyond those that it gives
 RELAYING_S = 0.3  # after a request; by then the listener has found the connection idle, and dropped its buffers
+
+
+class _Lane(NamedTuple):
+    tree: int
+    source: Peer
+    number: int
 
 
 class Broadcast:
@@ -67,7 +74,8 @@ class Broadcast:
         self._unverified: dict[Block, int] = {}
         self._lacking = [Lacking(self.blocks, each) for each in traffic.trees]
         self._sources: list[Peer | None] = [None, None]
-        self._lanes: set[tuple[int, Peer]] = set()
+        self._lanes: set[_Lane] = set()
+        self._lane_count, self._pulling_since = 1, inf
         self._has_children = [False, False]
         self._damaged_frames = [0, 0]
         self._encoder = Encoder()
@@ -246,16 +254,26 @@ class Broadcast:
         if len(self.blocks) == len(self._sizes) and not self._unverified:
             self._on_ready()
         for tree in TREES:
-            source = self._sources[tree]
-            if source and self._lacking[tree] and (tree, source) not in self._lanes:
-                self._lanes.add((tree, source))
-                self._traffic.trees[tree].done = False
-                self._start(self._pull, tree, source)
+            if (source := self._sources[tree]) and self._lacking[tree]:
+                for lane in {_Lane(tree, source, number) for number in range(self._lane_count)} - self._lanes:
+                    self._lanes.add(lane)
+                    self._pulling_since = min(self._pulling_since, time.monotonic())
+                    self._traffic.trees[tree].done = False
+                    self._start(self._pull, lane)
         self._store.changed.notify_all()
 
-    def _pull(self, tree: int, source: Peer) -> None:
-        patience_s, fruitless = PATIENCE_S, 0
-        while self._keeps_pulling(tree, source):
+    def _choose_lanes(self) -> None:
+        store, trees = self._store, self._traffic.trees
+        received, on_wire = sum(each.received for each in trees), sum(each.on_wire for each in trees)
+        store.link_rate = max(store.link_rate, on_wire / (time.monotonic() - self._pulling_since + SLACK_S))
+        count = lane_count(self._chunk_bytes, received, on_wire, store.link_rate, store.spare_cores.count)
+        earlier, self._lane_count = self._lane_count, 1 if any(self._damaged_frames) else count
+        if self._lane_count > earlier and not self._scope.cancelled.is_set():
+            self._advance()
+
+    def _pull(self, lane: _Lane) -> None:
+        (tree, source, _), patience_s, fruitless = lane, PATIENCE_S, 0
+        while self._keeps_pulling(lane):
             before = self._traffic.trees[tree].received
             asked: deque[Place] = deque()
             try:
@@ -263,7 +281,7 @@ class Broadcast:
                     HandedOver(self._store.spare_cores) as handed_over,
                     self._pool.channel(source, patience_s, self._scope) as channel,
                 ):
-                    self._exchange(channel, tree, source, asked, handed_over)
+                    self._exchange(channel, lane, asked, handed_over)
                     channel.drop_buffers()
             except OSError as error:
                 self._release(tree, asked)
@@ -278,16 +296,18 @@ class Broadcast:
                 self._release(tree, asked)  # other jobs may need them
                 raise
 
-    def _keeps_pulling(self, tree: int, source: Peer) -> bool:
+    def _keeps_pulling(self, lane: _Lane) -> bool:
         with self._store.changed:
-            if self._is_wanted(tree, source):
+            if self._is_wanted(lane):
                 return True
-            self._lanes.remove((tree, source))
-            self._traffic.trees[tree].done = not self._lacking[tree]
+            self._lanes.remove(lane)
+            is_last = not any((other.tree, other.source) == (lane.tree, lane.source) for other in self._lanes)
+            self._traffic.trees[lane.tree].done = is_last and not self._lacking[lane.tree]
             return False
 
-    def _is_wanted(self, tree: int, source: Peer) -> bool:
-        return bool(self._lacking[tree]) and self._sources[tree] == source and not self._scope.cancelled.is_set()
+    def _is_wanted(self, lane: _Lane) -> bool:
+        is_chosen = self._sources[lane.tree] == lane.source and lane.number < self._lane_count
+        return is_chosen and bool(self._lacking[lane.tree]) and not self._scope.cancelled.is_set()
 
     def _most_asked_bytes(self, tree: int, window: RequestWindow) -> int:
         """A damaged frame ends its connection, and all that was asked for on it has to cross again."""
@@ -295,18 +315,16 @@ class Broadcast:
             return window.nbytes
         return min(window.nbytes, max(int(DAMAGE_SHARE * self._traffic.trees[tree].received / damaged), UNIT_BYTES))
 
-    def _exchange(
-        self, channel: Channel, tree: int, source: Peer, asked: deque[Place], handed_over: HandedOver
-    ) -> None:
+    def _exchange(self, channel: Channel, lane: _Lane, asked: deque[Place], handed_over: HandedOver) -> None:
         window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
-        asked_bytes, is_starved = 0, True
-        while asked or self._is_wanted(tree, source):
+        tree, asked_bytes, is_starved = lane.tree, 0, True
+        while asked or self._is_wanted(lane):
             most_bytes = self._most_asked_bytes(tree, window)
             # A starved source gets one request at a time, since each holds its chunks for STARVED_S.
             has_room = 3 * asked_bytes <= 2 * most_bytes and 3 * len(asked) <= 2 * MOST_ASKED
             if not asked or (has_room and not is_starved):
                 with self._store.changed:
-                    room_bytes = (most_bytes - asked_bytes) * self._is_wanted(tree, source)
+                    room_bytes = (most_bytes - asked_bytes) * self._is_wanted(lane)
                     frame_bytes = min(self._chunk_bytes, most_bytes)
                     batch = self._lacking[tree].claim(room_bytes, MOST_ASKED - len(asked), frame_bytes, most_bytes)
                     asked += batch
@@ -317,7 +335,7 @@ class Broadcast:
             began = time.monotonic()
             if not asked:  # the lane to an earlier source, or another job, is bringing the rest
                 with self._store.changed:
-                    if self._is_wanted(tree, source):
+                    if self._is_wanted(lane):
                         self._store.changed.wait(STARVED_S)
             elif isinstance(reply := channel.receive(), Chunk):
                 nbytes = self._read(channel, reply, tree, asked, handed_over)
@@ -333,7 +351,7 @@ class Broadcast:
                     time.sleep(0.001)  # lets another job claim them
             else:
                 raise BadFrame(f"{type(reply).__name__} came in place of a chunk")
-            self._traffic.trees[tree].starved_s += time.monotonic() - began
+            self._traffic.trees[tree].starved_s += (time.monotonic() - began) / self._lane_count
 
     def _read(self, channel: Channel, reply: Chunk, tree: int, asked: deque[Place], handed_over: HandedOver) -> int:
         """The lane only decrypts, and is soon back at its socket."""
@@ -367,6 +385,7 @@ class Broadcast:
         on_wire = sum(map(len, came))
         with self._store.changed:
             self._traffic.trees[tree].count(plain_bytes(places), on_wire)
+            self._choose_lanes()
             if self._has_children[tree]:
                 keys = zip(map(self._key, places), came, strict=True)
                 encoded = {key: chunk if len(chunk) < key[2] - key[1] else None for key, chunk in keys}

@@ -14,7 +14,7 @@ MOST_THREADS = 8  # they decode and hash about 14 GB/s
 
 class SpareCores:
     def __init__(self) -> None:
-        count = min(len(os.sched_getaffinity(0)), MOST_THREADS)
+        self.count = count = min(len(os.sched_getaffinity(0)), MOST_THREADS)
         self.threads = Threads(count, "treefold-spare")
         self.places = threading.Semaphore(count if count > 2 else 0)
         """One for each thread. They bound the memory that handed-over work holds, whatever the number of jobs."""
