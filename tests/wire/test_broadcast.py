@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from benchmarks.models import make_model
-from treefold._core.blocks import TREES, UNIT_BYTES, block_sizes, chunk_size, chunks, digest
+from treefold._core.blocks import TREES, UNIT_BYTES, block_sizes, chunk_size, chunks, digest, half, lane_count
 from treefold._core.messages import Admit, Peer, Traffic, TreeTraffic
 from treefold._driver.chunking import choose_chunk_bytes, serve_chunks
 from treefold._node import relayed
@@ -193,3 +193,46 @@ def test_the_window_covers_a_round_trip_and_little_more(rate, round_trip_s):
     for now in np.arange(0, 0.5, 32 * KIB / rate):
         window.arrived(32 * KIB, 32 * KIB, now)
     assert rate * round_trip_s <= window.nbytes <= 256 * KIB + max(rate, 63e6) * 2 * round_trip_s + rate * 0.01
+
+
+@pytest.mark.parametrize(
+    ("change", "count"),
+    [
+        ({}, 2),
+        ({"link_rate": 1.2e9}, 1),
+        ({"cores": 4}, 1),
+        ({"chunk_bytes": 2 * MIB}, 1),
+        ({"received": 88 * MIB}, 1),
+        ({"received": 7 * MIB, "on_wire": 3 * MIB}, 1),
+    ],
+)
+def test_only_large_plain_chunks_on_a_fast_link_get_two_lanes(change, count):
+    usual = {"chunk_bytes": 8 * MIB, "received": 81 * MIB, "on_wire": 80 * MIB, "link_rate": 3e9, "cores": 8}
+    assert lane_count(**usual | change) == count
+
+
+@pytest.mark.parametrize("then", ["goes on", "breaks", "retires"])
+def test_a_second_lane_joins_in_and_leaves_no_chunk_behind(site, monkeypatch, then):
+    count, lock, channels = [2], threading.Lock(), ([], [])
+    joined = threading.Event(), threading.Event()
+    monkeypatch.setattr("treefold._node.broadcast.lane_count", lambda *_: count[0])
+    monkeypatch.setattr(RequestWindow, "nbytes", 64 * KIB)
+
+    def source(channel, request):
+        number, start, _ = request.chunks[0]
+        with lock:
+            its = channels[tree := int(start in half(len(BLOCKS[number]), 1))]
+            its.append(channel)
+            is_first, is_the_second_lane = len(its) == 1, len(set(its)) == 2 and its.count(channel) == 1
+        if is_the_second_lane:
+            joined[tree].set()
+        if not is_first:
+            for each in joined:
+                each.wait()
+            count[0] = 1 if then == "retires" else 2
+        if is_the_second_lane and then == "breaks":
+            raise ConnectionResetError
+        serve_as_driver(channel, request)
+
+    assert finish(site.job(source))[0] == len(MODEL)
+    assert all(each.is_set() for each in joined)

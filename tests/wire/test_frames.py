@@ -1,6 +1,7 @@
 """The frame parsers give back what was sent or raise `BadFrame`, however the bytes are cut or damaged."""
 
 import contextlib
+import queue
 import socket
 import struct
 import zlib
@@ -11,9 +12,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from treefold import NotSerializable
-from treefold._wire.channel import Channel
+from treefold._wire.channel import WAKE_BYTES, Channel
 from treefold._wire.frames import MOST_BODY_BYTES, MOST_MESSAGE_BYTES, BadFrame, Cipher, MessageReader
 from treefold._wire.handshake import Connection
+from treefold._wire.pool import in_background
 from treefold._wire.protocol import Chunk
 
 KEY = bytes(range(32))
@@ -147,3 +149,23 @@ def test_a_chunk_arrives_whole_or_leaves_nothing_in_its_place():
             receive(data, out)
         assert not any(out)
     assert (receive(CHUNK, out), out) == (Chunk(7), BODY)
+
+
+@pytest.mark.parametrize("held_back", [1, WAKE_BYTES - 1, WAKE_BYTES + 1, 3 * WAKE_BYTES])
+def test_the_end_of_a_large_frame_and_a_small_one_after_it_wake_the_reader(held_back):
+    cipher, body = Cipher(KEY), memoryview(bytes(range(256)) * (WAKE_BYTES // 64))
+    large = bytes(cipher.seal(msgspec.msgpack.encode(Chunk(7)), body))
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as sender:
+        channel, came = Channel(Connection(server.accept()[0], Cipher(KEY), Cipher(KEY))), queue.SimpleQueue()
+
+        def read():  # with no timeout, which would wake it too
+            came.put((channel.receive(), channel.read_body(memoryview(bytearray(len(body))))))
+            came.put(channel.receive())
+
+        with contextlib.closing(channel):
+            in_background(read)
+            sender.sendall(large[:-held_back])
+            sender.sendall(large[-held_back:])
+            assert came.get(timeout=60) == (Chunk(7), body)
+            sender.sendall(cipher.seal(msgspec.msgpack.encode(Chunk(8))))
+            assert came.get(timeout=60) == Chunk(8)
