@@ -33,7 +33,7 @@ Smooth, in seconds:
 \* On another machine, with a relay's store of 16 MiB.
 
 We had expected the spare cores to be the gain. With small chunks they lost, since they add handovers. The gain is the chunks' size. Spare cores then let one connection do,
-which keeps chunks in order and is better on noise. So lanes went. A lane does the work itself when no core is spare, which slows its source and bounds the memory.
+which keeps chunks in order and is better on noise. So lanes went, but for [the fastest links](#noise-at-25-gbits-fewer-wakings-and-a-second-lane). A lane does the work itself when no core is spare, which slows its source and bounds the memory.
 
 The size is now the inputs over 100 times the hops, at least 2 ms of the link after compression, and at most 8 MiB, or 48 MiB over the hops. The link's rate alone would not do:
 a caller's first job does not know it, and with chunks that are too small it is measured too low, so they stay small. With 4 MiB we saw just that.
@@ -146,3 +146,76 @@ One smooth array at 10 Gbit/s, on nodes that cache one model. Three alternating 
 The second row may show a small cost of shared frames, or only that early calls are slower. We have not timed reuse on virtual machines whose host takes back free pages. A GB of new ones costs 2.7 to 4.0 s there, so it should gain most.
 
 We have not mended the slow first tenth. One lead: on a busy machine the first names cover 64 MB, which is 18 ms of the link, and the second lot came 90 ms later.
+
+## Noise at 25 Gbit/s: fewer wakings, and a second lane
+
+The aims were 0.75 s for 2 GB of noise to three nodes, where the link allows 0.67, and 32 Gbit/s (0.5 s) with no throttle. **Both are missed.**
+
+| `benchmarks.broadcast --kind noise`: medians of four calls, three runs in turn | Before | With both changes |
+|---|---|---|
+| 25 Gbit/s, s | 1.29, 1.23, 1.27 | **0.99, 1.09, 1.04** |
+| The busiest node's processor seconds | 4.2, 4.5, 4.4 | 5.3, 5.8, 5.6 |
+| 10 Gbit/s, s | 1.90, 1.97, 1.94 | 1.95, 2.03, 1.97 |
+| The busiest node's processor seconds | 5.1, 4.9, 5.5 | 4.7, 4.8, 4.6 |
+
+Single calls at 10 Gbit/s took 1.84 to 2.20 s before and 1.89 to 2.15 after, so we cannot tell whether it lost 2%.
+
+- **A reader is woken for each 512 KiB** of a frame of 1 MiB or more (`SO_RCVLOWAT`), and no longer for each packet. The frame's end is read as before, since nothing need follow it.
+  By itself it saved a tenth or more of a relay's processor time in four sets of runs, and nothing in three on busy hosts. A gain in seconds showed in one quiet set.
+- **A second lane to each tree** gives the seconds. One thread seals and sends about 1 GB/s, and half of the link is 1.5. It costs a quarter more processor time; our guess is that more threads then share physical cores.
+  Lanes lost before wherever the link or the decoding was the limit. So a node adds one only if some job's chunks have come at over 10 Gbit/s, this job's have 4 MiB or more and come plain and undamaged, and it has six cores.
+  A node's first job thus gains only once it has shown that rate, and the benchmark does not time its first call. We timed chunks of 4 MiB only on a busy host: 1.09-2.00 s with two lanes, and 1.35-2.10 with one. With 8 MiB that host showed no gain: 1.11-1.79 for 1.00-2.07.
+  The ledger is unchanged, since a relay keeps no plain chunk and a child's lane holds one for five. The second lanes end once encoding has saved a chunk's bytes. Until they have read what they asked for, they are not counted.
+
+### Each by itself
+
+Switches alternated on one cluster ("Try lanes, records, sealing ahead and socket options behind switches"). These are seconds at 25 Gbit/s, as the median and range of three or four calls.
+Each set ran on its own machine or cluster, so compare only within a set.
+
+| Set | Variant | Seconds | The busiest node's processor seconds a GB |
+|---|---|---|---|
+| 1 | As before | 1.42 (1.21-1.47) | 2.33 |
+| 1 | **Two lanes** | 1.07 (0.98-1.10) | 2.68 |
+| 1 | Records of 1 MiB in a frame of 8 | 1.49 (1.15-1.67) | 2.39 |
+| 1 | 2 MiB unsent in a socket | 1.40 (1.17-1.44) | 2.18 |
+| 1 | CUBIC for the machine's BBR | 1.20 (1.15-1.22) | 2.11 |
+| 1 | No hash on the nodes | 1.42 (1.39-1.44) | 1.94 |
+| 1 | The caller hashes on four threads, and names in ten instalments | 1.44 (1.42-1.49) | 2.42 |
+| 1 | Chunks of 2 MiB | 1.56 (1.46-1.60) | 2.45 |
+| 2 | Two lanes, records of 1 MiB, 2 MiB unsent and CUBIC | 1.13 (1.02-1.18) | 2.24 |
+| 2 | That with records of 512 KiB | 1.57 (1.49-1.58) | 2.28 |
+| 2 | That with 1 MiB, and no hash on the nodes | 0.89 (0.88-0.96) | 1.81 |
+| 3 | As before | 1.28 (1.09-1.39) | 1.99 |
+| 3 | **Fewer wakings** | 1.05 (0.98-1.17) | 1.76 |
+| 3 | That with 2 MiB unsent | 1.27 (1.23-1.28) | 2.00 |
+| 3 | That with two lanes | 1.02 (0.98-1.04) | 2.57 |
+| 3 | That with Reno, and records of 2 MiB | 0.98 (0.98-1.00) | 2.34 |
+| 4, no throttle | As before | 1.48 (1.23-1.50) | 2.13 |
+| 4 | Fewer wakings, 2 MiB unsent and two lanes | 1.05 (1.03-1.19) | 2.55 |
+| 4 | Three lanes, with records of 2 MiB | 1.39 (1.19-1.39) | 2.32 |
+| 5, a busy host | As before | 1.84 (1.80-2.47) | 2.95 |
+| 5 | Fewer wakings | 1.78 (1.66-1.98) | 2.89 |
+| 5 | That with a window of 32 MiB | 1.80 (1.72-1.86) | 2.87 |
+| 5 | That window, and a thread that sends while the next frame is sealed | 2.00 (1.84-2.17) | 2.95 |
+| 5 | Fewer wakings, and records of 2 MiB sealed ahead on other threads | 2.21 (2.07-2.34) | 3.09 |
+| 5 | Fewer wakings and two lanes | 1.67 (1.56-1.82) | 3.30 |
+
+Another congestion control added nothing beside two lanes, and it is the site's choice. Records stay out, as before: they add handovers of the GIL, and the cipher was no faster in them.
+
+### The limit is the middle node's cores
+
+We had believed that it was the memory. But the middle node opens, hashes and seals all 2 GB. In a profile it took 4.9 s: AES-GCM 1.8, BLAKE3 0.8, the sockets' copies 0.6, waking and switching 0.6, and Python 0.2.
+Every machine whose processor we asked for was a Zen 3, where OpenSSL's AES-GCM takes 0.4 s a GB by itself, warm or cold. On a Zen 5 it takes 0.08, but we had no quiet one.
+With two lanes that node needs 5.5 s of its 8 virtual cores, which is 0.7 s with none ever idle. A fifth of the model then takes 0.16 to 0.18 s, the first one 0.3 while the caller hashes, and the last hop 0.06 more.
+With no throttle it is no faster: 15 Gbit/s.
+
+- **Hashing after the first items have begun** would gain at most 0.24 s here (set 2), and move that work into the map. A relay already passes a chunk on before its block is hashed. We did not build it.
+- **Passing on sealed bytes** would save that node 0.9 s, and needs a key that a job's nodes share. We did not build it.
+- **Opening in place** would save a buffer, but `cryptography` refuses buffers that overlap.
+
+### The round, and the main job
+
+The round of 400 MB took 0.25 s (0.22-0.27), for an aim of 0.18. Records of 1 MiB gave 0.23 once and 0.24 again. Fewer wakings, 2 MiB unsent, CUBIC, no lock on making frames and no limit in flight each gave 0.24 to 0.26.
+On a busy host, chunks of 2 or 8 MiB, and one or eight lanes, gave 0.30 to 0.33 for 0.33.
+
+Noise at 16 x 2 is still 1.29 floors for MPI's 1.21. Its chunks have 256 KiB, so neither change touches it, and we tried nothing else for it.
