@@ -6,15 +6,25 @@ The method and today's figures are in [the manual](../docs/out.md#speed). This h
 
 | Aim | Measured | |
 |---|---|---|
-| The forty gathers in 7 s, on large nodes | 7.0 s | Just met |
-| The same on nodes of 1 GB | 7.6 s | Missed. The round takes 1.4 s, and begins only when the map has ended. |
-| Under 300 MB in the caller | 145 to 160 MB at every size, with the benchmark's own 28 MB of noise | Met |
-| 40 GB on eight nodes of 4 GB, at 70% of the disk's rate | Not run: the disk had 80 GB free. At a quarter of both sizes, 8%. | Missed |
+| The forty gathers in 7 s, on large nodes | 7.2 s, and once 10.1 | Narrowly missed. The round takes 1.6 s, and begins only when the map has ended. The shots alone, each with a new patch and no sum, take 6.1 s. |
+| The same on nodes of 1 GB | 7.3 s | Likewise |
+| Under 300 MB in the caller | 144 to 158 MB at every size, with the benchmark's own 28 MB of noise | Met |
+| 40 GB on eight nodes of 4 GB, at 70% of the disk's rate | Not run: the disk had 80 GB free, and the job takes twice its result. At half of both sizes it is 25% of that run's disk, which wrote 1.1 GB/s. It wrote about 3 GB/s in every smaller run, which would give 9%. | Missed |
+| Memory grows no faster than the result | The caller's is flat, and nodes stay under their `--memory` | Met |
+| Time grows no faster than the result | 1.4, 2.1 and 3.8 s a GB at 5, 10 and 20 GB | Missed |
 | The report says when memory slows a job | It does | Met |
 
 Nothing is staged until the map ends. So a result beyond the nodes' memory is written to their disks, read and written again, which alone keeps one shared disk below 50%.
-At 10 GB nodes moved 24 GB to their disks, since sums that overlap were moved, added and moved again. Workers waited for memory for a third to a half of a map of 16 to 20 s, and the round took 11 to 19 s.
+Nodes moved 2.9, 15 and 46 GB to their disks at those three sizes: more than the result, since sums that overlap stay apart or are moved again once added. At 20 GB the map took 44 s, of which workers waited 37% for memory, and the round 32 s.
 To reach the aim, a box would have to be staged once no item that is left can touch it, and only `fn` knows what an item touches.
+
+## Earlier versions
+
+| Version | Gathers on 8 GB | On 1 GB | 10 GB on eight nodes of 1 GB |
+|---|---|---|---|
+| Before "add sums on disk only to save much" (e850de85), three runs | 7.0 s (6.9 to 8.3) | 7.6 s (7.3 to 7.8) | 36 s (33 to 37), with 24 GB moved to disk, where the disk alone takes 2.8 s |
+
+That change left the bytes moved at about 2.3 times a result that is 1.25 times the nodes' memory.
 
 ## The benchmark
 
