@@ -240,3 +240,21 @@ Every seed has resets in mid-page, a SIGTERM that reaches workers, rising priori
 items write a file each or lines to a file that stays open, a node loses the mount of one item in five, and a cleaner empties `$TMPDIR`.
 
 The soak still cannot see a disk that refuses or loses writes, a damaged checkpoint, `speculate=True`, nodes of other kinds or at new addresses, launchers, or most kinds of user code. Each needs its own excuses in the checker, and has its own tests.
+
+## Persisted values, streams and out=
+
+These are drawn from seed 3,000,000 on, so the short soak keeps its workload: 3,000 specs were the same before and after. A chain outlasts its driver's calls, since a loss matters most long after a value was made.
+The code for them is in files that ordinary jobs do not ship. When it was in `jobs.py`, a metered job's code passed the 64 KiB that `within_memory` allows it. That margin is about 1 kB.
+
+All runs had three cores, which other tests shared, on a machine with a load average of 100 to 170. No result, fetched value or target was wrong.
+
+| Seed | Minutes, nodes, drivers | Results | Links | Repairs seen | Targets | Broken |
+|---|---|---|---|---|---|---|
+| 3000000 | 2, 4, 2 | 48 | 26 | 2 | 15 | The 64 KiB above |
+| 3000001 | 11, 4, 4 | 141 | 91 | 22 | 44 | `chains_are_freed`, `impure_fn_is_caught`, `no_hang` once, `goes_on_without_the_lost` three times |
+| 3000002 | 9, 5, 2 | 68 | 29 | 34 | 15 | `impure_fn_is_caught`, `no_hang` once |
+
+- `chains_are_freed`: that run still had the cycle that kept a dropped handle. The next did not, and kept the promise.
+- `impure_fn_is_caught`: under `imap` the error named a path through our own wrapper, and so ended one step short of the variable. That is mended, and no long soak has run since.
+- `no_hang`: a job of 80 core-seconds took 179 s under churn, and one of 3,568 items with a checkpoint took 90 s. Both advanced throughout, and neither used a new feature. We suspect the load, and have not shown it.
+- `goes_on_without_the_lost`: also unexplained. The check then took no link for a finished job. The short soak broke it too, once, beside another soak on the same three cores.
