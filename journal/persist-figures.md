@@ -1,0 +1,40 @@
+# persist: figures beside their aims
+
+## Method
+
+`python -m benchmarks.persist` runs ten iterations of conjugate gradients on 64 shots of 7.7 MB, on four nodes of one worker at 1 Gbit/s. Each iteration is four calls: model, take the norm, subtract, migrate.
+The Kirchhoff kernel and the sizes are those of the study that took 117 s through the caller and 31 s on Dask, on another machine. The model is made up, since Marmousi is not in the repository.
+
+- *The math* is the same loop in four processes at once, each on its 16 shots, with nothing sent. The time inside `fn` would have flattered us, since it holds the page faults that we cause.
+- Dask gets the same four steps, with each shot bound to a node unless that is lost.
+- A node is killed half an iteration into the eighth. *Beyond the lost cores* is the time from there, less 2.5 healthy iterations at 4/3 of their length.
+- The image after a kill must have the healthy run's bits.
+
+## The first version
+
+One run at 1f60c9cd, on an idle 32-core EPYC. The two systems ran at once, on ten cores each.
+
+| | Seconds | Over the math | MB on the caller's link | With a kill | Iterations beyond the lost cores |
+|---|---|---|---|---|---|
+| The math | 17.3 and 17.7 | | | | |
+| `persist` | 25.4 | 44% | 15 | 33.5 | 1.8 |
+| Dask | 22.2 | 29% | 17 | 24.9 | 1.0 |
+| Aim | | 10%, and half of Dask's | No record | | 2 |
+
+Where an iteration went, in seconds, as the medians of eight on four local nodes:
+
+| Call | A plain loop, once warm | Inside `fn` | The call |
+|---|---|---|---|
+| Model | 0.80 | 1.11 | 1.24 |
+| Norm | 0.01 | 0.04 | 0.15 |
+| Subtract | 0.03 | 0.22 | 0.39 |
+| Migrate | 0.80 | 0.88 | 1.04 |
+
+So about 0.13 s of each call, or 8 ms a record, lay outside `fn`, even for a read. As much again was inside it. The first guess, that numba compiled again in each call, was wrong: no item was slow after the first call.
+Dropped handles were being kept, so each record got new pages. [persist.md](persist.md) has what was then changed.
+
+A million tiny values took 1.8 s to persist, 1.0 to sum, 2.4 to persist again through a `zip`, and 1.5 to loop over. Summing a `range` takes 0.29.
+
+## The example
+
+`examples/least_squares.py` on Marmousi, with 18 shots and 6 iterations: the misfit fell to a quarter, and the image's correlation with the true reflectivity rose from 0.45 to 0.54.
