@@ -35,6 +35,19 @@ Dropped handles were being kept, so each record got new pages. [persist.md](pers
 
 A million tiny values took 1.8 s to persist, 1.0 to sum, 2.4 to persist again through a `zip`, and 1.5 to loop over. Summing a `range` takes 0.29.
 
+## After those changes
+
+Two nodes and 32 shots, on three cores of a machine with a load average near 100. So these are rough. The full size has not been timed again on an idle machine.
+
+| Commit | Runs | The math, s | `persist`, s | Over the math | Dask, s | Over the math |
+|---|---|---|---|---|---|---|
+| 1f60c9cd | 1 | 12.3 | 22.8 | 85% | 16.2 | 31% |
+| 596ad494 | 2 | 12.5 to 13.0 | 16.1 to 17.1 | 24 to 37% | 15.0 to 15.6 | 16 to 25% |
+
+No record passes through the caller, and the one kill that was timed met its aim. The aims of 10% and of half of Dask's overhead are missed.
+Dask keeps the array that `fn` returned. We digest it, copy it to the node, and map it afresh for each reader, which is what lets a repair be checked and a write be refused.
+A shot here takes only 50 ms, and each iteration stores two records for it and reads four. What is left has not been broken down again.
+
 ## The example
 
 `examples/least_squares.py` on Marmousi, with 18 shots and 6 iterations: the misfit fell to a quarter, and the image's correlation with the true reflectivity rose from 0.45 to 0.54.
