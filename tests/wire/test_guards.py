@@ -14,7 +14,6 @@ from tests.memory.gauge import WatchedNode, wait_until
 from tests.sharing.gates import Gates
 from tests.wire.test_frames import flipped, header
 from treefold._core.messages import Ping
-from treefold._core.parcels import Holds
 from treefold._wire.addresses import split_address
 from treefold._wire.frames import HEADER_BYTES, TAG_BYTES, MessageReader
 from treefold._wire.handshake import credentials, dial
@@ -73,11 +72,10 @@ def answer_before_hanging_up(connection, data=b"", *, then_close=False):
 
 
 def answer_to_an_insider(connection, data, **how):
-    """Less what a node says unasked: that it holds no values of a new driver's, and that its loop runs late."""
+    """Less what a node says unasked when its loop runs late."""
     answer = answer_before_hanging_up(connection.socket, data, **how)
     for message in MessageReader(connection.receiving).feed(answer):
-        said = msgspec.msgpack.decode(message, type=Busy | Holds)
-        assert isinstance(said, Busy) or not (said.added or said.lacking)
+        assert msgspec.msgpack.decode(message, type=Busy)
         answer = answer[HEADER_BYTES + len(message) + TAG_BYTES :]
     return answer
 
