@@ -19,7 +19,7 @@ from .._launch.resources import available_memory
 from .._partials.joined import lay_out
 from .._partials.layout import add_flags
 from .._sizes import format_size
-from .._system.libc import populate, zeros_outside_the_heap
+from .._system.libc import zeros_outside_the_heap
 from .._values.arrays import aligned
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
@@ -30,7 +30,6 @@ from .._wire.stripe_frames import Stream, chunks_in, pull_stripes, read_body, st
 from .pacer import QUEUE_BYTES, Pacer
 
 UNPACED_STREAMS = 8
-PAGES_AHEAD_BYTES, STRETCH_BYTES = 64 << 20, 4 << 20  # while a stretch is made, no thread can start
 memory_bytes = functools.cache(available_memory)
 
 
@@ -46,13 +45,6 @@ def check_room_for(result_bytes: int) -> None:
 def new_root(nbytes: int) -> memoryview:
     check_room_for(nbytes)
     return zeros_outside_the_heap(nbytes)
-
-
-def _make_pages(root: memoryview, scope: Scope) -> None:
-    """Otherwise the threads that read the streams would, and leave their links idle meanwhile."""
-    for start in range(0, len(root), STRETCH_BYTES):
-        if not scope.cancelled.is_set():
-            populate(root[start : start + STRETCH_BYTES])
 
 
 def _root_bytes(form: Form, side_bytes: int) -> int:
@@ -174,9 +166,6 @@ class Collector:
         form, sizes = plan.form, [nbytes for _, nbytes in plan.sides]
         nbytes, starts = _root_bytes(form, sum(sizes)), list(accumulate(sizes, initial=aligned(form.dense_bytes)))
         root = self._root_for(plan.part, nbytes)
-        if not form.sparse and form.dense_bytes >= PAGES_AHEAD_BYTES:
-            with contextlib.suppress(RuntimeError):  # the system allows no more threads
-                in_background(_make_pages, root[: form.dense_bytes], scope)
 
         def pull(number: int) -> None:
             if number == 0:

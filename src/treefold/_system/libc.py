@@ -69,7 +69,7 @@ def prefault(*views: memoryview, is_seeded: bool = False) -> None:
 
 
 def populate(view: memoryview) -> None:
-    """Map pages in one call, and make those that do not exist yet. What they hold does not change."""
+    """Map pages that exist already, in one call."""
     _advise(np.asarray(view).ctypes.data, len(view), _MADV_POPULATE_WRITE)
 
 
