@@ -218,4 +218,7 @@ With no throttle it is no faster: 15 Gbit/s.
 The round of 400 MB took 0.25 s (0.22-0.27), for an aim of 0.18. Records of 1 MiB gave 0.23 once and 0.24 again. Fewer wakings, 2 MiB unsent, CUBIC, no lock on making frames and no limit in flight each gave 0.24 to 0.26.
 On a busy host, chunks of 2 or 8 MiB, and one or eight lanes, gave 0.30 to 0.33 for 0.33.
 
+The caller's new pages are the best lead, since the threads that read the streams make them. With four threads that made them ahead, that host gave 0.25, of which starting the threads seems to have taken 0.05.
+One thread ("Make the pages of a large dense result ahead of its stripes") gave 0.25, 0.26 and 0.30 s for 0.36, 0.28 and 0.34, again on a busy host. The best calls took 0.22 either way, so it is **undecided**, and we took it back.
+
 Noise at 16 x 2 is still 1.29 floors for MPI's 1.21. Its chunks have 256 KiB, so neither change touches it, and we tried nothing else for it.
