@@ -8,8 +8,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from soak.jobs import item_s
 from soak.record import Recorder
+from soak.work import item_s
 from testbed.sickness import fail_if_sick
 
 PULSE_S = 0.05

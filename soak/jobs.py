@@ -1,4 +1,7 @@
-"""A job's spec is plain data that says all about it. The client and the checker both build the job from it."""
+"""A job's spec is plain data that says all about it. The client and the checker both build the job from it.
+
+What workers run does not import this file, which would then count towards `CODE_BYTES` in promises.py.
+"""
 
 import functools
 import math
@@ -19,11 +22,9 @@ KINDS = {"hash": 5, "list": 1, "striped": 4, "maximum": 1, "whole": 2, "in place
 KINDS |= {"unseeded": 2}
 ARRAY_KINDS = {"striped": "f4", "maximum": "f4", "whole": "f8", "in place": "f4"}
 HABITS = {"": 75, "work array": 12, "listed work array": 6, "impure": 7}
-REFUSED_HABITS = ("work array", "impure")
 RECORD_SHAPES = [(60, 20_000), (700, 1000), (150, 2), (9000, 1), (17_000, 100)]  # items, and words in each
 TROUBLES = {"": 80, "cancel": 5, "timeout": 4, "raises": 4, "crashes": 4, "too large": 3}
 METERED_MODEL_BYTES = 64 * MIB
-STRAGGLER_S = 3.0
 MOST_RESULT_ELEMENTS = 1_000_000
 MOST_ELEMENTS_A_JOB = 12_000_000
 DENSE_ELEMENTS = (1_100_000, 2_500_000)  # from 4 MiB on, leaves are made in shared memory and folded by the node
@@ -83,17 +84,11 @@ def state_name(spec: Spec) -> str:
     return f"state{spec['seed']}"
 
 
-def item_s(spec: Spec, index: int) -> float:
-    if index == spec["straggler"]:
-        return STRAGGLER_S
-    return spec["item_s"] * (spec["slow_factor"] if index % 16 == 15 else 1)
-
-
 def costs(spec: Spec) -> list[float] | None:
     rng, indices = random.Random(spec["seed"]), range(spec["count"])
     if spec["hint"] == "wrong":
         return [rng.choice([0, 1, rng.paretovariate(0.5)]) for _ in indices]
-    return [item_s(spec, index) for index in indices] if spec["hint"] else None
+    return [work.item_s(spec, index) for index in indices] if spec["hint"] else None
 
 
 def make_model(recipe: Spec) -> np.ndarray:

@@ -5,7 +5,7 @@ import os
 import socket
 from pathlib import Path
 
-from soak.jobs import REFUSED_HABITS
+from soak.work import REFUSED_HABITS
 
 MOST_ITEMS = 200
 

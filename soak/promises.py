@@ -8,8 +8,9 @@ from itertools import combinations, pairwise
 from soak import reference
 from soak.features import LINK_NAME
 from soak.history import AFTERMATH_S, Attempt, Call, History
-from soak.jobs import ARRAY_KINDS, METERED_MODEL_BYTES, MIB, REFUSED_HABITS, state_name
+from soak.jobs import ARRAY_KINDS, METERED_MODEL_BYTES, MIB, state_name
 from soak.record import Event
+from soak.work import REFUSED_HABITS
 from testbed.sickness import IN_FN, SICKNESSES
 
 Findings = Iterator[str]

@@ -12,6 +12,8 @@ import numpy as np
 IMAGE_ROWS = 256
 PERIOD = 65_537  # a prime, so that no chunk of an array looks like another
 DRAW_UNIT = 1 << 32
+STRAGGLER_S = 3.0
+REFUSED_HABITS = ("work array", "impure")
 
 latest_seed = None
 """The client sets it before each call, while earlier jobs are still running."""
@@ -53,6 +55,12 @@ def patchy(seed, count):
 
 
 TEXTURES = {"noise": words, "smooth": smooth, "patchy": patchy}
+
+
+def item_s(spec, index):
+    if index == spec["straggler"]:
+        return STRAGGLER_S
+    return spec["item_s"] * (spec["slow_factor"] if index % 16 == 15 else 1)
 
 
 def map_item(value_of, spec, model, read_file, item):
