@@ -123,4 +123,7 @@ Sections alone, before spare copies, took 225 s and had more than a minute's wor
 | **It stays in the caller's queue** | Built. Timeouts, cancelling and priorities work there already. It waits only while the other's bytes flow, and until one node has them all. |
 
 `benchmarks.across_calls` took 0.49 floors a job (0.47 to 0.54), and 0.87 (0.81 to 0.91) with all models at once. That misses the aim of 0.35, which came from a run where all at once took 0.55.
-Here 32 workers shared four cores at a load of 55, and the jobs had equal priorities where that run's were falling. We did not separate the two. The simulator has no such queue, so it does not cover this.
+Here 32 workers shared four cores at a load of 55, and the jobs had equal priorities where that run's were falling. We did not separate the two.
+
+Seeds from 800,000,000 put submitted jobs through the real queue and the real rule. They also check that no job waits for over 0.55 s while the caller sends no model.
+They leave out the limit on jobs at once. On real nodes, `tests/faults/test_waiting_jobs.py` kills or pauses a node while a job waits.

@@ -119,6 +119,8 @@ class Broadcast:
                 yield from route.carry(tree_bytes(block.key[1], tree))
         finally:
             block.claimed.remove(tree)
+        if has_it and source.id == DRIVER:
+            route.source.submissions.count_model(self._job.id, tree_bytes(block.key[1], tree))
         if has_it:
             self._arrived(block, tree)
         else:

@@ -11,6 +11,7 @@ from .common import Common
 from .driver_state import DriverState, Link
 from .network import POLL_S, Control, Machine
 from .run import Run
+from .submissions import Submissions
 
 _DECODER = msgspec.msgpack.Decoder(Status | Beat | Holds)
 
@@ -20,7 +21,14 @@ class Driver(DriverState):
 
     def __init__(self, world: Common, machine: Machine, driver: DriverId) -> None:
         super().__init__(world, machine, driver)
+        self.submissions = Submissions(self)
         self.after(PING_S, self._ping)
+
+    def call(self, job: JobId) -> None:
+        if self.world.specs[job].is_submitted:
+            self.submissions.add(job, Run)
+        else:
+            Run(self, job)
 
     def learn_of(self, machine: Machine) -> None:
         Thread(self, self._keep_connected(machine))

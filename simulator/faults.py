@@ -157,7 +157,9 @@ def _strike_driver(world: Cluster, kind: str, driver: Driver, job: str) -> Mend:
         driver.machine.powered = kind == "kill_driver"
         driver.kill()
         world.abandon_jobs_of(driver)
-    elif run := driver.runs.get(job):
+        return None
+    driver.run(driver.submissions.stop_waiting, job)
+    if run := driver.runs.get(job):
         driver.after(0, run.end, Cancelled())
     return None
 

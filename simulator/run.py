@@ -40,7 +40,7 @@ class Cancelled(Exception):
 
 
 class Run:
-    def __init__(self, driver: DriverState, job: JobId) -> None:
+    def __init__(self, driver: DriverState, job: JobId, waited_s: float = 0.0) -> None:
         self._driver, self._world, self._clock, self.id = driver, driver.world, driver.clock, job
         spec = self.spec = driver.world.specs[job]
         sizes = (spec.buffer_sizes, spec.page_items, spec.page_bytes, spec.private_bytes)
@@ -59,7 +59,7 @@ class Run:
         policy = Policy(spec.rebalance, spec.speculate, spec.retries, spec.costs, spec.on_error is not None)
         policy = replace(policy, stream_use=StreamUse(False, False)) if spec.had_waves else policy
         policy = self._adapt(admit, policy)
-        deadline = None if spec.timeout_s is None else now + spec.timeout_s
+        deadline = None if spec.timeout_s is None else now + spec.timeout_s - waited_s
         self.coordinator = driver.world.coordinator_type(
             admit,
             now,
@@ -87,6 +87,10 @@ class Run:
             self.connected(link)
         self._decide_in(0)
         self._name_blocks()
+
+    @property
+    def is_broadcasting(self) -> bool:
+        return not any(member.heard.has_inputs for member in self.coordinator.members.values())
 
     def _adapt(self, admit: Admit, policy: Policy) -> Policy:
         return policy

@@ -39,6 +39,8 @@ FIRST_WITH_IMAP = 500_000_000
 """From here on most jobs are an `imap`, and a tenth of the seeds have churn."""
 FIRST_WITH_OUT = 700_000_000
 """From here on most jobs go to storage, and a tenth of the seeds have churn."""
+FIRST_WITH_SUBMIT = 800_000_000
+"""From here on a caller submits several jobs with large models, and a tenth of the seeds have churn."""
 FIRST_WITH_STREAMS = 25_000_000
 """From here to the end of each fifty million, most jobs' models are streams."""
 FIRST_AS_IF_LARGE = 8_000_000
@@ -122,6 +124,7 @@ class JobSpec:
     """What the disk takes for one."""
     overlap: float = 0.0
     """The share of the boxes that an item touches beside its own."""
+    is_submitted: bool = False
 
     @property
     def box_bytes(self) -> int:
@@ -223,6 +226,9 @@ def item_costs(random: Random, count: int, mean_s: float, shape: str) -> list[fl
 
 
 def draw(seed: int) -> Scenario:
+    if seed >= FIRST_WITH_SUBMIT:
+        scenario = _with_submit(_draw(seed), random := Random(f"{seed} submit"))
+        return _with_churn(scenario, random) if random.random() < 0.1 else scenario
     if seed >= FIRST_WITH_OUT:
         scenario, random = _draw(seed), Random(f"{seed} out")
         scenario = _with_churn(scenario, random) if random.random() < 0.1 else scenario
@@ -232,6 +238,24 @@ def draw(seed: int) -> Scenario:
         scenario = _with_churn(scenario, random) if random.random() < 0.1 else scenario
         return replace(scenario, jobs=[_as_imap(random, job) for job in scenario.jobs])
     return _with_churn(_draw(seed), Random(f"{seed} churn")) if seed >= FIRST_WITH_CHURN else _draw(seed)
+
+
+def _with_submit(scenario: Scenario, random: Random) -> Scenario:
+    """Most are the first caller's. Some share a model, and some have one too small to wait."""
+    if len(scenario.nodes) >= 10 or len(scenario.jobs) > 5:
+        return scenario
+    most_bytes, jobs = round(_between(random, 14 * MB, 40 * MB)), []
+    for number in range(max(len(scenario.jobs), random.randint(2, 4))):
+        job, starts_at = scenario.jobs[number % len(scenario.jobs)], 0.05 + random.choice([0, 0.3]) * random.random()
+        sizes = [job.buffer_sizes[0], most_bytes // random.choice([1, 1, 1, 2, 8])]
+        job = replace(job, model=number, buffer_sizes=sizes, is_submitted=random.random() < 0.9)
+        job = replace(job, starts_at=starts_at if number else 0.05, driver=job.driver * (random.random() < 0.2))
+        jobs.append(replace(job, model=0, buffer_sizes=jobs[0].buffer_sizes) if jobs and random.random() < 0.2 else job)
+    nodes = [replace(node, memory=node.memory + math.ceil(most_bytes / (1 - HEADROOM))) for node in scenario.nodes]
+    cancels = _draw_some(random, ["cancel"], bool(scenario.faults) and random.random() < 0.15, len(nodes), len(jobs))
+    link_rate = max(most_bytes, *(max(job.partial_bytes, job.item_bytes / 10) for job in jobs))
+    link_rate /= _between(random, 0.1, 3)
+    return replace(scenario, jobs=jobs, nodes=nodes, faults=scenario.faults + cancels, link_rate=link_rate)
 
 
 def _with_out(random: Random, job: JobSpec) -> JobSpec:

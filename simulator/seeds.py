@@ -11,6 +11,7 @@ from .scenario import (
     FIRST_WITH_IMAP,
     FIRST_WITH_OUT,
     FIRST_WITH_STREAMS,
+    FIRST_WITH_SUBMIT,
     draw,
 )
 from .world import World
@@ -19,7 +20,7 @@ FIRSTS = [
     hundred + offset
     for hundred in range(0, FIRST_WITH_IMAP + 1, FIRST_WITH_DEPARTURES)
     for offset in (*range(0, FIRST_WITH_DEPARTURES, FIRST_WITH_STREAMS), FIRST_AS_IF_LARGE)
-] + [FIRST_WITH_PERSIST, FIRST_WITH_OUT]
+] + [FIRST_WITH_PERSIST, FIRST_WITH_OUT, FIRST_WITH_SUBMIT]
 """Of each kind of scenario."""
 
 

@@ -34,7 +34,7 @@ class World(Cluster):
             self.clock.after(spec.joins_at, self.while_jobs_run, self.join, machine)
         for job, spec in self.specs.items():
             if not spec.sections or spec.sections.resumes is None:
-                self.drivers[spec.driver].after(spec.starts_at, Run, self.drivers[spec.driver], job)
+                self.drivers[spec.driver].after(spec.starts_at, self.drivers[spec.driver].call, job)
         self.clock.after(self.scenario.jobs[0].starts_at - 0.002, self.reached, "start")
 
     def run_jobs(self) -> None:
