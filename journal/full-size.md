@@ -41,3 +41,18 @@ Waves now double if the map is over twice as long as the broadcast. Costly shots
 
 The plain call's round took 9.4 s, so we gave the same six jobs, with no stream, those sections from the start. They took 162 s over the ideal without, 169 with a last section of an eighth, and 174 with a quarter.
 Only even shots on 16 nodes gained, from 21.0 to 16.9 s. Each section's round carries a whole aperture from every piece, and the stealing at the end adds pieces to all that are open. So the plain call keeps its one round.
+
+## 300 machines
+
+1.2 million shots of 0.6 s at 965ef0d8, one call each. The ideal is 108.8 s, or 120.8 s on the 270 nodes that the last call began with. Every answer was right.
+
+| Call | Machines destroyed | Overhead, s | Floors | Broadcast; map; rounds, s | Pieces a node |
+|---|---|---|---|---|---|
+| Plain | None | 28.5 | 0.74 | 13.9; 114.3; 8.9 | 5.0 |
+| `stream` | None | 41.9 | 1.09 | 0.3; 119.5; 30.3 | 19.1 |
+| Plain | 29 in the map, and one 3 s into the round | 47.0 | 1.23 | 13.5; 124.1; 18.0 | 2.9 |
+| `stream` | 13 in the broadcast, 13 in the map, and one 2 s into the round | 93.3 | 2.43 | 0.7; 147.4; 65.8 | 13.5 |
+
+The stream lost to the plain call. Its job was not cut into sections, and its one round had 5,700 pieces. The busiest node sent 690 MB, or 11 s of its link, so the number of pieces cost more than their bytes.
+
+3. Why was it not cut, and do fewer waves mend it, with or without sections? The simulator does not charge for pieces, so that needs the 300 machines again.
