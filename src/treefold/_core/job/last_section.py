@@ -25,13 +25,6 @@ def cut_a_short_last_section(goals: Goals, sections: Sections, live: list[Member
     cores = sum(member.cores for member in live)
     transfer_s = max(status.work.dense_bytes for status in statuses) / link_rate
     map_s = median(status.item_s for status in statuses) * goals.count / cores
-    import os
-    V = open('/tmp/V').read() if os.path.exists('/tmp/V') else ''
-    print('CUT', V, transfer_s, map_s, link_rate, cores, flush=True)
-    if 'n' in V:
-        return
-    if 'f' in V:
-        map_s = 10 * transfer_s
     if transfer_s < LEAST_TRANSFER_S or not LEAST_MAP < map_s / transfer_s < MOST_MAP:
         return
     last_items = max(goals.count * max(LEAST_SHARE, link_rate / MERGE_RATE), cores)

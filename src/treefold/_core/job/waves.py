@@ -6,7 +6,6 @@ Each wave leaves every node a further piece. So waves are only for items that re
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import ceil, inf
-from statistics import median
 
 from .. import ranges
 from ..blocks import all_block_sizes
@@ -41,7 +40,6 @@ class Waves:
         self._count, self._use, self._seen = admit.count, use, StreamUse()
         self._nbytes = sum(admit.buffer_sizes[number] for number in admit.streamed)
         self._sizes = all_block_sizes(admit.buffer_sizes) if admit.streamed else []
-        self._input_bytes = sum(self._sizes)
         self.are_over = not (is_allowed and admit.streamed)
         self._is_probing, self._is_a_sweep, self._stores = True, False, bool(admit.box_bytes)
         self._asked: ranges.Ranges = []
@@ -67,8 +65,6 @@ class Waves:
                 self._asked
             )
 
-            print('FIRST', self._is_a_sweep, self.are_over, self._asked, status.work.partial_bytes, status.work.dense_bytes, status.item_s, flush=True)
-
     def take_news_of_a_sweep(self) -> bool:
         """True once, if the first wave has read a part of the streams and written a part of the result."""
         is_news, self._is_a_sweep = self._is_a_sweep and not self.are_over, False
@@ -83,7 +79,7 @@ class Waves:
         have_come = 2 * sum(member.cores for member in live if member.heard.has_inputs) > self._cores
         have_come &= not (self.have_begun and 0 < sum(map(length, undealt)) <= LAST_WAVES * self._cores)
         are_useless = self._use.reads_most or self._use.is_dense or self._travel_s < LEAST_TRAVEL_S or len(live) == 1
-        self.are_over = have_come or are_useless or (self._is_probing and any(self._share_come(m) > 0.5 for m in live))
+        self.are_over = have_come or are_useless or (self._is_probing and any(map(self._has_half, live)))
         return self.are_over or was_probing != self._is_probing
 
     def next_wave(self, takers: list[Member], dealt: int) -> list[tuple[Member, int]]:
@@ -92,21 +88,15 @@ class Waves:
             takers = [] if self._dealt_to else takers[:1]
         self._dealt_to.update(takers)
         times_s = (member.heard.status.item_s for member in takers if member.heard.status and member.heard.work.items)
-        in_all = self._count / self._cores
-        each = min(self._travel_s / (max(times_s, default=0) or inf), in_all) / MOST_WAVES
-        if takers and self._seen.is_dense is not None and in_all > MOST_WAVES:
-            # Items that sweep the streams can be dealt as far as those have come, in one wave.
-            ahead = median(map(self._share_come, takers)) - self._bytes_of(self._asked) / self._nbytes
-            each = max(each, min(ahead * in_all - dealt / self._cores, in_all / LAST_WAVES) / 2)
-        print("WAVE", len(takers), round(each, 1), dealt, self._travel_s, flush=True) if len(takers) > 20 else None
+        item_s, in_all = max(times_s, default=0), self._count / self._cores
+        each = min(self._travel_s / (item_s or inf), in_all) / MOST_WAVES
+        if in_all * item_s > 2 * self._travel_s:  # the streams outrun the items, so the waves may double
+            each = max(each, dealt / self._cores / 2)
         return [(member, ceil_power_of_two(ceil(member.cores)) * floor_power_of_two(2 * each)) for member in takers]
 
-    def _bytes_of(self, blocks: ranges.Ranges) -> int:
-        return sum(sum(self._sizes[start:stop]) for start, stop in blocks)
-
     def _are_most(self, blocks: ranges.Ranges) -> bool:
-        return 3 * self._bytes_of(blocks) > 2 * self._nbytes
+        return 3 * sum(sum(self._sizes[start:stop]) for start, stop in blocks) > 2 * self._nbytes
 
-    def _share_come(self, member: Member) -> float:
+    def _has_half(self, member: Member) -> bool:
         traffic = member.heard.status.traffic if member.heard.status else Traffic()
-        return 1 - (self._input_bytes - traffic.model_received - traffic.model_cached) / self._nbytes
+        return 2 * (sum(self._sizes) - traffic.model_received - traffic.model_cached) < self._nbytes
