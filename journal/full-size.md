@@ -56,3 +56,16 @@ Only even shots on 16 nodes gained, from 21.0 to 16.9 s. Each section's round ca
 The stream lost to the plain call. Its job was not cut into sections, and its one round had 5,700 pieces. The busiest node sent 690 MB, or 11 s of its link, so the number of pieces cost more than their bytes.
 
 3. Why was it not cut, and do fewer waves mend it, with or without sections? The simulator does not charge for pieces, so that needs the 300 machines again.
+
+| `stream`, one call each, on other machines | Overhead, s | Floors | Pieces a node in the last round | That round, s |
+|---|---|---|---|---|
+| Waves that reach as far as the model has come (the commit "Try waves that reach as far as the streams have come") | 45.4 | 1.18 | 11.4 | 31.1 |
+| The same, with sections forced | 48.1 | 1.25 | 1.3 | 4.9, after an earlier section's |
+| **No waves** | 29.5 | 0.77 | 4.6 | 9.2 |
+
+- **It was not cut** because the link's rate read 0.4 MB/s, for 60, during most of the broadcast, so the image seemed to take 900 s. That measure is unmended, and probably misleads the doubling too.
+- **We guessed that the number of pieces made the round slow,** but 11 a node took as long as 19. The waves' pieces all lie in one strip of the image, which may be the cause. It was not traced.
+- **Sections did not hide that round,** probably since the costly shots lie in the first section and hold it to the end. A section for the waves alone was not tried.
+
+So a job on over 128 nodes gets no waves, and costs about what the plain call does. The limit lies between two measured sizes. The run with destroyed machines was not repeated without waves.
+Both aims are missed. Of the plain call's 28.5 s, 13 are the broadcast, 9 the round, 3 idle workers and 2 shots that overslept.
