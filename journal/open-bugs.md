@@ -52,8 +52,33 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `load_of_a_cached_dataset_is_refused` | Not traced. `load()` replaces each variable's lazy data, which seems to count as a write. | Not tried. |
 | `op_that_reads_a_keys_cached_property_is_refused` | Not traced. Filling the property seems to count as a change by `op`, so the item stays a copy that the set lacks. | Not tried. |
 
-## A crashing item's error waited for churn to stop
+## An item that crashes on idle nodes
 
-`python -m soak --minutes 3 --seed 2000000 --nodes 4 --drivers 2 --only churn "churn with notice"` broke `no_hang` in one of 29 calls, in its one run, at 1c7266f8 and a load of about 100.
-A job of two items, of which one crashes its worker, raised the right `WorkerCrashed` after 168 s. That was 39 s after the last of five spells in which three of the four nodes were replaced in turn.
-Not traced. A verdict waits up to a minute for a node that is restarting, and each newcomer's try may begin that minute again.
+A failure counts against an item only if `fn` has returned on that node. Nodes that have mapped nothing are probed with a sound item, but only once no untried node is left.
+So in a job of few items, a crashing one visits every node, and each newcomer. In the simulator an item that crashes after 3 s gives its error after 102 s on 32 nodes, and only 36 s after restarts have stopped.
+[The soak](soak.md#why-the-two-checks-of-time-broke) met it at seed 2000000. The lead is to probe as soon as an item has had many tries.
+
+## Lost work goes to the node that is next to go
+
+Where nodes have a time limit, the oldest is the next to go, and among equal nodes it is the one that gets lost items. `cover_orphans` prefers the youngest only once `least_items` is above 1.
+`python -m simulator.churn --nodes 4 --items 4 --item-s 30 --life 100 --shape even --model-mb 0.01 --partial-mb 0.01` takes 156 s. With `--item-s 4 --life 9` it ends in `NoProgress`. The lead is to prefer the youngest after any repeated loss.
+A retry has the same fault. With a node going every 20 s and items of 30 s, one crash kept a job from ending until the losses stopped.
+
+## An error waits while nodes keep losing power
+
+A verdict waits for a node that has only just gone silent, and the item is not tried again meanwhile. If nodes lose power every 1.5 s there is always one.
+In the simulator, with one lasting node of four, a crashing item's error came only when that stopped. The lead is to bound the wait, as that for a restart is.
+
+## A job of only bad items beside a slow link
+
+`python -m simulator --seed 475012203` does not end. Its one item is bad, under `on_error`, and one link of seven is 637 times slower. Not traced.
+
+## A long repair starts again
+
+At seed 3000003 [the soak](soak.md#thirty-minutes) killed five of six nodes, which took both copies of some values of a chain's 50th link. Their repair was 50 calls, of about a second each on the shared nodes.
+Churn then took the repaired values too. Of 38 values that were repaired, 28 went through the chain about two or three times, and a job of 0.5 core-seconds gave its right result after 133 s.
+Not reproduced in the simulator. The leads are to copy every eighth link of a repair, and to run a value's links as one task.
+
+## A job with `rebalance=False` stays on its first nodes
+
+Nodes that turn it away at first get none of its items later, though each could take one span and still send one partial. [The soak](soak.md#why-the-two-checks-of-time-broke) had a job on one shared node of four for 179 s.

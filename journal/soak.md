@@ -244,7 +244,8 @@ The soak still cannot see a disk that refuses or loses writes, a damaged checkpo
 ## Persisted values, streams and out=
 
 These are drawn from seed 3,000,000 on, so the short soak keeps its workload: 3,000 specs were the same before and after. A chain outlasts its driver's calls, since a loss matters most long after a value was made.
-The code for them is in files that ordinary jobs do not ship. When it was in `jobs.py`, a metered job's code passed the 64 KiB that `within_memory` allows it. That margin is about 1 kB.
+The code for them is in files that ordinary jobs do not ship. When it was in `jobs.py`, a metered job's code passed the 64 KiB that `within_memory` allows it. That left 1.5 kB, or 4.5 kB in the short soak, and each character of the tree's path took 24 bytes.
+Workers now get no `jobs.py`, so the short soak has 15 kB to spare under the same allowance.
 
 All runs had three cores, which other tests shared, on a machine with a load average of 100 to 170. No result, fetched value or target was wrong.
 
@@ -255,6 +256,31 @@ All runs had three cores, which other tests shared, on a machine with a load ave
 | 3000002 | 9, 5, 2 | 68 | 29 | 34 | 15 | `impure_fn_is_caught`, `no_hang` once |
 
 - `chains_are_freed`: that run still had the cycle that kept a dropped handle. The next did not, and kept the promise.
-- `impure_fn_is_caught`: under `imap` the error named a path through our own wrapper, and so ended one step short of the variable. That is mended, and no long soak has run since.
-- `no_hang`: a job of 80 core-seconds took 179 s under churn, and one of 3,568 items with a checkpoint took 90 s. Both advanced throughout, and neither used a new feature. We suspect the load, and have not shown it.
-- `goes_on_without_the_lost`: also unexplained. The check then took no link for a finished job. The short soak broke it too, once, beside another soak on the same three cores.
+- `impure_fn_is_caught`: under `imap` the error named a path through our own wrapper, and so ended one step short of the variable. That is mended.
+- `no_hang` and `goes_on_without_the_lost` are [traced below](#why-the-two-checks-of-time-broke).
+
+### Thirty minutes
+
+`python -m soak --minutes 30 --seed 3000003 --nodes 6 --drivers 4` at bcbcbc24 **failed**, in its one run. It had six cores, which other tests and the simulator shared. The machine's load was 20 to 188.
+
+| Calls | Results | Hit by a fault | Faults | Links | Repairs seen | Streams | Targets |
+|---|---|---|---|---|---|---|---|
+| 816 | 627 | 370 | 189 | 445 | 305 | 172 | 211 |
+
+`no_hang` broke in 1 of 833 cases, and `goes_on_without_the_lost` in 1 of 8. The other 37 checks were all tried, and kept. No result, fetched value or target was wrong, and every call whose driver lived ended.
+
+### Why the two checks of time broke
+
+| Seed | Break | Cause | Evidence |
+|---|---|---|---|
+| 2000000 | `no_hang`: `WorkerCrashed` after 168 s | The engine: [no node on which the item had crashed was probed](open-bugs.md#an-item-that-crashes-on-idle-nodes). We had guessed at the minute's wait for a restart. | 64 tries of 3 s or less, one after another. The simulator shows the same. |
+| 3000003 | `no_hang`: 133 s, 67 with no fault | The engine: [a repair starts again](open-bugs.md#a-long-repair-starts-again) when its nodes are lost. | 3,946 maps for 38 values of 50 links |
+| 3000001 | `no_hang`: 179 s | `rebalance=False`, as documented. Three of four nodes turned the job away at first, so all its 80 core-seconds stayed on the fourth. | It had 83 of that node's 358 worker-seconds, and three other callers had 266. A fair quarter needs 160 s, so the limit of 150 s can break on an idle machine too. |
+| 3000002 | `no_hang`: 90 s | Too little processor time | Items of 4 ms took 47 ms, evenly on all nodes. The same call, with no faults, took 10 s and 28 processor-seconds on three cores, and gave the same bits. |
+| 3000001 | `goes_on_without_the_lost`, under `gray-in` | The check ignored links. | Today's checker passes that case. |
+| 3000001 | The same twice, in one episode | The jobs went on, but none that the check counts ended in those 10 s. | One job made 52 attempts on the nodes that were left, and ended 0.5 s late. Another ended in time, but had begun before the fault and lost nothing. |
+| 3000003 | The same, with five of six nodes killed | Likewise: four callers shared two workers. | Both jobs kept mapping, and a link that had begun 2 s before the kill ended 6 s after it. |
+| 1, the short soak | The same, under `gray-in` | Probably [lag, which excuses a time-out](bugs/slight-lag-doubled-the-wait-for-a-gray-node.md); the record has no lags. The drivers started late, so their first broadcasts met the gray node. | Healthy nodes waited 7.4 s for the inputs. In the simulator such a job takes 3.6 s with no lag, 4.4 s if each node lags by 40 ms, and 8.4 s at 60 ms. |
+
+No check was changed. `goes_on_without_the_lost` takes the end of a job as its only sign of progress, so it will accuse again when the survivors have more than 10 s of work.
+The short soak has no churn, chains or long jobs. Of these causes only the lack of processor time and the lag can reach it.
