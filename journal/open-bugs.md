@@ -52,11 +52,9 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `load_of_a_cached_dataset_is_refused` | Not traced. `load()` replaces each variable's lazy data, which seems to count as a write. | Not tried. |
 | `op_that_reads_a_keys_cached_property_is_refused` | Not traced. Filling the property seems to count as a change by `op`, so the item stays a copy that the set lacks. | Not tried. |
 
-## An item that crashes on idle nodes
+## A lone item that crashes visits every node
 
-A failure counts against an item only if `fn` has returned on that node. Nodes that have mapped nothing are probed with a sound item, but only once no untried node is left.
-So in a job of few items, a crashing one visits every node, and each newcomer. In the simulator an item that crashes after 3 s gives its error after 102 s on 32 nodes, and only 36 s after restarts have stopped.
-[The soak](soak.md#why-the-two-checks-of-time-broke) met it at seed 2000000. The lead is to probe as soon as an item has had many tries.
+With no item that has succeeded, there is [none to probe with](bugs/crashing-item-visited-every-idle-node.md). In the simulator one item that crashes after 1.5 s gives its error after 145 s on 32 nodes, and under churn only when that stops.
 
 ## Lost work goes to the node that is next to go
 

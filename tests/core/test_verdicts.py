@@ -14,6 +14,7 @@ from simulator.world import World
 from treefold import OutOfMemory
 from treefold._core.job.standing import Cause
 from treefold._core.messages import Failure
+from treefold._core.timings import NO_NODES_S
 
 
 def play(scenario, *faults, heal_at=600, **job):
@@ -109,6 +110,23 @@ def test_a_lag_that_barely_excuses_a_time_out_does_not_double_the_wait_for_a_gra
     world, coordinator = play(job, fault)
     assert blamed(coordinator) == {"host1": {Cause.SILENT}}
     assert world.clock.now < with_no_lag.clock.now + 0.5
+
+
+def play_a_crash_after_3_s(nodes, *faults):
+    """Of two items, so the nodes on which it is retried have mapped none."""
+    job = {"elapsed_s": [0, 6, 6.02], "bad_item": ("crashes", 0), "partial_bytes": 8}
+    return play(healthy_job(nodes, 2, 2, 1.0, "even"), *faults, **job)[0]
+
+
+def test_a_crashing_item_is_not_tried_on_every_idle_node():
+    assert play_a_crash_after_3_s(32).clock.now < 10 * 3
+
+
+def test_the_error_of_a_crashing_item_does_not_wait_until_nodes_stop_restarting():
+    """All but one are killed in turn, for 200 s. The verdict may wait a minute for one of them."""
+    leaves = Fault("terminate", "map", 2, 0.1, (0,), 0, notice_s=3)
+    kills = (Fault("kill", "map", 9 + 1.5 * turn, 0.1, ((2, 3, 0)[turn % 3],), 0) for turn in range(133))
+    assert play_a_crash_after_3_s(4, leaves, *kills).clock.now < NO_NODES_S + 40
 
 
 def beside_a_crowd(monkeypatch, is_sick):

@@ -351,6 +351,10 @@ class Attempts:
             return False
         if self._sound and not self._census.available:  # Only a probe that is repeated shows the end of an outage.
             return all(now >= attempt.at + RETRY_S for attempt in record.recent if attempt.failure.work == "probe")
+        # Until such nodes have mapped an item, work that fails on them goes on to every other, and to each newcomer.
+        works = (self._items.get(attempt.failure.span) for attempt in record.recent if not self._is_void(attempt))
+        if self._sound and any(w and len(w.failures) + w.lost_tries > 2 * (self._retries + 1) for w in works):
+            return True
         return self._replaces and self._may_prove_sound(member)
 
     def _give_up(self, failures: list[Attempt], now: float) -> None:
@@ -384,6 +388,7 @@ class Attempts:
             if not (live or (self._roster.live and self._may_retry_in_vain(now))):
                 return
             record.stand_in = min(live or self._roster.live, key=rank)
+        work.lost_tries += bool(work.runner and not work.runner.live)
         work.runner, work.was_confirmed = record.stand_in, any(attempt.is_confirmed for attempt in work.attempts)
         self._roster.give(record.stand_in, work.span)
 

@@ -77,6 +77,8 @@ class WorkRecord:
     reopened_for: list[Member] = field(default_factory=list)
     was_confirmed: bool = False
     """Whether a failure was, when it was last handed out."""
+    lost_tries: int = 0
+    """How often it was handed to a node that went before the try had ended."""
 
     @property
     def failures(self) -> list[Attempt]:
