@@ -60,7 +60,7 @@ With no item that has succeeded, there is [none to probe with](bugs/crashing-ite
 
 Where nodes have a time limit, the oldest is the next to go, and among equal nodes it is the one that gets lost items. `cover_orphans` prefers the youngest only once `least_items` is above 1.
 `python -m simulator.churn --nodes 4 --items 4 --item-s 30 --life 100 --shape even --model-mb 0.01 --partial-mb 0.01` takes 156 s. With `--item-s 4 --life 9` it ends in `NoProgress`. The lead is to prefer the youngest after any repeated loss.
-A retry has the same fault. With a node going every 20 s and items of 30 s, one crash kept a job from ending until the losses stopped.
+A retry had the same fault, and now goes to the youngest node from its second loss on. With a node going every 20 s and items of 30 s, a job with one crash takes 92 s, where it had not ended until the losses stopped.
 
 ## An error waits while nodes keep losing power
 

@@ -7,7 +7,7 @@ import pytest
 from simulator import churn
 from simulator.churn import Trial
 from simulator.scale import healthy_job
-from simulator.scenario import FIRST_WITH_CHURN, MB, Fault
+from simulator.scenario import FIRST_WITH_CHURN, MB, Churn, Fault
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
@@ -55,6 +55,15 @@ def test_a_further_loss_costs_little_of_what_was_mapped_before_the_first():
     figures = churn.play(replace(LIGHT, life=240, items=800, item_s=2))
     assert figures["outcome"] == "right" and figures["losses"] == 3
     assert figures["most_at_risk_s"] < 30
+
+
+def test_a_retry_does_not_keep_going_to_the_node_whose_time_is_nearly_up():
+    """Every 20 s the oldest goes. An item takes 30 s, and has crashed on the one node that lasts."""
+    scenario, crash = healthy_job(8, 2, 16, 30.0, "even", seed=1), Fault("crash_map", "start", 0, None, (0,), 0)
+    jobs = [replace(scenario.jobs[0], partial_bytes=8)]
+    world = World(replace(scenario, jobs=jobs, faults=[crash], churn=Churn(140, lasting=1), heal_at=200))
+    world.run_jobs()
+    assert world.clock.now < 4 * 30
 
 
 def test_a_job_that_losses_outrun_says_so():

@@ -377,14 +377,16 @@ class Attempts:
             self.fatal = self.fatal or _typical(failures)
 
     def _retry(self, work: WorkRecord, now: float) -> None:
-        def rank(member: Member) -> tuple[int, ...]:
+        def rank(member: Member) -> tuple[float, ...]:
             failures = self._records[member].failures if member in self._records else 0
             standing = (member.is_failing, work.tries_on_its_like(member), member.is_flapping, not member.heard.may_map)
             load = (len(member.ordered.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
-            return (*standing, not member.heard.work.returned, failures, *load)
+            # Where nodes have a time limit, the oldest is always the next to go.
+            age = -member.joined_at if work.lost_tries else 0
+            return (*standing, age, not member.heard.work.returned, failures, *load)
 
         live, record = [m for m in self._census.available if m.live], self._records[work.attempts[-1].member]
-        if not (record.stand_in in live and not any(rank(record.stand_in)[:6])):
+        if not (record.stand_in in live and not any(rank(record.stand_in)[:7])):
             if not (live or (self._roster.live and self._may_retry_in_vain(now))):
                 return
             record.stand_in = min(live or self._roster.live, key=rank)
