@@ -119,3 +119,11 @@ def test_the_simulator_waits_out_only_the_manuals_allowances(monkeypatch, items,
         monkeypatch.setattr(Stalls, "find", lambda self, now: [])
     with nullcontext() if is_excused else pytest.raises(Violation, match="hang"):
         assert seconds(roomy(2), [job(items, 0.1, partial_bytes=8, speculate=speculate)], heal_at=0) > 1800
+
+
+def test_a_job_of_bad_items_ends_though_two_nodes_take_over_a_minute_to_fetch_them():
+    spec = job(3, 1.0, on_error=dict.fromkeys(range(3), "errs"), page_items=3, page_bytes=MB, partial_bytes=KB)
+    crawls = Fault("slow_link", "start", 0.0, None, (1, 2), 0, slowdown=75)
+    world = World(replace(healthy_job(3, 1, 1, 1, "even"), jobs=[spec], link_rate=MB, faults=[crawls], heal_at=1))
+    world.run_jobs()
+    assert world.clock.now < 400

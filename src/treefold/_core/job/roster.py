@@ -31,6 +31,7 @@ class Roster:
         self._live: list[Member] | None = None
         self._leaving: list[Member] = []
         self._working_at = 0.0
+        self._impatient_recalls = 0
         self.all_silent_at = float("-inf")
         """When it last had no live node, and several that might come back."""
         self.away_since: dict[str, float] = {}
@@ -133,11 +134,20 @@ class Roster:
             aside = [member for member in self.set_aside() if not member.is_failing]
             if not aside and (not self.live or now - self._working_at > RECALL_S):
                 aside = self.set_aside()
-        elif now - self._working_at > RECALL_S:
+        elif now - self._working_at > RECALL_S * (1 << self._impatient_recalls if self._awaits_a_try() else 1):
             aside = self.set_aside() + [member for member in self.live if member.is_failing]
+            self._impatient_recalls += bool(aside) and self._awaits_a_try()
         if aside:
             self._working_at = now
             self.recall(aside, now)
+
+    def _awaits_a_try(self) -> bool:
+        """`fn` has never returned, and the nodes that have yet to fail are fetching items.
+
+        Recalls then come ever later, or two slow nodes would clear each other's records in turn, and put off a verdict.
+        """
+        are_fetching = all(member.is_failing or member.heard.awaits_items for member in self.live)
+        return are_fetching and not any(member.heard.work.returned for member in self.members.values())
 
     def give(self, member: Member, span: Span) -> None:
         for items in ranges.subtract([span], self.goals.delivered):
