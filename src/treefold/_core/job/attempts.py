@@ -237,6 +237,8 @@ class Attempts:
         roster = self._roster
         for member, record in self._records.items():
             record.review(member)
+            # `fn` may have returned there only for a witness. No probe can then confirm a failure, however many follow.
+            member.is_failing |= not self._sound and record.keeps_failing
         idle = [other for other in roster.live if other.heard.may_map and not (other.unstarted or other.is_doubted)]
         for member, record in self._records.items():
             proof = member.live and not record.is_on_trial(member) and record.proof_of_sickness(member)

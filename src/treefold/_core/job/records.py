@@ -137,8 +137,13 @@ class NodeRecord:
         self.failed_trials *= bool(self.recent)
         self.streak = _waves(attempt for attempt in self.recent if attempt.is_first or attempt.is_sound)
         # One that came late may be given only retries, and must not have to fail them all before it is doubted.
-        has_had_its_turn = not member.heard.work.returned and (member.is_idle or _waves(self.recent) >= WAVES)
+        has_had_its_turn = not member.heard.work.returned and (member.is_idle or self.keeps_failing)
         member.is_failing = self.is_held or (bool(self.recent) and has_had_its_turn)
+
+    @property
+    def keeps_failing(self) -> bool:
+        """At any items, retried ones too."""
+        return _waves(self.recent) >= WAVES
 
     @property
     def is_held(self) -> bool:
