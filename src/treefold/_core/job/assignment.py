@@ -363,6 +363,7 @@ class Assignment:
         ):
             return
         free = [other for other in idle if other is not member and other.has_free_slot and not other.is_doubted]
+        free = [other for other in free if not other.is_stuck]
         fewest = min((other.reliefs for other in free), default=0)
         if not (takers := [other for other in free if other.reliefs == fewest]):
             return

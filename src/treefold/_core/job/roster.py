@@ -128,7 +128,7 @@ class Roster:
         if not self.live and sum(member.cause in (Cause.SILENT, Cause.GONE) for member in self.members.values()) > 1:
             self.all_silent_at = now
         aside = None
-        if any(not (member.is_failing or member.is_blocked(BLOCKED_S)) for member in self.live):
+        if any(not (member.is_failing or member.is_stuck or member.is_blocked(BLOCKED_S)) for member in self.live):
             self._working_at = now
         elif all(member.is_failing for member in self.live):
             aside = [member for member in self.set_aside() if not member.is_failing]
