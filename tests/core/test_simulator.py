@@ -254,3 +254,14 @@ def test_a_planted_verdict_that_no_nodes_are_left_is_caught_if_it_is_early(monke
     monkeypatch.setattr("treefold._core.job.coordinator.NO_NODES_S", 50)
     with pytest.raises(Violation, match=r"needless error.*NoNodesLeft"):
         World(scenario).run_jobs()
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(275000156, id="fn has returned only for a witness"),
+        pytest.param(800000310, id="all nodes but two failing ones are stuck"),
+    ],
+)
+def test_a_bad_item_is_not_tried_or_passed_on_for_ever(seed):
+    assert try_seed(seed) == ""
