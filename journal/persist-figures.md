@@ -37,7 +37,7 @@ A million tiny values took 1.8 s to persist, 1.0 to sum, 2.4 to persist again th
 
 ## After those changes
 
-Two nodes and 32 shots, on three cores of a machine with a load average near 100. So these are rough. The full size has not been timed again on an idle machine.
+Two nodes and 32 shots, on three cores of a machine with a load average near 100. So these are rough.
 
 | Commit | Runs | The math, s | `persist`, s | Over the math | Dask, s | Over the math |
 |---|---|---|---|---|---|---|
@@ -47,6 +47,19 @@ Two nodes and 32 shots, on three cores of a machine with a load average near 100
 No record passes through the caller, and the one kill that was timed met its aim. The aims of 10% and of half of Dask's overhead are missed.
 Dask keeps the array that `fn` returned. We digest it, copy it to the node, and map it afresh for each reader, which is what lets a repair be checked and a write be refused.
 A shot here takes only 50 ms, and each iteration stores two records for it and reads four. What is left has not been broken down again.
+
+## At full size again
+
+Three runs at 965ef0d8, all at once on ten cores each of an otherwise idle machine, to save time.
+
+| | Seconds | Over the math | With a kill | Iterations beyond the lost cores |
+|---|---|---|---|---|
+| The math | 17.0, 18.3, 18.7 | | | |
+| `persist` | 29.4, 30.4, 29.1 | 73, 67, 55% | 37.3, 36.1, 35.3 | 2.03, 1.56, 1.60 |
+| Dask | 24.7, 24.4, 25.9 | 46, 33, 39% | 29.8, 29.5, 29.0 | 0.86, 0.85, 0.59 |
+
+So the gain on two nodes does not show here. Both systems are slower than in the first run, and `persist` takes 1.19 times Dask's time, where it took 1.14.
+The three copies ran in step and shared the memory bus, which may cost us more, since we copy more. That is a guess: no run alone was made. One kill of three missed the aim of 2.
 
 ## The example
 
