@@ -1,6 +1,7 @@
 # Open bugs: causes and leads
 
 Independent model testers found most of these. Each has a script in `tests/known_bugs`. The causes come from reading, and the cures are untried.
+Those that the simulator found are in [its journal](simulator.md#seeds-that-still-fail).
 
 | Scripts | Cause | Lead |
 |---|---|---|
@@ -69,7 +70,7 @@ In the simulator, with one lasting node of four, a crashing item's error came on
 
 ## A job of only bad items beside a slow link
 
-`python -m simulator --seed 475012203` does not end. Its one item is bad, under `on_error`, and one link of seven is 637 times slower. Not traced.
+`python -m simulator --seed 475012203` passes its limit, and ends with the right error after 1,622 s. Its one item is bad, under `on_error`, and one link of seven is 637 times slower. Not traced.
 
 ## A long repair starts again
 

@@ -167,7 +167,7 @@ To keep a stalled item on proven nodes alone would blame it for a fault of the o
 
 ## Seeds of all ranges
 
-`--mixed` takes seeds from 31 ranges in turn: `persist`, and six of faults and kinds of job, each plain, with streams, with people, with both, and as if large.
+`--mixed` takes seeds from 33 ranges in turn: `persist`, `out=`, submitted jobs, and six of faults and kinds of job, each plain, with streams, with people, with both, and as if large.
 
 | Seed | What happened | Fix |
 |---|---|---|
@@ -179,8 +179,27 @@ To keep a stalled item on proven nodes alone would blame it for a fault of the o
 | 150060110 | The check's own. Every item was bad, so the job had to fail, and a sick node's merge failed first. | That error is allowed there |
 | 400100152 | The check's own. The only node refused connections, and restarted behind a partition. | A node that the driver could never reach does not count against `NoNodesLeft` |
 | 125004162 | The check's own. The mended node was too small for a gathered merge, and the others were cut off, so `NoNodesLeft` was right. | A node that has long been out of reach does not count against that error |
+| 275000156 | Under `on_error`, `fn` had returned on a node only when it was a witness. So the node never counted as failing, and no sound item could confirm its failures. A bad item was tried there 130 times a second, without end. | While no item is sound, three failures in a row make a node failing: an error at 62 s |
+| 800000310 | Four of six nodes had a worker that could not be killed, and the other two had failed at a bad item. Items went from one stuck node to the next. An idle stuck node counted as working, so the two were never recalled. | A stuck node counts as blocked, and takes no other's items: 177 s |
+| 700000272 | Every item was bad, and two nodes took over a minute to fetch a page. While one waited, the failing nodes were recalled with clean records, so all were never failing at once, and no verdict came. | Until `fn` has returned, the pause between recalls doubles while nodes fetch items. To double it behind any blocked node made seed 100045107 hang. |
 
 Seed 425000209 hangs at b17ef87f, and 9bd79edc mended it.
+
+### Seeds that still fail
+
+None gives wrong bits or loses a save. The limit is about 900 s. No check was relaxed for them.
+
+| Seed | What happens | Lead |
+|---|---|---|
+| 700000272 | Its endless loop is mended, but each node's last tries wait for pages on links of 15 and 20 B/s. The right error comes after 1,447 s. | A page that is half fetched is dropped when its items move to the other slow node. |
+| 408000205 | One of a round's two nodes has a link of 42 B/s. Nothing shows which, and the wait is estimated at under ten times the price of a guess. The right bits come after 1,771 s. | Copies on the link made its rate seem three times what the round got. |
+| 450000650 | Two of a round's five nodes have crawling links. It takes two suspects to explain the flows, and only one in four nodes may be one. The right bits come after 1,851 s. | Allow two, if other flows are quick. |
+| 400000781 | A node with a crawling link keeps 16 items until 493 s, and then holds up the round, in which a second link is slow. The right bits come after 1,199 s. Not traced further. | Perhaps the same. |
+| 425000500 | A piece that was fetched for an abandoned round lies across a later cut of the goal. The node keeps it after the first half is delivered. | Drop fetched pieces that overlap a delivered goal. |
+| 25000437 | An item hangs on five nodes in turn, each time for twice as long, as the manual allows. The right bits come after 939 s. | The check excuses only a first hang. |
+| 425000802 | The only item is bad and takes 299 s, and is tried on three nodes. The right result comes after 919 s. | The check's limit does not allow for witnesses. |
+| 525001112 | An `imap` of 5,673 values of 50 MB, with no fault, takes 434 s. Played again with GPUs, it passes the limit. Not traced. | It may only need more rounds than the limit allows. |
+| 8000402 | Four nodes are too small, and three receive no large packet. The error is `NoNodesLeft`, where the manual has `NoProgress` for such links. | Decide which is right. The check counts only nodes that cannot send as cut off. |
 
 ### What a seed costs
 
@@ -204,5 +223,9 @@ The profile is flat. Nodes' decisions are half of it and the driver's a quarter,
 | Five states between that and b0019f64 | 24,474 | 7 |
 | 1c7266f8 | 8,461 | 3 |
 | b0019f64, on which all those 12 have been mended | 1,154 | 0 |
+| e96d64a4 | 9,997 | 3 |
+| 965ef0d8 | 30,000 | 8 |
+| 5aeebbe5, with the three mends above | 2,706 | 0 |
 
 None gave wrong bits. Two of the 12 were faults of the new checks of saves and of rounds.
+Of the later 11, two are mended and nine [still fail](#seeds-that-still-fail). At 965ef0d8 a range was added, so some 300 seeds ran on both it and the commit before.
