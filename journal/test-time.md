@@ -41,3 +41,11 @@ on one layout, only what depends on the interpreter on the newest Python, and th
 
 Lanes do not protect against other programs on the same cores. Faults struck late because the test bed searched all processes first, which it now avoids, and because [all tests shared one session](steady-engine-tests.md).
 The longest lane is "rest", at 744 s, while "quiet" and "newest" end after 340 and leave their nine cores idle.
+
+After [the mends of unsteady tests](steady-tests.md), four runs in a row passed. Each had other work beside it, so none shows the aim of 720 s on a quiet machine.
+
+| Commit | Other work on the machine | Seconds |
+|---|---|---|
+| bcbcbc24 | A load of up to 140 | 949 |
+| 965ef0d8, twice | The simulator at idle priority, and at first a soak | 723; 753 |
+| 5aeebbe5 | The simulator, and a record of calls under faults | 800 |
