@@ -96,7 +96,11 @@ class Admit(Message):
     held_bytes: int = 0
     """What those take for an item, on average."""
     box_bytes: int = 0
-    """If not 0, the result goes to storage, in boxes of at most this size."""
+    """The most that a box takes, if the result goes to storage. Otherwise 0."""
+
+    @property
+    def stores(self) -> bool:
+        return self.box_bytes > 0
 
     @property
     def has_empty_pages(self) -> bool:

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import threading
 from collections.abc import Callable
-from itertools import accumulate
 
 import numpy as np
 
@@ -152,30 +151,23 @@ class Collector:
     def _collect_stored(self, plan: CollectRoot, scope: Scope) -> memoryview:
         if not (store := self._store):  # it has been closed
             raise Cancelled
-        (root, room), starts = store(plan, scope), [*accumulate((size for _, size in plan.sides), initial=0)]
-
-        def pull(number: int) -> None:
-            place = _into(room[starts[number] : starts[number + 1]])
-            self._pull_piece(plan.part, plan.sides[number][0], place, scope)
-
-        share_out(pull, len(plan.sides), min(len(plan.sides), UNPACED_STREAMS), scope)
+        root, room = store(plan, scope)
+        self._pull_sides(plan, room, scope)
         return root
 
     def _collect_striped(self, plan: CollectRoot, scope: Scope) -> memoryview:
-        """The arrays come in stripes, and meanwhile each piece's sides come straight from its node."""
-        form, sizes = plan.form, [nbytes for _, nbytes in plan.sides]
-        nbytes, starts = _root_bytes(form, sum(sizes)), list(accumulate(sizes, initial=aligned(form.dense_bytes)))
-        root = self._root_for(plan.part, nbytes)
-
-        def pull(number: int) -> None:
-            if number == 0:
-                self._collect_stripes(plan.part, root, scope)
-            else:
-                place = _into(root[starts[number - 1] : starts[number]])
-                self._pull_piece(plan.part, plan.sides[number - 1][0], place, scope)
-
-        share_out(pull, 1 + len(sizes), 1 + min(len(sizes), UNPACED_STREAMS), scope)
+        root = self._root_for(plan.part, _root_bytes(plan.form, sum(nbytes for _, nbytes in plan.sides)))
+        stripes = functools.partial(self._collect_stripes, plan.part, root, scope)
+        self._pull_sides(plan, root[aligned(plan.form.dense_bytes) :], scope, stripes)
         return root
+
+    def _pull_sides(self, plan: CollectRoot, room: memoryview, scope: Scope, *meanwhile: Callable[[], object]) -> None:
+        """Each piece's come straight from its node, and lie in `room` one after another."""
+        pulls, at = [*meanwhile], 0
+        for flow, nbytes in plan.sides:
+            place = _into(room[at : (at := at + nbytes)])
+            pulls.append(functools.partial(self._pull_piece, plan.part, flow, place, scope))
+        share_out(lambda number: pulls[number](), len(pulls), min(len(pulls), len(meanwhile) + UNPACED_STREAMS), scope)
 
     def _root_for(self, part: Round, nbytes: int) -> memoryview:
         """It is zero wherever nothing is kept, since zeros do not travel."""
@@ -227,7 +219,7 @@ class Collector:
             self._chunks += frame.bounds
 
 
-def share_out(work: Callable[[int], None], count: int, most_threads: int, scope: Scope) -> None:
+def share_out(work: Callable[[int], object], count: int, most_threads: int, scope: Scope) -> None:
     """Call `work` with each number below `count`. The first exception is raised once all threads have ended."""
     numbers = iter(range(count))
     errors: list[BaseException] = []

@@ -89,7 +89,7 @@ class Run:
         self._flush_output, self._on_closed, self._news = flush_output, on_closed, news
         self._loop = asyncio.get_running_loop()
         self._scope, self._encoder = Scope(), Encoder()
-        out = packed.out if coordinator.admit.box_bytes else None
+        out = packed.out if coordinator.admit.stores else None
         self._storer = Storer(self.id, pool, packed, out, self._collection_broke, self._refuse) if out else None
         store = self._storer.store if self._storer else None
         self._collector = Collector(self.id, pool, self._collected, self._collection_broke, self.fail, store)

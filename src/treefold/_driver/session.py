@@ -285,7 +285,7 @@ class Session:
             case Status() if message.job in self.runs:
                 with _failing(run := self.runs[message.job]):
                     # Before a round is planned, in which nodes would go through it all.
-                    if message.state != "ended" and not run.coordinator.admit.box_bytes:
+                    if message.state != "ended" and not run.coordinator.admit.stores:
                         check_room_for(message.work.dense_bytes)
                     run.heard(node, message)
                 before, self._welcome_jobs = self._welcome_jobs, message.most_jobs

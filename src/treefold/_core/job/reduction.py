@@ -50,7 +50,8 @@ class CollectRoot:
 class Reduction:
     def __init__(self, admit: Admit, roster: Roster, pieces: Pieces) -> None:
         self._goals, self._roster, self._members = roster.goals, roster, roster.members
-        self._pieces, self._is_in_order, self.box_bytes = pieces, admit.in_order, admit.box_bytes
+        self._pieces, self._is_in_order = pieces, admit.in_order
+        self.stores, self._box_bytes = admit.stores, admit.box_bytes
         self.goal: Span | None = None
         """That of the last round, until it is delivered."""
         self.rounds = 0
@@ -94,7 +95,7 @@ class Reduction:
     def root_bytes(self) -> int:
         """About how much of the current goal's value has come."""
         part = self._collection[0] if self._collection and self.goal else None
-        each = part and (self.box_bytes if part.stores else part.chunk_bytes)
+        each = part and (self._box_bytes if part.stores else part.chunk_bytes)
         return ranges.size(part.kept) + len(self._collected) * each if part and each else 0
 
     def has_news(self, *, have_nodes_changed: bool) -> bool:
@@ -223,7 +224,7 @@ class Reduction:
         joined = join_pieces(pieces, goal, however_small=self._is_in_order) if why_whole(pieces.values()) else None
         forms = [joined] if joined else list(pieces.values())
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
-        stores = bool(self.box_bytes) and not (self.why_whole or self._goals.has_sections)
+        stores = self.stores and not (self.why_whole or self._goals.has_sections)
         chunk_bytes, period, kept = 0, 1, [] if stores else self._still_right(made_of)
         if not (self.why_whole or stores):
             least_memory = min(self._members[node].memory for node in set(holders.values()))
@@ -259,8 +260,8 @@ class Reduction:
         for node, part in parts.items():
             part.participant, part.goal, part.stores = node, None if self._goals.is_plain else goal, stores
             if storing and node != DRIVER:
-                storing.lanes[node] = lanes_of(self._members[node].memory, self.box_bytes, len(parts))
-                part.buffer_bytes = storing.lanes[node] * lane_bytes(self.box_bytes)
+                storing.lanes[node] = lanes_of(self._members[node].memory, self._box_bytes, len(parts))
+                part.buffer_bytes = storing.lanes[node] * lane_bytes(self._box_bytes)
             if chunk_bytes and node != DRIVER:
                 part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
         self._hand_out(parts)

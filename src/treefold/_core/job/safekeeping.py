@@ -65,7 +65,7 @@ class Safekeeping:
 
     def _deliver_early(self, result_bytes: int, transfer_s: float) -> None:
         goals, is_short_lived = self._goals, self._losses.recur and self._losses.life_s < SHORT_LIFE * transfer_s
-        stores = self._reduction.box_bytes  # its rounds keep what they have staged, and the driver is to hold nothing
+        stores = self._reduction.stores  # its rounds keep what they have staged, and the driver is to hold nothing
         if self._sections.cadence:
             least_items = self._sections.length / MOST_PARTS_OF_A_SECTION
             self._early.plan(goals.touching(self._losses.lost_items), least_items, inf)

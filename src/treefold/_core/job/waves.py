@@ -42,7 +42,7 @@ class Waves:
         self._nbytes = sum(admit.buffer_sizes[number] for number in admit.streamed)
         self._sizes = all_block_sizes(admit.buffer_sizes) if admit.streamed else []
         self.are_over = not (is_allowed and admit.streamed)
-        self._is_probing, self._is_a_sweep, self._stores = True, False, bool(admit.box_bytes)
+        self._is_probing, self._is_a_sweep, self._stores = True, False, admit.stores
         self._asked: ranges.Ranges = []
         self._dealt_to: set[Member] = set()
         self._travel_s, self._cores = 0.0, 1.0

@@ -25,7 +25,7 @@ class Apart:
 
     @classmethod
     def of(cls, admit: Admit, usable: int) -> "Apart":
-        return cls(min(LARGE_SHARE * usable, LARGE_BYTES) if admit.box_bytes else inf, IN_MEMORY_SHARE * usable)
+        return cls(min(LARGE_SHARE * usable, LARGE_BYTES) if admit.stores else inf, IN_MEMORY_SHARE * usable)
 
     @property
     def is_on(self) -> bool:

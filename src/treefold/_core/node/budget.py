@@ -119,7 +119,7 @@ class MemoryBudget:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
         if self.spill:
             return not self._is_spilling_inputs and self.free_bytes() >= nbytes
-        if job.admit.box_bytes and self._spill_sums(nbytes, job):
+        if job.admit.stores and self._spill_sums(nbytes, job):
             return self.free_bytes() >= nbytes
         if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), job, warm):
             return True

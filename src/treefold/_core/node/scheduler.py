@@ -151,7 +151,7 @@ class Scheduler:
         job = self._admitted(job_id)
         if job is None or not job.folding.expects(value):
             return None
-        if job.admit.box_bytes and value in job.folding.running:  # or once memory is full, every add would go to disk
+        if job.admit.stores and value in job.folding.running:  # or once memory is full, every add would go to disk
             return self._place(value, nbytes)
         return self._place(value, nbytes, keep_free=job.working_bytes)  # it cannot be spilled while it arrives
 
