@@ -89,12 +89,12 @@ A file that every round appends to may have grown, so a script that read it afte
 
 | Option | Verdict |
 |---|---|
-| Refuse the growth, unless the file is in `ignore_files=` | Not built. It sees everything, but stops every requeued inversion that keeps one log, and f0e4781 resumed those. |
+| **Refuse the growth of a finished call's file, unless it is in `ignore_files=`** | Built. It needs no watch. It stops a requeued inversion that keeps one log until the log is listed, so the second round warns. |
 | Cut the file back, and add the rows again round by round | Not built. A kill meanwhile would lose them. |
-| **Watch the file while it is ahead** | Built. A run that resumes nothing has no hook. The file joins `skipped_writes`, so later calls' reads and saves are treated as for a reused name. |
+| Watch the file while it is ahead, with an audit hook and inotify | Built at 77138599, and taken out. Neither sees a question for the size, or a read on another machine. |
 
-An audit hook fails Python's `open` at once. inotify shows compiled code and other programs, but only afterwards, and it cannot tell whose read it was. So it is not used for the caller's own logs,
-which `tail -f` reads at each new line, nor while another call's tracers may read the file. Neither sees a question for the size, or a read on another machine.
+The length to compare is the one that the caller sees as the call ends. What tasks have reported is less if a lost node's items added rows.
+The file of the process's stderr is left out: the note that a call resumes goes there, so under Slurm's defaults no job that prints could resume.
 
 ## Temporary files, and the caller's logs
 
@@ -114,5 +114,17 @@ An output's state was taken as its task ended. A repeat on a node that was cut o
 | Map those items again at a restart, only for their files | Not built. It would be exact, but the agenda has no place for an item whose value is saved. |
 | **The tracer stops at `close`, and notes how far the task has written** | Built. A file that is shorter as the task ends is saved with the size that it should have, so the restart is refused unless the repeat has reported. |
 
-That leaves a file that is emptied between two of the task's own writes, which has its full size and a hole, and a program that exits without closing its output.
-Either needs a repeat that is killed before it has written the same part again. The further stop's cost has not been measured.
+That left a file that is emptied between two of the task's own writes, which has its full size and a hole, and a program that exits without closing its output.
+It also left a repeat that gives the file its full size first, as `np.memmap` does. No size shows these. The fact that decides is who emptied the file last.
+
+| Option | Verdict |
+|---|---|
+| Stop at every `write`, and compare the size | Not built. seccomp cannot tell a file from a socket, a map has no such call, and NFS's client answers from its cache. |
+| Look for a hole with `SEEK_HOLE` | Not built. It misses one of under a block, and refuses sparse outputs. |
+| A marker file beside the output | Not built. `fn` would find it in listings. |
+| Sign the file, and take the signature off as the task ends | Drafted. That moves the ctime, so an item that had read a kernel which another compiled would never resume (reasoned). |
+| **Sign the file for good, before and after the call that cuts it** | Built. A repeat that finds a signature first digests what it is about to destroy, so one that writes the same bytes again still costs no save. |
+
+Where a file takes no signature, the first option of the table before applies: once the driver has given items to a second node, such outputs stop a restart.
+The test of that uses an attribute's name that the kernel rejects. No NFS or Lustre was run. The check of the size stays, for writers that no tracer sees.
+One window remains: a repeat that is paused between its signature and its `open` while the other task opens the file, and is then killed as that `open` returns.

@@ -1,6 +1,7 @@
 """A resumed call's files may have grown, lie in $TMPDIR, or have been written by the caller for its items."""
 
 import contextlib
+import itertools
 import logging
 import operator
 import os
@@ -15,13 +16,16 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._checkpoint.later_rows import LaterRows
+from treefold._checkpoint.data_files import DataFiles
 from treefold._checkpoint.script import script
+from treefold._evidence import signatures
+from treefold._evidence.made_files import MadeFiles
+from treefold._evidence.states import LEFT, PARTS, Use, state_of
+from treefold._pack.ignored_files import IgnoredFiles
 
 
 def restart():
     """As if the script had been killed, and begun again."""
-    script.later_rows.watch({}, set())
     script.forget()
 
 
@@ -51,48 +55,116 @@ def rows(_=None):
     return len(Path("rows").read_text().splitlines())
 
 
-def test_later_rounds_rows_may_stay_but_not_be_read(call):
-    assert [(call(round_(step))[1], rows()) for step in range(2)] == [(False, 4), (False, 8)]
+def test_a_finished_call_whose_file_has_grown_resumes_only_if_that_is_ignored(call, caplog):
+    call(round_(0))
     restart()
-    assert call(round_(0))[1]
-    with open("rows", "a"), pytest.raises(treefold.InputChanged, match=r"rows is read.*ignore_files="):
-        rows()
-    assert call(round_(1))[1] and rows() == 8
-
+    assert call(round_(0))[1] and "several calls" not in caplog.text
+    assert not call(round_(1))[1] and "several calls add to" in caplog.text
     restart()
-    assert call(round_(0))[1]
-    subprocess.run(["wc", "-l", "rows"], check=True)
-    with pytest.raises(treefold.InputChanged, match="rows is read"):
-        call(round_(1))
-
-    restart()
-    assert call(round_(0))[1]
-    with pytest.raises(treefold.InputChanged, match="rows is read"):
+    with pytest.raises(treefold.InputChanged, match=r"rows has grown.*ignore_files="):
+        call(round_(0))
+    assert call(round_(0), ignore_files=["rows"])[1]
+    with pytest.raises(treefold.InputChanged, match=r"this job reads \S+/rows"):
         call(rows)
-
-    restart()
-    assert call(round_(0), ignore_files=["rows"])[1] and rows() == 8
-
-    restart()
-    assert call(round_(0))[1] and not call(round_(2))[1] and rows() == 12
-
-
-def test_a_failed_call_whose_error_is_kept_does_not_end_the_watch(call):
-    for step in range(2):
-        call(round_(step))
-    restart()
-    with pytest.raises(ZeroDivisionError) as _kept:
-        call(lambda shot: 1 / 0)
-    assert call(round_(0))[1]
-    subprocess.run(["wc", "-l", "rows"], check=True)
-    with pytest.raises(treefold.InputChanged, match="rows is read"):
-        call(round_(1))
 
 
 def test_a_saved_call_that_read_an_earlier_rounds_rows_resumes(call):
     for resumes in (False, True):
-        assert [call(fn) for fn in (round_(0), rows, round_(1))] == [(0, resumes), (16, resumes), (0, resumes)]
+        values = [call(fn, ignore_files=["rows"]) for fn in (round_(0), rows, round_(1))]
+        assert values == [(0, resumes), (16, resumes), (0, resumes)]
         restart()
+
+
+def data_files(states_on_nodes=lambda uses, *_: [{state_of(*use)} for use in uses]):
+    return DataFiles(states_on_nodes, "/", IgnoredFiles(), is_vouched_for=False)
+
+
+class Task:
+    """What a tracer does around the calls of a task that writes one file."""
+
+    def __init__(self, path):
+        self.made, self.path = MadeFiles(), str(path)
+
+    def open(self, flags=os.O_TRUNC):
+        flags |= os.O_WRONLY | os.O_CREAT
+        how = "wrote" if flags & os.O_APPEND else "emptied"
+        self.made.named(how, self.path, self.path, state_of(LEFT, self.path), flags)
+        effects = self.made.cutting(self.path, flags)
+        file = open(os.open(self.path, flags), "wb", buffering=0)  # noqa: SIM115
+        self.made.changed(self.path, is_emptied=True)
+        for effect in effects:
+            effect()
+        return file
+
+    def rename(self, path):
+        self.made.named("emptied", path, path, state_of(LEFT, path))
+        effects = self.made.moving(self.path, path)
+        os.replace(self.path, path)
+        self.made.changed(path, is_emptied=True)
+        for effect in effects:
+            effect()
+
+    def save(self):
+        (files := data_files()).note([Use(*each[:3]) for each in self.made.end_task(os.getpid())], (0, 1), None)
+        return files.lists((), (), [(0, 1)], is_finished=True)
+
+
+def test_what_a_lost_nodes_items_added_before_the_call_ended_is_no_growth(tmp_path):
+    with (task := Task(path := tmp_path / "rows")).open(os.O_APPEND) as file:
+        file.write(b"saved\n")
+    (files := data_files()).note([Use(*each[:3]) for each in task.made.end_task(os.getpid())], (0, 1), None)
+    path.write_text("saved\nlost\n")
+    saved = files.lists((), (), [(0, 1)], is_finished=True)
+    assert not data_files().obstacle(saved, is_finished=True)
+    path.write_text("saved\nlost\nlater\n")
+    assert data_files().obstacle(saved, is_finished=True) and not data_files().obstacle(saved)
+
+
+@pytest.mark.parametrize(("first", "resumes"), [("5 1 1", True), ("7 3 3", False), ("9 3 3", False)])
+def test_a_file_that_has_grown_on_one_nodes_own_disk(first, resumes):
+    def states_on_nodes(uses, *_):
+        return [{first, "9 2 2"} if how == LEFT else {PARTS} for how, _ in uses]
+
+    saved = [{"unwatched": [], "added": [["/local/rows", "5 1 1 70 0 digest"], ["/local/rows", "9 2 2 80 0 digest"]]}]
+    assert (data_files(states_on_nodes).obstacle(saved, is_finished=True) is None) == resumes
+
+
+@pytest.mark.parametrize(
+    ("before", "repeats", "after", "resumes"),
+    [
+        (b"ima", b"", b"ge", False),
+        (b"ima", b"i", b"ge", False),
+        (b"image", b"", b"", False),
+        (b"image", b"im", b"", False),
+        (b"image", bytes(5), b"", False),
+        (b"image", b"image", b"", True),
+    ],
+)
+def test_a_repeat_empties_an_output_that_no_close_is_seen_of_and_dies(tmp_path, before, repeats, after, resumes):
+    with (task := Task(path := tmp_path / "out")).open() as file:
+        file.write(before)
+        with Task(path).open() as again:
+            again.write(repeats)
+        file.write(after)
+    assert (data_files().obstacle(task.save()) is None) == resumes == (path.read_bytes() == b"image")
+
+
+def test_a_repeat_that_has_renamed_its_whole_file_or_died_earlier_costs_no_save(tmp_path):
+    for task in (dead := Task(tmp_path / "out"), first := Task(dead.path), repeat := Task(tmp_path / "new")):
+        with task.open() as file:
+            file.write(b"im" if task is dead else b"image")
+    repeat.rename(first.path)
+    assert not data_files().obstacle(first.save())
+
+
+@pytest.mark.parametrize(("flags", "renames"), [*itertools.product([os.O_TRUNC, os.O_EXCL], [False, True])])
+def test_without_extended_attributes_only_a_private_file_is_safe_from_repeats(tmp_path, monkeypatch, flags, renames):
+    monkeypatch.setattr(signatures, "_ATTRIBUTE", "unsupported.treefold")
+    with (task := Task(tmp_path / "new")).open(flags) as file:
+        file.write(b"image")
+    if renames:
+        task.rename(str(tmp_path / "out"))
+    assert (data_files().obstacle(task.save()) is None) == (flags == os.O_EXCL and renames)
 
 
 def temporary(_):
@@ -148,6 +220,10 @@ def test_a_file_with_saved_items_records_or_prints_must_still_have_them(call, wr
             assert call(fn)[1] == resumes
         assert Path("qc.log").read_text().count("rms of") == 4
         restart()
+    with open("qc.log", "a") as log:
+        print("a later round", file=log)
+    with writing_to("a") as fn, pytest.raises(treefold.InputChanged, match=r"qc\.log has grown"):
+        call(fn)
     with writing_to("w") as fn:
         with pytest.raises(treefold.InputChanged, match=r'qc\.log has changed.*Open a log with "a"'):
             call(fn)
@@ -209,8 +285,14 @@ def test_an_output_that_a_repeat_has_torn_before_its_task_ends_is_not_taken_as_i
             call(fn)
 
 
-def test_a_grown_file_that_cannot_be_watched_is_refused(tmp_path):
-    later_rows = LaterRows()
-    with pytest.raises(treefold.InputChanged, match="inotify cannot watch"):
-        later_rows.watch({str(tmp_path / "absent"): tmp_path / "saved"}, set())
-    later_rows.watch({}, set())
+def test_every_way_of_making_or_cutting_a_file_signs_it(call):
+    def fn(shot):
+        subprocess.run(f"truncate -s 2 a{shot}; cp b{shot} new{shot}; exec echo >b{shot}", shell=True, check=True)
+        os.truncate(f"c{shot}", 2)
+        with open(f"d{shot}", "a"), open(f"d{shot}", "r+"):
+            return 0
+
+    for name, shot in itertools.product("abcd", range(4)):
+        Path(f"{name}{shot}").write_text("image")
+    call(fn)
+    assert [name for name in ("new", *"abcd") if "user.treefold" not in os.listxattr(f"{name}0")] == ["d"]

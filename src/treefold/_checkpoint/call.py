@@ -21,9 +21,10 @@ from treefold._checkpoint.contents import StatesOnNodes
 from treefold._checkpoint.data_files import DataFiles, FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import TIMES, Identity, types_in
+from treefold._checkpoint.script import script
 from treefold._core.tree import Span, floor_power_of_two
 from treefold._evidence.notes import is_of_uses, uses_in
-from treefold._evidence.states import REMOTE, Use
+from treefold._evidence.states import REMOTE, UNSIGNED, Use
 from treefold._options import CallOptions
 from treefold._pack.digests import DIGEST_BYTES
 from treefold._pack.packet import to_message
@@ -39,7 +40,7 @@ class CheckpointedJob(PackedJob):
         items: Iterable[Any],
         options: CallOptions,
         states_on_nodes: StatesOnNodes,
-        is_over: Callable[[], bool],
+        is_over: object = None,
         **given: Any,
     ) -> None:
         super().__init__(fn, op, items, options, **given)
@@ -51,7 +52,8 @@ class CheckpointedJob(PackedJob):
             self.inputs.manifest.ignored_files,
             is_vouched_for=not self.is_watched,
         )
-        self._data_files.skipped_writes.is_over = is_over
+        self.has_had_rivals: Callable[[], bool] = lambda: False
+        """Whether an item may have run on two nodes at once."""
         self.on_unwatched: Callable[[Use], None] = lambda use: None
         self._unread_uses = deque[bytes]()
         self._read_notes: set[bytes] = set()
@@ -120,6 +122,7 @@ class CheckpointedJob(PackedJob):
         super().note_findings([each for each in findings if not is_of_uses(each)])
 
     def _note_uses(self, uses: list[Use], span: Span, failed_item: int | None = None) -> None:
+        uses = [use for use in uses if use.state != UNSIGNED or self.has_had_rivals()]
         self._data_files.note(uses, span, failed_item)
         for use in uses:
             if use.how in ("unwatched", REMOTE):
@@ -166,16 +169,19 @@ class CheckpointedJob(PackedJob):
         self._data_files.news.put(([each for each in map(pickle.loads, notes) if isinstance(each, Use)], None))
         with self.answers.lock:
             sources = {*self.identity.sources}
-        return self._data_files.lists(self.bad_items(), sources, done)
+        return self._data_files.lists(self.bad_items(), sources, done, is_finished=done == [(0, self.count)])
 
     def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
         return self._data_files.first_changed(files, reads_times=TIMES in facts)
 
-    def obstacle(self, files: list[FileList]) -> Obstacle | None:
-        return self._data_files.obstacle(files)
+    def obstacle(self, files: list[FileList], *, is_finished: bool) -> Obstacle | None:
+        return self._data_files.obstacle(files, is_finished=is_finished)
 
-    def note_delivery(self) -> None:
+    def note_delivery(self) -> list[str]:
+        """It gives the files that it is the second call to add to."""
         self._data_files.skipped_writes.finish()
+        script.calls_that_added.update(paths := self._data_files.added_to)
+        return sorted(path for path in paths if script.calls_that_added[path] == 2)
 
     def bad_items(self) -> dict[int, str]:
         return dict(sorted((self._earlier_bad_items | super().bad_items()).items()))

@@ -16,6 +16,7 @@ from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._evidence.states import (
+    AT_THE_END,
     ATTRIBUTES,
     BLANK,
     BYTES,
@@ -39,6 +40,7 @@ from treefold._evidence.states import (
     SPECIAL,
     TEMPORARY,
     TIMED,
+    UNSIGNED,
     UPDATED,
     Addition,
     Use,
@@ -50,7 +52,7 @@ from treefold._evidence.states import (
 from treefold._pack.ignored_files import IgnoredFiles
 from treefold._report.words import first_few
 from treefold._report.written_files import WrittenFiles
-from treefold._system.file_stamps import with_any_ctime
+from treefold._system.file_stamps import times_at, with_any_ctime
 
 FileList = dict[str, list[list[str]]]
 """Pairs of a name and its state, by how it was used."""
@@ -102,6 +104,8 @@ class DataFiles:
         self._temporary: dict[str, deque[tuple[Span, list[Use]]]] = {}
         """What tasks have left in each node's folder of $TMPDIRs."""
         self._named_folders: set[str] = set()
+        self.added_to: set[str] = set()
+        """The files that may not grow once all items are done."""
         weakref.finalize(self, setattr, self._contents, "is_stopped", True)
         self._add([_VOUCHED_FOR] * is_vouched_for)
         if not is_vouched_for:
@@ -129,7 +133,14 @@ class DataFiles:
             pattern = re.compile(f"/({'|'.join(map(re.escape, folders))})/")
             self._named_folders.update(each for text in texts for each in pattern.findall(text))
 
-    def lists(self, bad_items: Container[int], sources: Container[str], done: Iterable[Span] = ()) -> list[FileList]:
+    def lists(
+        self,
+        bad_items: Container[int],
+        sources: Container[str],
+        done: Iterable[Span] = (),
+        *,
+        is_finished: bool = False,
+    ) -> list[FileList]:
         """All so far. Only the last may differ the next time. The job's facts cover the Python files in `sources`."""
         parts = self._written_files.new_parts() if self._written_files else []
         uses = [Use(LOGGED, path, Addition(*part).state()) for path, part in parts]
@@ -151,6 +162,9 @@ class DataFiles:
         needed = (use for use in uses if not (use.how == "source" and use.name in sources))
         self._want(self._add(use._replace(how="read") if use.how == "source" else use for use in needed))
         self._add(each._replace(state=f"{each.state}\0{content}") for each, content in self._contents.news())
+        if is_finished:  # A lost node's items may have added more than any task has told of.
+            self.added_to = self._left_files.added_to(self._known)
+            self._add(Use(LEFT, path, AT_THE_END + times_at(path)) for path in self.added_to)
         if sum(map(len, self._open.values())) >= _LEAST_SEALED:
             self._sealed, self._open = [*self._sealed, self._open], _empty()
         return [*self._sealed, {how: [*pairs] for how, pairs in self._open.items()}]
@@ -158,9 +172,10 @@ class DataFiles:
     def adopt(self, lists: list[FileList], entry: Path) -> None:
         self._want(self._add(_uses_in(lists)))
         if not self._is_vouched_for:
+            self.added_to = self._left_files.added_to(_uses_in(lists))
             self.skipped_writes.adopt([*_uses_in(lists)], entry)
 
-    def obstacle(self, lists: list[FileList]) -> Obstacle | None:
+    def obstacle(self, lists: list[FileList], *, is_finished: bool = False) -> Obstacle | None:
         """For a save whose inputs are the same, as far as anybody can tell."""
         uses = [] if self._is_vouched_for else [*_uses_in(lists)]
         if paths := self._left_files.some_changed(uses):
@@ -168,6 +183,17 @@ class DataFiles:
                 f"what the saved items left in {first_few(paths)} has changed or is gone",
                 "put that back, or list it in ignore_files=[...] if nothing needs it: it will not be written again"
                 + '. Open a log with "a", and redirect with >>' * any(it[:2] == (LOGGED, paths[0]) for it in uses),
+            )
+        if paths := sorted({it.name for it in uses if it.state == UNSIGNED and not self._ignored.matches(it.name)}):
+            return Obstacle(
+                f"a repeat of a saved item may have emptied {first_few(paths)}, which only a file system with extended "
+                "attributes would show",
+                "check the items' files, and list them in ignore_files=[...]",
+            )
+        if is_finished and (paths := self._left_files.some_grown(uses)):
+            return Obstacle(
+                f"{first_few(paths)} has grown since the saved call ended, as by later rounds' rows",
+                "list it in ignore_files=[...] if the script does not go by what it holds",
             )
         if peer := next((use.name for use in uses if use.how == REMOTE), ""):
             return Obstacle(

@@ -1,7 +1,7 @@
 """A resumed item writes nothing again, so a save is used only if every file that its items left is as they left it."""
 
 import os
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
@@ -10,6 +10,7 @@ from treefold._evidence.states import (
     A_LINK,
     ADDED,
     APPENDED,
+    AT_THE_END,
     BYTES,
     LEFT,
     LOGGED,
@@ -96,6 +97,33 @@ class LeftFiles:
         digests = contents_among(uses if doubted else ())
         batches = (doubted[at : at + _FILES_AT_ONCE] for at in range(0, len(doubted), _FILES_AT_ONCE))
         return next(filter(None, (self._changed_among(each, digests) for each in batches)), [])
+
+    def added_to(self, uses: Iterable[Use]) -> set[str]:
+        """But for the file of the process's stderr, to which every restart adds treefold's own notes."""
+        paths = {use.name for use in uses if use.how in (ADDED, LOGGED) or use.state == APPENDED}
+        return {path for path in paths if not self._ignored.matches(path)} - {os.path.realpath("/proc/self/fd/2")}
+
+    def some_grown(self, uses: Collection[Use]) -> list[str]:
+        """Of a finished call. What follows it would find later rounds' rows there, in ways that nothing can watch."""
+        known, copies = {path: set[str]() for path in self.added_to(uses)}, Counter[str]()
+        for path, states, _ in left_files(use for use in uses if use.name in known):
+            known[path].update(filter(is_of_a_file, states))
+            copies[path] += 1
+        for how, path, state in (use for use in uses if use.name in known):
+            if how == LOGGED or state.startswith(AT_THE_END):
+                known[path].add(Addition.parse(state).times if how == LOGGED else state.removeprefix(AT_THE_END))
+
+        def has_grown(path: str, now: str) -> bool:
+            """If each node has a file of its own, one may have reached another's size, so the mtime counts too."""
+            words = 1 + (copies[path] > 1)
+            return is_of_a_file(now) and now.split()[:words] not in [each.split()[:words] for each in known[path]]
+
+        here = {path: times_at(path) for path in known}
+        elsewhere = [(LEFT, path) for path, count in copies.items() if count > 1 or here[path] not in known[path]]
+        batches = (elsewhere[at : at + _FILES_AT_ONCE] for at in range(0, len(elsewhere), _FILES_AT_ONCE))
+        found = zip(elsewhere, (now for batch in batches for now in self._states_on_nodes(batch)), strict=True)
+        seen = [*here.items(), *((path, now) for (_, path), states in found for now in states)]
+        return sorted({path for path, now in seen if has_grown(path, now)})
 
     def _changed_among(self, files: list[LeftFile], digests: dict[Use, set[str]]) -> list[str]:
         changed, rewritten, grown = set[str](), dict[Use, set[str]](), list[Use]()

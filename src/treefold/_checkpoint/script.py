@@ -5,25 +5,23 @@ import contextlib
 import os
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
 
 from treefold._checkpoint.folder import ENDED, EXITED, CheckpointFolder, Entry
-from treefold._checkpoint.later_rows import LaterRows
 from treefold._python.main_frame import MainFrame
 
 
 class SkippedWrite(NamedTuple):
-    """An ignored or grown output that was not as its call had left it, when that resumed from the `entry`."""
+    """An ignored output that was not as its call had left it, when that resumed from the `entry`."""
 
     left: tuple[str, ...]
     found: str
     """Once it has another state, this run has written it."""
     entry: Path
-    grown: str = ""
-    """`ADDED` or `LOGGED`, if it is not ignored. What the script then adds to it changes nothing."""
 
 
 class _Script:
@@ -39,7 +37,8 @@ class _Script:
         """The entries that pruning can do no more to until a script ends."""
         self.skipped_writes: dict[str, SkippedWrite] = {}
         """By real path."""
-        self.later_rows = LaterRows()
+        self.calls_that_added = Counter[str]()
+        """By real path, how many finished calls' items have added to a file."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False
@@ -49,12 +48,10 @@ class _Script:
 
     def begin_call(self) -> None:
         self.is_cut_short, self._main = True, MainFrame()
-        self.later_rows.check()
         with contextlib.suppress(OSError):
             self._command = self._command or blake3(ascii((os.getcwd(), sys.orig_argv)).encode()).hexdigest().encode()
 
     def end(self) -> None:
-        self.later_rows.check()
         if self.is_cut_short or self.was_warned or hasattr(sys, "last_value"):  # That is an uncaught exception.
             return
         has_exited = self._main and not self._main.has_returned()

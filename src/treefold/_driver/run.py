@@ -109,7 +109,7 @@ class Run:
         """Empty if the job goes to all nodes."""
         self._connect_if_needed()
         if isinstance(merger, Saver):
-            merger.flush_output = printing.flush
+            merger.follow(coordinator.members, printing.flush)
         if merger:
             self._receive_with(merger, packed)
 

@@ -1,7 +1,7 @@
 """The merger of a job with a checkpoint: it begins with what is saved, and saves what it has after every change."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import CancelledError
 from typing import Any, Self
 
@@ -13,8 +13,11 @@ from .._checkpoint.stored import LostValue
 from .._checkpoint.work import FinishedWork
 from .._core import ranges
 from .._core.job.goals import Agenda, Destination
+from .._core.job.member import Member
+from .._core.messages import NodeId
 from .._errors import EnvironmentMismatch, ImpureFunction, NotAssociative
 from .._evidence.states import REMOTE, Use
+from .._report.words import first_few
 from .merger import Merger, RunningJob
 
 
@@ -27,7 +30,7 @@ class Saver(Merger):
         super().__init__(packed, self.work)
         self.notes: list[str] = []
         packed.on_unwatched = self._warn_of_no_evidence
-        self.flush_output: Callable[[], object] = lambda: None
+        self._flush_output: Callable[[], object] = lambda: None
         self.items_resumed = 0
         """Those that were found saved for the job's present kind of node."""
 
@@ -52,6 +55,10 @@ class Saver(Merger):
         sound = (item for items in done for item in range(*items) if item not in bad_items)
         return super().agenda()._replace(sound_item=next(sound, None))
 
+    def follow(self, members: Mapping[NodeId, Member], flush_output: Callable[[], object]) -> None:
+        self._flush_output = flush_output
+        self._call.has_had_rivals = lambda: any(each.spares for each in [*members.values()])
+
     def say(self, text: str) -> None:
         """At once, since the process may not live to give a report."""
         self.notes.append(text)
@@ -61,8 +68,10 @@ class Saver(Merger):
         """A call is finished only when its caller has the result."""
         (script.finished.add if has_result else script.finished.discard)(self.work.path)
         script.is_cut_short = not has_result
-        if has_result:
-            self._call.note_delivery()
+        if has_result and (paths := self._call.note_delivery()):
+            self.say(
+                f"several calls add to {first_few(paths)}, so a later run resumes only if that is in ignore_files="
+            )
 
     def _note_resumed(self) -> None:
         if self._call.is_verified:
@@ -114,7 +123,7 @@ class Saver(Merger):
 
     def _save(self) -> None:
         before = self.work.failure
-        self.flush_output()  # No later run gets the saved items' records and prints.
+        self._flush_output()  # No later run gets the saved items' records and prints.
         self.work.save()
         if (failure := self.work.failure) and not before:
             self.say(text := f"a save failed ({failure}). The job goes on, and the last good save stays")

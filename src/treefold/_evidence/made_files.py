@@ -2,13 +2,15 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import PurePath
 
+from treefold._evidence.signatures import Signatures
 from treefold._evidence.states import (
     ADDED,
     BYTES,
@@ -19,6 +21,7 @@ from treefold._evidence.states import (
     REMOVED,
     REWRITTEN,
     SPECIAL,
+    UNSIGNED,
     UPDATED,
     Addition,
     Event,
@@ -63,6 +66,7 @@ class MadeFiles:
         """Those that the task may have changed, with whether it has made, emptied or removed them."""
         self._written_to: dict[str, int] = {}
         """How far the task had written those that it has made or emptied, when it last closed them."""
+        self._signatures = Signatures()
         self._began, self._digested_bytes = time.monotonic(), 0
 
     def named(self, how: str, path: str, real: str, state: str, flags: int = 0) -> None:
@@ -94,8 +98,23 @@ class MadeFiles:
         if self._written_to:
             self._written_to.pop(os.path.realpath(path), None)
 
-    def moved(self, old: str, new: str) -> None:
-        self._written_to[new] = self._written_to.pop(old, 0)
+    def cutting(self, path: str, flags: int = 0) -> list[Callable[[], None]]:
+        """Before a truncation, or an open with these flags. It gives what is to be done if that succeeds."""
+        if (real := os.path.realpath(path)) not in self._files:
+            return []
+        is_there = os.path.isfile(real)
+        if not flags:
+            is_cut = real not in self._signatures.cut  # What a rival has torn since then would stay torn.
+        elif is_there:
+            is_cut = flags & (os.O_TRUNC | os.O_EXCL) == os.O_TRUNC
+        else:
+            is_cut = bool(flags & os.O_TRUNC or not flags & os.O_APPEND)
+        if is_cut and is_there:
+            self._signatures.before_cutting(real, lambda: self._bytes_of(real, look_at(real)[0]))
+        return [functools.partial(self._signatures.after_cutting, real, bool(flags & os.O_EXCL))] if is_cut else []
+
+    def moving(self, old: str, new: str) -> list[Callable[[], None]]:
+        return [self._signatures.moving(old, new), lambda: self._written_to.update({new: self._written_to.pop(old, 0)})]
 
     def end_task(self, thread: int) -> list[Event]:
         """No later call names a file that stays open, so it is looked at after every task."""
@@ -110,9 +129,11 @@ class MadeFiles:
                     events.append(Event(REMOVED, real, _times_above(real)))
                 continue
             state, first = look_at(real)[0], len(events)
-            if real not in still_open and is_of_a_file(state) and size_in(state) < self._written_to.get(real, 0):
-                events.append(Event(LEFT, real, f"{self._written_to[real]} {state.partition(' ')[2]}"))  # It is torn.
+            if real not in still_open and is_of_a_file(state) and self._may_be_torn(real, state):
+                events.append(Event(LEFT, real, f"{size_in(state) + 1} {state.partition(' ')[2]}"))  # No file has it.
                 continue
+            if real in self._signatures.unsigned:
+                events.append(Event(LEFT, real, UNSIGNED))
             is_changed = state != file.state or is_emptied
             file.is_streamed = (file.is_streamed or (is_emptied and real in still_open)) and not still_open.get(real)
             if os.path.islink(real):
@@ -130,17 +151,32 @@ class MadeFiles:
             elif is_emptied and not file.is_updated:
                 events += self._digests(events[first:])
         self._files, self._changed, self._written_to = kept, dict.fromkeys(kept, False), {}
+        self._signatures = Signatures()
         return events
+
+    def _may_be_torn(self, real: str, state: str) -> bool:
+        """It is not if the rival has put back all that it destroyed."""
+        if size_in(state) < self._written_to.get(real, 0):
+            return True
+        destroyed = self._signatures.rivals(real) if real in self._signatures.cut else None
+        return destroyed is not None and not (destroyed and destroyed == self._bytes_of(real, state))
+
+    def _bytes_of(self, real: str, state: str) -> str:
+        is_readable = is_of_a_file(state) and not self._files[real].is_updated
+        return self._content(real, state).rpartition(" ")[0] if is_readable else ""
 
     def _digests(self, events: list[Event]) -> Iterator[Event]:
         """A repeat of the item may write the file again before a node has digested it, and never live to say so."""
         versions = {(each.name, each.state) for each in events if each.how in (LEFT, MADE) and is_of_a_file(each.state)}
         for name, state in versions:
-            allowed = _FIRST_BYTES + LATER_BYTES_PER_S * (time.monotonic() - self._began)
-            if self._digested_bytes + size_in(state) <= allowed:
-                self._digested_bytes += size_in(state)
-                if content := content_of(BYTES, name, state.partition(" -> ")[0]):
-                    yield Event(BYTES, name, f"{state}\0{content}")
+            if content := self._content(name, state):
+                yield Event(BYTES, name, f"{state}\0{content}")
+
+    def _content(self, name: str, state: str) -> str:
+        if self._digested_bytes + size_in(state) > _FIRST_BYTES + LATER_BYTES_PER_S * (time.monotonic() - self._began):
+            return ""
+        self._digested_bytes += size_in(state)
+        return content_of(BYTES, name, state.partition(" -> ")[0])
 
     def _may_be_a_cache(self, real: str, file: _File) -> bool:
         """Other items may yet add to a log or a folder, after the last save."""

@@ -116,6 +116,8 @@ class Recorder:
             self._named(thread, call, arguments)
         elif call == "close":
             self._made.closing(thread, arguments[0])
+        elif call == "ftruncate":
+            self._effects += self._made.cutting(path_of(thread, arguments[0]))
         elif call == "mmap":
             real = self._updating and path_of(thread, arguments[4])
             for watch in [watch for watch, each in self._updating.items() if each.real == real]:
@@ -198,6 +200,8 @@ class Recorder:
                 elif how == "looked":
                     how = "dated"  # As `make` does, it may go by the time of a file that it reads.
             self._note(how, path, may_create, flags)
+            if call in ("creat", "truncate") or flags & (os.O_CREAT | os.O_TRUNC):
+                self._effects += self._made.cutting(path, os.O_TRUNC if call == "creat" else flags)
 
     def _removed(self, path: str) -> None:
         """What a link leads to stays as it is."""
@@ -225,7 +229,7 @@ class Recorder:
         links, inside = self._own.beneath(old, new)
         self._removed(old)
         self._removed(new)
-        self._effects.append(functools.partial(self._made.moved, entry_of(old), entry_of(new)))
+        self._effects += self._made.moving(entry_of(old.rstrip("/")), entry_of(new.rstrip("/")))
         self._effects.append(functools.partial(self._own.links.update, links))
         for path in inside:
             self._note("emptied", path)

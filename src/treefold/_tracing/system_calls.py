@@ -123,11 +123,11 @@ def install_filter(machine: Architecture) -> None:
 
 
 def stop_at_closes() -> None:
-    """Beside the calls of `install_filter`."""
+    """And at `ftruncate`, beside the calls of `install_filter`."""
     machine, load, equals, give, allow, trace = MACHINES[os.uname().machine], 0x20, 0x15, 0x06, 0x7FFF0000, 0x7FF00000
-    (number,) = _numbers(machine, _CLOSE)
-    steps = [(load, 0, 0, 4), (equals, 0, 3, machine.audit_code), (load, 0, 0, 0), (equals, 0, 1, number)]
-    _install(machine, [*steps, (give, 0, 0, trace), (give, 0, 0, allow)])
+    close, cut = _numbers(machine, _CLOSE | {"ftruncate": _WRITE["ftruncate"]})
+    steps = [(load, 0, 0, 4), (equals, 0, 4, machine.audit_code), (load, 0, 0, 0), (equals, 1, 0, close)]
+    _install(machine, [*steps, (equals, 0, 1, cut), (give, 0, 0, trace), (give, 0, 0, allow)])
 
 
 def forbid_removals() -> None:
