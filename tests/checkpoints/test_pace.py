@@ -16,7 +16,7 @@ from treefold._core.job.remote_merge import RemoteMerge
 @pytest.fixture
 def quick_clock(monkeypatch):
     """A section is meant to take half a second."""
-    monkeypatch.setattr("treefold._driver.cluster.SAVES", sections.SAVES._replace(longest_s=0.5))
+    monkeypatch.setattr("treefold._driver.checkpointing.SAVES", sections.SAVES._replace(longest_s=0.5))
     for name, value in {"DELIVERIES": 0, "FEWEST_DELIVERIES": 0, "OVERDUE_S": 0.5, "LOOK_S": 0.1}.items():
         monkeypatch.setattr(sections, name, value)
 

@@ -96,7 +96,7 @@ def test_the_driver_takes_a_striped_round_for_no_slower_than_it_was(stage):
         command, before, seen, measured = Run._command, [], [], []
 
         def noting(run, now):
-            reduction, (round_id, chunks) = run.coordinator.reduction, run._collector.progress()
+            reduction, (round_id, chunks) = run.coordinator.reduction, run._receiving.collector.progress()
             if not reduction.rounds:
                 before.append(now)
             elif round_id == reduction.rounds and len(chunks) >= LEAST_CHUNKS:

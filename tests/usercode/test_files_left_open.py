@@ -274,7 +274,7 @@ def test_no_file_is_opened_again_between_two_sections(warm, tmp_path, folder, mo
 
     begun, call = [], (lambda item: own_rows().write(f"{item}\n") and item, operator.add, range(100))
     monkeypatch.setattr(
-        "treefold._driver.cluster.SAVES", SAVES._replace(most_open=1)
+        "treefold._driver.checkpointing.SAVES", SAVES._replace(most_open=1)
     )  # so each ends before the next begins
     monkeypatch.setattr(Receiver, "take", take)
     with contextlib.ExitStack() as stack:

@@ -63,6 +63,8 @@ class Call:
         self.in_callers_thread: InThread | None = None
         self.last_reports = [] if self.is_submitted else [last_blocking]
         """Those that are to have its report."""
+        self.shows_progress_later = False
+        """In a thread of its own, once it has returned."""
         self.is_launched = False
         """Whether the loop has the job, and so will make its report."""
         self.stop: Callable[[], None] = lambda: None

@@ -7,7 +7,7 @@ import os
 import secrets
 import time
 import weakref
-from collections.abc import Callable, Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable
 from concurrent.futures import InvalidStateError
 from typing import Any, NoReturn, Self, TypeVar, Unpack
 
@@ -23,15 +23,13 @@ from .._core.job.coordinator import ASSUMED_LINK_RATE, NEW_NODES, Coordinator
 from .._core.job.costs import ItemTimes
 from .._core.job.policy import Policy
 from .._core.job.refusals import refusal
-from .._core.job.sections import SAVES
 from .._core.job.waves import StreamUse
-from .._core.messages import Admit, Names
+from .._core.messages import Names
 from .._core.timings import SEEDS_REFUSE_S
 from .._errors import NotSerializable
 from .._launch.hosted import checked_request
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
-from .._ops.initial import empty_result
 from .._options import (
     NOT_FOR_IMAP,
     NOT_FOR_PERSIST,
@@ -44,7 +42,6 @@ from .._options import (
 )
 from .._pack.packages import added_folders
 from .._pack.settings import note_inheritance
-from .._python.listing import in_a_list
 from .._report.notebook import text_html
 from .._report.progress import Sink, progress_sink
 from .._report.report import Report
@@ -56,27 +53,26 @@ from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .._wire.protocol import CallsNeed
 from .admission import admit_for
-from .batch import ReportFiles, save_before_signals
+from .batch import ReportFiles
 from .call import Call, LastReport
-from .digest_check import DigestCheck
+from .checkpointing import Checkpointing
 from .ending import Ending
 from .imap import start_imap
 from .job import Job, UsersThreads
 from .known_costs import MOST_KEPT, KnownCosts, checked_costs, kind_of_call
 from .loop import CLOSED, LoopThread
 from .naming import name_blocks
-from .persist import Persisting, run_persist
-from .persisted import Persisted, Zipped
+from .persist import reading, run_persist
+from .persisted import Persisted
 from .preflight import Preflight
 from .printing import BRIEF_S, IMPATIENT
+from .purpose import Launch, Purpose
 from .repair import start_repair
 from .reporting import empty_report
 from .run import Run
-from .saver import Saver
 from .session import Session
 from .storer import box_bytes_for
 from .updates import Updates
-from .yielder import Yielder
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -208,6 +204,7 @@ class Cluster:
         op: Callable[[Result, Result], Result],
         items: Iterable[Item],
         options: CallOptions,
+        purpose: Purpose | None = None,
     ) -> Result:
         job: Job[Callable[[], Result]] = call.job
         call.last_reports.append(self._last_report)
@@ -216,7 +213,7 @@ class Cluster:
             call.in_callers_thread = functools.partial(updates.ask, job)
             if sink is None:
                 job.add_done_callback(lambda _: updates.put(None))
-            self._start(call, fn, op, items, with_defaults(options), None if sink is None else updates, sink)
+            self._start(call, fn, op, items, with_defaults(options), None if sink is None else updates, sink, purpose)
             ending = Ending(sink, call.tally.called_at)
             updates.follow(job, ending.show)
             error, left_s = job.exception(), seconds_until(call.deadline)
@@ -319,11 +316,6 @@ class Cluster:
     def __reduce__(self) -> NoReturn:
         raise NotSerializable("a Cluster cannot be sent to workers; inside fn, call treefold.map_reduce without one")
 
-    def _states_on_nodes(
-        self, meanwhile: Callable[[], None], uses: Sequence[tuple[str, str]], most_nodes: int | None = None
-    ) -> list[set[str]]:
-        return self._await(self._session.node_states.of(uses, most_nodes), meanwhile)
-
     def _check_open(self) -> None:
         if not self._finalizer.alive:
             raise RuntimeError(CLOSED)
@@ -339,7 +331,7 @@ class Cluster:
         given: CallOptions,
         updates: Updates | None,
         sink: Sink | None = None,
-        yielder: Yielder | None = None,
+        purpose: Purpose | None = None,
     ) -> None:
         job, tally, is_submitted, threads = call.job, call.tally, call.is_submitted, given["threads_per_worker"]
         policy = Policy(given["rebalance"], given["speculate"], given["retries"], checked_costs(given["costs"]))
@@ -349,20 +341,17 @@ class Cluster:
         if _worker.inside:  # waiting for cores that the outer job holds could wait for ever
             _finish_here(call, run_serially(fn, op, items, given), updates)
             return
-        persisting: Persisting | None = items if isinstance(items, Persisting) else None
-        if isinstance(items, Persisted | Zipped):
-            persisting = Persisting(self, call, items, given)
-        items = persisting.items if persisting else items
-        folder = None if given["checkpoint"] is None else CheckpointFolder(given["checkpoint"])
-        if folder:
-            folder.check_writable()  # before a generator is drawn or an item verified
+        preflight, call.shows_progress_later = Preflight(call, sink), bool(is_submitted and updates)
+        purpose = purpose or reading(self, call, items, given)
+        if given["checkpoint"] is not None:  # every other purpose has refused it
+            folder = CheckpointFolder(given["checkpoint"])
+            purpose = Checkpointing(self, call, folder, preflight, self._warm_workers)
         self._session.links.folders = added_folders()
         links = list(self._session.links.by_node.values())
         heads, gpus = self._session.heads, float(given["gpus_per_worker"])
         extent = heads.extent(links, threads, gpus)
         need = CallsNeed(secrets.token_hex(6), name_of_job(fn, given), given["priority"], threads, gpus, items=1)
         answering = list(links)
-        preflight = Preflight(call, sink)
 
         def stamps_on_nodes(path: bytes) -> set[str]:
             if heads.are_alone and not (is_submitted or job.id):  # or a file that the nodes have would be sent
@@ -371,13 +360,8 @@ class Cluster:
                     answering[:] = self._await(heads.wait_for_nodes(), preflight.tick)
             return self._await(self._session.stamps(answering, path))
 
-        states_on_nodes = functools.partial(self._states_on_nodes, preflight.tick)
-        if yielder and (on_error := given["on_error"]) is not None:
-            given = given | {"on_error": functools.partial(in_a_list, on_error)}
-        checkpointed = functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes, is_over=job.done)
-        pack = checkpointed if folder else PackedJob
-        packed = (persisting.pack if persisting else pack)(
-            functools.partial(in_a_list, fn) if yielder else fn,
+        packed = purpose.pack(
+            fn,
             op,
             items,
             given,
@@ -396,13 +380,11 @@ class Cluster:
         if policy.costs is not None and len(policy.costs) != packed.count:
             raise ValueError(f"costs has {len(policy.costs)} numbers, for {packed.count} items")
         if not packed.count:
-            _finish_here(
-                call, None if yielder or (persisting and persisting.name) else empty_result(given["initial"]), updates
-            )
+            _finish_here(call, purpose.empty_result(given), updates)
             return
         folders = self._session.links.folders = added_folders()  # packing may have found more
         is_in_doubt = self._session.builds.are_in_doubt(links, needed := packed.requirements)
-        crew = () if is_in_doubt or folder or persisting else self._session.crews.likely(packed.count)
+        crew = self._session.crews.likely(packed.count) if purpose.suits_a_crew and not is_in_doubt else ()
         asked = [link for link in links if link.facts.node in crew] or links
         if needed or is_in_doubt:
             with preflight.waiting_for("the nodes to list their libraries", packed.count, len(links)):
@@ -437,26 +419,8 @@ class Cluster:
         call.stop = functools.partial(self._loop.call, self._session.end, admit.job)
         heads.add(job, need)
         self._session.witnesses.add(job, need, tally.called_at)
-        saver = None
-        if folder and isinstance(packed, CheckpointedJob):
-            with (
-                progress_sink(given["progress"], job.name)
-                if is_submitted and updates
-                else contextlib.nullcontext(sink) as preflight.sink,
-                preflight.waiting_for("the nodes to check the checkpoint's inputs", packed.count, len(links)),
-            ):
-                packed.instructions.nodes = [(it.processor_for(packed.libraries), it.facts.dispatch) for it in links]
-                saver = Saver.resuming(folder, packed, {processor for processor, _ in packed.instructions.nodes})
-                call.unless_launched = saver.work.close
-            admit.environment += self._warm_workers.token_for(job, (admit.kind, admit.evidence, packed.folder))
-            save_before_signals(self._session, job)
-            policy = dataclasses.replace(policy, agenda=saver.agenda(), cadence=SAVES)
-            admit.items_resumed = tally.items_resumed = saver.items_resumed
-        if persisting:
-            policy = persisting.prepare(packed, admit, policy)
-        if yielder:
-            admit.in_order, policy = True, dataclasses.replace(policy, agenda=yielder.begin(packed))
-        self._launch(call, packed, admit, policy, updates, saver or yielder)
+        purpose.prepare(launch := Launch(packed, admit, policy), links)
+        self._launch(call, launch, updates)
         if is_submitted:
             if updates:
                 show = functools.partial(_show_progress, job, given["progress"], updates)
@@ -465,15 +429,8 @@ class Cluster:
                 job._afterwards += self._report_files.add(job._reporter, call.report_file)
                 call.report_file = None
 
-    def _launch(
-        self,
-        call: Call,
-        packed: PackedJob,
-        admit: Admit,
-        policy: Policy,
-        updates: Updates | None,
-        merger: Saver | Yielder | DigestCheck | None,
-    ) -> None:
+    def _launch(self, call: Call, launch: Launch, updates: Updates | None = None) -> None:
+        packed, admit, policy = launch.packed, launch.admit, launch.policy
         session, loop, jobs, blocks = self._session, self._loop, self._jobs, packed.blocks
         job, tally, deadline, is_submitted = call.job, call.tally, call.deadline, call.is_submitted
 
@@ -493,7 +450,7 @@ class Cluster:
                 on_closed=session.run_closed,
                 news=session.news,
                 crews=session.crews,
-                merger=merger,
+                taker=launch.taker,
             )
 
         def start() -> None:

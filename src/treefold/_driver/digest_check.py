@@ -1,24 +1,20 @@
 """The thread that takes what a repair delivers: the digests of the values that it has made again."""
 
-import queue
-
 from .._call.recipes import RepeatedJob
 from .._core import ranges
 from .._core.blocks import DIGEST_BYTES
 from .._core.holdings import Repair
-from .._core.job.goals import Agenda, Destination
+from .._core.job.goals import Agenda
 from .._errors import InputChanged
-from .merger import Delivered, News, RunningJob
+from .merger import Delivered, RunningJob, Taker
 
 
-class DigestCheck:
-    """It takes a `Merger`'s place. Nodes' parcels count only with the right digests, so it only words the error."""
-
-    destination = Destination.CALLER
+class DigestCheck(Taker):
+    """Nodes' parcels count only with the right digests, so it only words the error."""
 
     def __init__(self, repair: Repair, packed: RepeatedJob) -> None:
+        super().__init__()
         self._series, self._left, self._packed = repair.series, repair.items, packed
-        self.inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
 
     def agenda(self) -> Agenda:
         count = self._series.count
@@ -36,9 +32,6 @@ class DigestCheck:
                 job.note_merged(taken)
             else:
                 job.go_on_with(self.agenda())
-
-    def note_delivery(self, has_result: bool) -> None:
-        pass
 
     def _compare(self, start: int, digests: bytes) -> None:
         if digests != (first := self._series.digests[DIGEST_BYTES * start :][: len(digests)]):

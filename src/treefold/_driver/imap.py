@@ -1,29 +1,67 @@
 """Starts an `imap`, and ends it with its generator. It runs in the caller's threads."""
 
+import functools
 import operator
 import os
 import weakref
 from collections.abc import Callable, Generator, Iterable
+from dataclasses import replace
 from typing import Any, Protocol
 
 from .. import _worker
+from .._call.packed_job import PackedJob
 from .._options import CallOptions, for_imap
 from .._python.frames import without_our_frames
+from .._python.listing import in_a_list
 from .call import Call, LastReport, last_blocking
 from .job import Job
+from .links import Link
+from .persist import reading
+from .persisted import Connection
+from .purpose import Launch, Purpose
 from .updates import Updates
 from .yielder import Yielder, values_in_a_worker
 
 
-class Starter(Protocol):
+class Starter(Connection, Protocol):
     """What it needs of a `Cluster`."""
 
     _imaps: weakref.WeakSet[Job[Any]]
     _last_report: LastReport
 
     def _start(
-        self, call: Call, fn: Any, op: Any, items: Any, given: CallOptions, updates: Updates | None, *, yielder: Yielder
+        self,
+        call: Call,
+        fn: Any,
+        op: Any,
+        items: Any,
+        given: CallOptions,
+        updates: Updates | None,
+        *,
+        purpose: Purpose,
     ) -> None: ...
+
+
+class Yielding(Purpose):
+    """Each value travels in a list. `source` packs the items."""
+
+    suits_a_crew = False
+
+    def __init__(self, source: Purpose, yielder: Yielder) -> None:
+        self._source, self._yielder = source, yielder
+
+    def pack(self, fn: Any, op: Any, items: Any, given: CallOptions, **how: Any) -> PackedJob:
+        if (on_error := given["on_error"]) is not None:
+            given = given | {"on_error": functools.partial(in_a_list, on_error)}
+        return self._source.pack(functools.partial(in_a_list, fn), op, items, given, **how)
+
+    def empty_result(self, given: CallOptions) -> None:
+        return None
+
+    def prepare(self, launch: Launch, links: list[Link]) -> None:
+        self._source.prepare(launch, links)
+        launch.admit.in_order, launch.taker = True, self._yielder
+        launch.policy = replace(launch.policy, agenda=self._yielder.begin(launch.packed))
 
 
 def start_imap(
@@ -49,7 +87,8 @@ def _values(
     cluster._imaps.add(job)
     updates = None if given["progress"] is False else Updates()
     try:
-        cluster._start(call, fn, operator.add, items, given, updates, yielder=yielder)
+        purpose = Yielding(reading(cluster, call, items, given), yielder)
+        cluster._start(call, fn, operator.add, items, given, updates, purpose=purpose)
         yield None
         yield from yielder.values()
     except BaseException as error:

@@ -4,12 +4,14 @@ import contextlib
 import functools
 import queue
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, Protocol
 
 from .._call.packed_job import PackedJob
 from .._call.parts import Held, Merge, Parts
 from .._core.job.goals import Agenda, Destination
+from .._core.job.member import Member
+from .._core.messages import NodeId
 from .._core.ranges import Ranges
 from .._core.tree import Span
 
@@ -46,13 +48,29 @@ class RunningJob(Protocol):
     def is_over(self) -> bool: ...
 
 
-class Merger:
+class Taker:
+    """What a job's sections go to. `run` has a thread of its own."""
+
     destination = Destination.CALLER
 
-    def __init__(self, packed: PackedJob, parts: Parts[Any]) -> None:
-        self._packed, self._parts = packed, parts
+    def __init__(self) -> None:
         self.inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
         """An error ends the thread, once it has dealt with what came before."""
+
+    def follow(self, members: Mapping[NodeId, Member], flush_output: Callable[[], object]) -> None:
+        """On the loop, before `run`."""
+
+    def run(self, job: RunningJob) -> Any:
+        raise NotImplementedError
+
+    def note_delivery(self, has_result: bool) -> None:
+        pass
+
+
+class Merger(Taker):
+    def __init__(self, packed: PackedJob, parts: Parts[Any]) -> None:
+        super().__init__()
+        self._packed, self._parts = packed, parts
         self._news: list[News] = []
         """What has been taken from the inbox, and is yet to be dealt with."""
         self._added = 0
@@ -73,9 +91,6 @@ class Merger:
             raise
         finally:
             self._parts.close()
-
-    def note_delivery(self, has_result: bool) -> None:
-        pass
 
     def _note_failure(self, error: BaseException) -> None:
         pass

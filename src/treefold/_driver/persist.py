@@ -21,20 +21,27 @@ from .._options import CallOptions, for_persist, name_of_job
 from .._pack.persistence import HeldInputs, Persistence
 from .._wire.pool import in_background
 from .call import Call
+from .links import Link
 from .outcome import Outcome
 from .persisted import Connection, Persisted, Zipped
+from .purpose import Launch, Purpose
 from .repair import FirstRun
 
 PAGE_BYTES, PAGES_A_WORKER, MOST_PAGE_ITEMS = 8 << 20, 4, 8192
 
 
-class Persisting:
-    """`Cluster._start` gets it in the place of the items."""
+def reading(cluster: Connection, call: Call, items: Iterable[Any], given: CallOptions) -> Purpose:
+    """For a call that keeps nothing."""
+    return Persisting(cluster, call, items, given) if isinstance(items, Persisted | Zipped) else Purpose()
+
+
+class Persisting(Purpose):
+    suits_a_crew = False
 
     def __init__(self, cluster: Connection, call: Call, items: Iterable[Any], given: CallOptions) -> None:
         self._cluster, self._custody, self._call = cluster, cluster._session.custody, call
         zipped = Zipped.of(items)  # It is not kept, since this lives on in cycles.
-        self.items = items
+        self._items = items
         """What the caller sends."""
         self._read = zipped.series_on(cluster) if zipped is not None else []
         for option in ("checkpoint", "verify") if zipped is not None else ():
@@ -42,14 +49,14 @@ class Persisting:
                 raise ValueError(f"{option}= cannot be used with a Persisted, whose values {_WHY_NOT[option]}")
         self._columns = None
         if zipped is not None:
-            self._columns, self.items = zipped.for_workers()
+            self._columns, self._items = zipped.for_workers()
         self.name, self.user = "", object()
         """With a name, the call's values are kept."""
         self.series: Series | None = None
         self._launched: tuple[RecordedJob, Admit, Policy, Outcome[None]] | None = None
 
-    def pack(self, *arguments: Any, workers: int, **options: Any) -> PackedJob:
-        loop, read = self._cluster._loop, self._read
+    def pack(self, fn: Any, op: Any, items: Any, given: CallOptions, **how: Any) -> PackedJob:
+        loop, read, workers = self._cluster._loop, self._read, how["workers"]
         self._call.job.add_done_callback(lambda _: loop.post(self._custody.release, read, self.user))
         self._homes = loop.call(self._begin)
         named = [each for series in read for each in series.recipe.recipe.named.values()]
@@ -61,9 +68,13 @@ class Persisting:
         make = functools.partial(RecordedJob, loop.call(lambda: self._custody.recipes)) if self.name else PackedJob
         persistence = Persistence(self.series.id if self.series else 0, self._columns)
         held = HeldInputs(persistence, named, self._page_items if read else sys.maxsize)
-        return make(*arguments, workers=workers, held=held, **options)
+        return make(fn, op, self._items, given, held=held, **how)
 
-    def prepare(self, packed: PackedJob, admit: Admit, policy: Policy) -> Policy:
+    def empty_result(self, given: CallOptions) -> Any:
+        return None if self.name else super().empty_result(given)
+
+    def prepare(self, launch: Launch, links: list[Link]) -> None:
+        packed, admit, policy = launch.packed, launch.admit, launch.policy
         if self._read:
             admit.reads, admit.values_an_item = [series.id for series in self._read], self._block
             admit.page_items, admit.held_bytes = admit.page_items or self._page_items, self._item_bytes
@@ -72,7 +83,8 @@ class Persisting:
             saved = Outcome[None]()
             in_background(saved.settle, packed.save_blocks, lambda: job.done() and _has_failed(job))
             self._launched = packed, admit, dataclasses.replace(policy, costs=None), saved
-        return dataclasses.replace(policy, homes=self._homes) if policy.rebalance else policy
+        if policy.rebalance:
+            launch.policy = dataclasses.replace(policy, homes=self._homes)
 
     def finish(self, digests: bytes) -> Persisted[Any]:
         if not (self.series and self._launched):  # there are no items
@@ -121,7 +133,7 @@ def _has_failed(job: Outcome[Any]) -> bool:
 
 
 class Mapper(Connection, Protocol):
-    def _map_reduce(self, call: Call, fn: Any, op: Any, items: Any, options: CallOptions) -> Any: ...
+    def _map_reduce(self, call: Call, fn: Any, op: Any, items: Any, options: CallOptions, purpose: Purpose) -> Any: ...
 
 
 def run_persist(
@@ -137,7 +149,7 @@ def run_persist(
         persisting = Persisting(cluster, call, items, given)
         persisting.name = f"persist({name_of_job(fn, given) or getattr(fn, '__name__', '...')})"
         try:
-            return persisting.finish(cluster._map_reduce(call, fn, operator.add, persisting, given))
+            return persisting.finish(cluster._map_reduce(call, fn, operator.add, items, given, persisting))
         finally:
             persisting.end()
 

@@ -26,10 +26,9 @@ from .._wire.pool import Cancelled, Pool, Scope, in_background
 from .._wire.protocol import PullPiece
 from .._wire.streams import pull_value, saying_later, send_value
 from .collector import new_root
-from .digest_check import DigestCheck
-from .merger import Delivered, Merger, OtherKind
+from .merger import Delivered, OtherKind, Taker
+from .reporting import Tally
 from .saver import Saver
-from .yielder import Yielder
 
 LAST_SAVE_S = 2.0  # a failed job's error waits so long for the sections that had come
 MOST_WAITING_BYTES = 256 << 20  # if two or more sections that take so much wait for the thread, no round begins
@@ -48,7 +47,7 @@ class Receiver:
 
     def __init__(
         self,
-        merger: Merger | Yielder | DigestCheck,
+        merger: Taker,
         packed: PackedJob,
         coordinator: Coordinator,
         post: Callable[[Callable[[], None]], None],
@@ -91,10 +90,17 @@ class Receiver:
         sections, outcome = self._coordinator.sections, asyncio.get_running_loop().create_future()
         sections.cadence = sections.cadence and sections.cadence._replace(longest_s=0.0)  # a time limit is near
         self._awaited.append((self._coordinator.goals.dealt, outcome))
-        self.tell_the_waiting(is_final=self.is_over())
+        self._tell_the_waiting(is_final=self.is_over())
         return bool(await outcome)
 
-    def tell_the_waiting(self, *, is_final: bool) -> None:
+    def end(self, tally: Tally) -> None:
+        self.stop(CancelledError(), waits=False)
+        self._tell_the_waiting(is_final=True)
+        self._count_saved_items(self._saved)
+        if isinstance(self.merger, Saver):
+            tally.items_resumed, tally.checkpoint_notes = self.merger.items_resumed, self.merger.notes
+
+    def _tell_the_waiting(self, *, is_final: bool) -> None:
         for items, outcome in self._awaited:
             is_saved = not ranges.subtract(items, self._saved)
             if (is_saved or is_final) and not outcome.done():
@@ -193,7 +199,7 @@ class Receiver:
         def note() -> None:
             self._coordinator.sections.unreceived = self._delivered - sections
             self._count_saved_items(saved)
-            self.tell_the_waiting(is_final=has_failed)
+            self._tell_the_waiting(is_final=has_failed)
 
         self._post(note)
 

@@ -20,6 +20,7 @@ from .._wire.protocol import CallsNeed
 from .call import Call
 from .digest_check import DigestCheck
 from .job import Job, fail
+from .purpose import Launch
 from .session import Session
 
 
@@ -32,11 +33,11 @@ class FirstRun(NamedTuple):
 
 
 Homes = dict[NodeId, Ranges]
-Launch = Callable[[Call, RepeatedJob, Admit, Policy, None, DigestCheck], None]
+Launcher = Callable[[Call, Launch], None]
 
 
 def start_repair(
-    session: Session, launch_if_open: Callable[[], Launch | None], repair: Repair, homes: Homes, job: Job[Any]
+    session: Session, launch_if_open: Callable[[], Launcher | None], repair: Repair, homes: Homes, job: Job[Any]
 ) -> None:
     """On the loop. It has the priority of the calls that may be waiting for it."""
     if launch := launch_if_open():
@@ -45,7 +46,7 @@ def start_repair(
         in_background_for(functools.partial(fail, job), _launch, session, launch, repair, homes, priority, job)
 
 
-def _launch(session: Session, launch: Launch, repair: Repair, homes: Homes, priority: int, job: Job[Any]) -> None:
+def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, priority: int, job: Job[Any]) -> None:
     recipe, admit, policy = repair.series.recipe
     check = DigestCheck(repair, packed := RepeatedJob(recipe))
     admit = msgspec.structs.replace(admit, job=secrets.token_hex(6), name=f"repair of {admit.name or 'persist'}")
@@ -55,4 +56,4 @@ def _launch(session: Session, launch: Launch, repair: Repair, homes: Homes, prio
     need = CallsNeed(job.id, job.name, priority, admit.threads, admit.gpus, admit.count, admit.items_resumed)
     session.heads.add(job, need)
     session.witnesses.add(job, need, call.tally.called_at)
-    launch(call, packed, admit, replace(policy, agenda=check.agenda(), homes=homes, away_since={}), None, check)
+    launch(call, Launch(packed, admit, replace(policy, agenda=check.agenda(), homes=homes, away_since={}), check))

@@ -2,18 +2,14 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import functools
 import queue
 import time
 from collections.abc import Callable
-from concurrent.futures import CancelledError, Executor, InvalidStateError
+from concurrent.futures import Executor, InvalidStateError
 from typing import Any
 
-from .._call.dense_sections import hold
 from .._call.packed_job import PackedJob
-from .._call.parts import Parts
-from .._core import ranges
 from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send, StartAgain
 from .._core.job.crews import Candidate, Crews
@@ -23,7 +19,6 @@ from .._core.job.reduction import CollectRoot
 from .._core.job.remote_merge import CollectMerge
 from .._core.job.standing import Cause
 from .._core.messages import DRIVER, End, Names, NodeId, Status
-from .._core.stand_ins import Makers
 from .._core.timings import ANSWER_S, DIAL_S, PATIENCE_S
 from .._errors import JobTimeout
 from .._pack.buffers import Buffer
@@ -32,24 +27,20 @@ from .._python.frames import without_our_frames
 from .._report.model import Progress
 from .._wire.channel import Channel
 from .._wire.codec import Encoder
-from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background, in_background_for
+from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background
 from .._wire.protocol import AskStamp, Elsewhere, PullAnswer, PullChunks, PullPage, PullPiece
 from .._wire.streams import saying_later, send_value
 from . import reporting
 from .answer_relays import AnswerRelays
 from .builds import ask_for_builds, is_undecided, mismatches
 from .chunking import serve_chunks
-from .collector import Collector, memory_bytes
-from .digest_check import DigestCheck
+from .collector import memory_bytes
 from .job import Job, as_job_error, describe_error, fail, outcome_of
 from .links import Link, Links
-from .merger import Merger
+from .merger import Taker
 from .news import NodeNews
 from .printing import Printing
-from .receiver import Receiver
-from .saver import Saver
-from .storer import Storer
-from .yielder import Yielder
+from .receiving import Receiving
 
 DECIDE_S_PER_NODE = 50e-6  # deciding costs time for each node, so on a large cluster events are gathered first
 PROGRESS_S, PROGRESS_S_PER_NODE = 0.1, 1e-3
@@ -59,7 +50,7 @@ DriversRequest = PullChunks | PullPage | PullAnswer | PullPiece
 
 
 class Run:
-    """Lives on the session's event loop, but for `serve` and the collector's callbacks."""
+    """Lives on the session's event loop, but for `serve` and what `Receiving` calls."""
 
     def __init__(
         self,
@@ -77,10 +68,10 @@ class Run:
         on_closed: Callable[["Run"], None],
         news: NodeNews,
         crews: Crews,
-        merger: Saver | Yielder | DigestCheck | None = None,
+        taker: Taker | None = None,
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
-        self._packed: PackedJob | None = packed
+        self.packed: PackedJob | None = packed
         self._readers, self._deadline = packed.readers, packed.deadline
         self._blocks, self._requirements = blocks, packed.requirements
         packed.answers.items.verdicts = coordinator.attempts.verdicts
@@ -89,12 +80,7 @@ class Run:
         self._flush_output, self._on_closed, self._news = flush_output, on_closed, news
         self._loop = asyncio.get_running_loop()
         self._scope, self._encoder = Scope(), Encoder()
-        out = packed.out if coordinator.admit.stores else None
-        self._storer = Storer(self.id, pool, packed, out, self._collection_broke, self._refuse) if out else None
-        store = self._storer.store if self._storer else None
-        self._collector = Collector(self.id, pool, self._collected, self._collection_broke, self.fail, store)
-        self._receiver: Receiver | None = None
-        """Once the job has sections."""
+        self._receiving = Receiving(self, packed, pool)
         self._relays = AnswerRelays(coordinator.members)
         self._libraries = packed.libraries
         self._processors: dict[NodeId, str] = {}
@@ -105,13 +91,12 @@ class Run:
         self._yet_to_end: set[NodeId] | None = None
         tally.admitted_at = time.monotonic()
         self._crews, self._needs_nodes = crews, False
-        self._crew = [] if merger or coordinator.admit.reads or coordinator.admit.keeps else self._choose_crew()
+        self._crew = [] if taker or coordinator.admit.reads or coordinator.admit.keeps else self._choose_crew()
         """Empty if the job goes to all nodes."""
         self._connect_if_needed()
-        if isinstance(merger, Saver):
-            merger.follow(coordinator.members, printing.flush)
-        if merger:
-            self._receive_with(merger, packed)
+        if taker:
+            taker.follow(coordinator.members, printing.flush)
+            self._receiving.in_sections(packed, taker)
 
     @property
     def ended(self) -> bool:
@@ -123,10 +108,10 @@ class Run:
 
     @property
     def has_a_checkpoint(self) -> bool:
-        return self._receiver is not None and isinstance(self._receiver.merger, Saver)
+        return self._receiving.sections is not None and self.coordinator.items_saved is not None
 
     async def save_now(self) -> bool:
-        return self._receiver is None or await self._receiver.save_now()
+        return self._receiving.sections is None or await self._receiving.sections.save_now()
 
     def _connect_if_needed(self) -> None:
         """A job that has resumed all its items sends no node its inputs, unless a worker has to merge."""
@@ -196,11 +181,11 @@ class Run:
         self._decide_soon()
 
     def compare_fills(self, fills: list[bytes]) -> None:
-        if packed := self._packed:
+        if packed := self.packed:
             packed.note_findings(fills)
 
     def heard(self, node: NodeId, status: Status) -> None:
-        if packed := self._packed:
+        if packed := self.packed:
             packed.notes.update(status.notes)
         self.coordinator.heard(node, status, now := time.monotonic())
         self._crews.heard(node, self.coordinator.admit, status, now)
@@ -215,7 +200,7 @@ class Run:
     def end(self) -> None:
         """Once the future is done: free the cluster, then wait a moment for the nodes' last counts."""
         self._free_the_nodes()
-        self._end_receiving()
+        self._receiving.end_sections()
         updates, self._updates = self._updates, None
         if updates:
             if self.job.done() and not self.job.cancelled() and self.job.exception() is None:
@@ -231,10 +216,8 @@ class Run:
         self.coordinator.end(self.tally.ended_at)
         self._crews.release(self.id)
         self._scope.cancel()
-        self._collector.close()
-        self._collector.received_bytes += self._storer.received_bytes if self._storer else 0
-        self._storer = None
-        self._packed, self._blocks = None, []
+        self._receiving.end_rounds()
+        self.packed, self._blocks = None, []
         members = self.coordinator.members.values()
         self._yet_to_end = {member.id for member in members if member.live}
         for member in members:
@@ -246,7 +229,7 @@ class Run:
         self._timer.cancel()
         self._on_closed(self)
         self.tally.error = error_of(self.job)
-        self.tally.partials_received = self._collector.received_bytes
+        self.tally.partials_received = self._receiving.collector.received_bytes
         reporter = functools.partial(reporting.report, self.coordinator, self.tally, self._processors)
         self.job._reporter.set_result(functools.cache(reporter))
         del self.job  # which holds the result
@@ -256,12 +239,12 @@ class Run:
             self._serve(channel, request, encoders)
 
     def _serve(self, channel: Channel, request: DriversRequest, encoders: Executor) -> None:
-        packed, blocks = self._packed, self._blocks
+        packed, blocks = self.packed, self._blocks
         with self._scope.using(channel):
             if isinstance(request, PullChunks):
                 serve_chunks(channel, request, blocks, self._encoder, self._count_model, encoders)
             elif isinstance(request, PullPiece):
-                if receiver := self._receiver:
+                if receiver := self._receiving.sections:
                     receiver.serve(channel, request, self._count_items)
             elif packed:
                 try:
@@ -271,9 +254,9 @@ class Run:
                             parts = [] if request.have and request.have == digest(*parts) else parts
                         else:
                             parts = packed.moment.run(packed.answer, request.question)
-                            self._check_kinds(packed)
+                            self.check_kinds(packed)
                 except Exception as error:
-                    self.settle(functools.partial(_raise, error))
+                    self.refuse(error)
                     raise Cancelled from None
                 if isinstance(request, PullAnswer) and (
                     source := self._relays.source_for(request.asker, request.question, sum(map(len, parts)))
@@ -295,7 +278,7 @@ class Run:
                     self.tally.ended_at = time.monotonic()
                     self._flush_output()
             except BaseException as error:
-                if receiver := self._receiver:
+                if receiver := self._receiving.sections:
                     receiver.stop(error, waits=True)
                 job.set_exception(without_our_frames(error))
             else:
@@ -303,14 +286,15 @@ class Run:
 
     def fail(self, error: BaseException) -> None:
         """From any thread."""
-        if self._receiver:
+        if self._receiving.sections:
             with contextlib.suppress(RuntimeError):  # no thread can start
                 in_background(self.settle, functools.partial(_raise, as_job_error(error)))
                 return
         if job := getattr(self, "job", None):
             fail(job, error)
 
-    def _refuse(self, error: BaseException) -> None:
+    def refuse(self, error: BaseException) -> None:
+        """For an error that is the call's own, and is raised as it is."""
         self.settle(functools.partial(_raise, error))
 
     def _count_model(self, nbytes: int) -> None:
@@ -319,7 +303,7 @@ class Run:
     def _count_items(self, nbytes: int) -> None:
         self.tally.items_sent += nbytes
 
-    def _post(self, action: Callable[[], None]) -> None:
+    def post(self, action: Callable[[], None]) -> None:
         """From any thread."""
 
         def act() -> None:
@@ -332,66 +316,8 @@ class Run:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
             self._loop.call_soon_threadsafe(act)
 
-    def _collected(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
-        if plan.goal.span == self.coordinator.goals.whole and not self._receiver:
-            self._take_root(value, makers, self._storer if plan.storing else None)
-        elif packed := self._packed:
-            self._check_kinds(packed)
-            self._post(functools.partial(self._take_section, plan, value, makers))
-
-    def _take_root(self, root: memoryview, makers: Makers, storer: Storer | None = None) -> None:
-        def deliver(packed: PackedJob) -> Any:
-            errors = self.coordinator.attempts.stand_ins.errors_in(makers)
-            packed.delivery.note_bad_items(self.coordinator.goals.whole, errors)
-            self.tally.result_bytes, self.tally.bad_items = len(root), packed.bad_items()
-            self.tally.result_bytes += storer.note_delivery() if storer else 0
-            return packed.deliver(root)
-
-        self._finish(deliver)
-
-    def _take_section(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
-        if (packed := self._packed) and self.coordinator.accepts(plan, time.monotonic()):
-            self.tally.result_bytes = max(self.tally.result_bytes, len(value))
-            self._receiver_for(packed).take(plan.goal.span, value, makers)
-
-    def _receiver_for(self, packed: PackedJob) -> Receiver:
-        return self._receiver or self._receive_with(
-            Merger(packed, Parts(packed.count, hold, keeps_the_edge=False)), packed
-        )
-
-    def _receive_with(self, merger: Merger | Yielder | DigestCheck, packed: PackedJob) -> Receiver:
-        job, is_submitted = self.job, packed.is_submitted
-
-        def last_step(value: Any) -> Any:
-            result = packed.finish(lambda op: value)
-            merger.note_delivery(not (is_submitted and job.done()))
-            return result
-
-        def settle(root: Callable[[], Any]) -> None:
-            try:
-                step = functools.partial(last_step, root())
-                self.tally.bad_items = packed.bad_items()
-                self._finish(lambda _: step() if is_submitted else step)  # a caller that waits takes it itself
-            except BaseException as error:
-                self.settle(functools.partial(_raise, error))
-            if job.cancelled():
-                merger.note_delivery(False)
-
-        self._receiver = Receiver(merger, packed, self.coordinator, self._post, job.done)
-        self._receiver.start(settle)
-        return self._receiver
-
-    def _end_receiving(self) -> None:
-        receiver, self._receiver = self._receiver, None
-        if receiver:
-            receiver.stop(CancelledError(), waits=False)
-            receiver.tell_the_waiting(is_final=True)
-        if receiver and isinstance(saver := receiver.merger, Saver):
-            self.coordinator.items_saved = ranges.size(saver.work.saved)
-            self.tally.items_resumed, self.tally.checkpoint_notes = saver.items_resumed, saver.notes
-
-    def _finish(self, deliver: Callable[[PackedJob], Any]) -> None:
-        packed, self._packed = self._packed, None  # so that a round that was planned meanwhile finishes nothing
+    def finish(self, deliver: Callable[[PackedJob], Any]) -> None:
+        packed, self.packed = self.packed, None  # so that a round that was planned meanwhile finishes nothing
         if packed:
             packed.delivery.add_warning(self._kinds_warning)
             for member in list(self.coordinator.members.values()):
@@ -402,38 +328,21 @@ class Run:
                     self._loop.call_soon_threadsafe(self._free_the_nodes, "succeeded")
             self.settle(functools.partial(self._deliver, packed, deliver))
 
-    def _finish_at_once(self, root: bytes, makers: Makers) -> None:
-        """A caller that waits runs the user's code itself. Once it is awake, the loop waits long for the GIL."""
-        self._collector.received_bytes += len(root)
-        self._take_root(memoryview(root), makers)
-        if self.job.done():
-            self._free_the_nodes()
-
     def _deliver(self, packed: PackedJob, deliver: Callable[[PackedJob], Any]) -> Any:
-        self._check_kinds(packed)
+        self.check_kinds(packed)
         if packed.is_submitted:  # a caller that waits does it
             self._links.wait_for_open_files(self.id, self._deadline)
             self._links.check_output(self.id, has_ended=True)
             self._printing.wait_for_handlers(self.id, self._deadline)
         return deliver(packed)
 
-    def _check_kinds(self, packed: PackedJob) -> None:
+    def check_kinds(self, packed: PackedJob) -> None:
         """A late page or global, or a worker's import, may have added to the libraries that the job began with."""
         if not self._libraries.issuperset(used := packed.requirements.keys() | packed.inputs.imported.copy()):
             links = [
                 self._known_links[each.id] for each in list(self.coordinator.members.values()) if each.heard.work.items
             ]
             packed.instructions.check([(it.processor_for(self._libraries), it.facts.dispatch) for it in links], used)
-
-    def _collect_merge(self, receiver: Receiver, merge: CollectMerge) -> None:
-        nbytes = receiver.collect(merge, self._pool, self._scope)
-        self._collector.received_bytes += nbytes
-
-    def _collection_broke(self, round_id: int, source: NodeId | None) -> None:
-        with contextlib.suppress(RuntimeError):  # the cluster has been closed
-            self._loop.call_soon_threadsafe(
-                lambda: self.coordinator.collection_broke(round_id, source, time.monotonic())
-            )
 
     def _decide_soon(self) -> None:
         self._decide_in(DECIDE_S_PER_NODE * max(len(self.coordinator.members) - 20, 0))
@@ -472,9 +381,7 @@ class Run:
         self._connect_if_needed()
         self._links.check_output(self.id, has_ended=False)
         self._printing.check_handlers(self.id)
-        self.coordinator.reduction.collected(*self._collector.progress(), now)
-        if self._storer:
-            self._storer.tell(self.coordinator.reduction, now)
+        self._receiving.tell_progress(now)
         if self.coordinator.safekeeping.is_on:
             self.coordinator.safekeeping.drivers_memory = memory_bytes()
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
@@ -487,29 +394,24 @@ class Run:
                 case Send(node, message):
                     if link := self._links.by_node.get(node):
                         link.send(message)
-                case CollectRoot(_, part):
+                case CollectRoot():
                     self._kinds_warning = self.coordinator.kinds.warning()
-                    holder = self.coordinator.members[part.inbound[0].peer.id].heard.status
-                    root = holder.root if holder and not (part.chunk_bytes or part.goal or part.stores) else b""
-                    if holder and root:
-                        makers = dict(holder.pieces)[0, self.coordinator.admit.count].makers
-                        command = dataclasses.replace(command, makers=makers)
-                    if root and self._packed and not (self._packed.is_submitted or self._receiver):
-                        self._finish_at_once(root, command.makers)
+                    if self._receiving.collect(command):
+                        if self.job.done():  # once the caller is awake, the loop waits long for the GIL
+                            self._free_the_nodes()
                         return
-                    self._collector.collect(command, root)
-                case CollectMerge() if self._receiver:
-                    in_background_for(self.fail, self._collect_merge, self._receiver, command)
-                case StartAgain(processor) if self._packed:
-                    self._receiver_for(self._packed).start_again(processor)
+                case CollectMerge():
+                    self._receiving.collect_merge(command, self._scope)
+                case StartAgain(processor) if self.packed:
+                    self._receiving.in_sections(self.packed).start_again(processor)
                 case DialAhead(peers):
                     dial_ahead(self._pool, peers, self._scope)
                 case Fail(error):
                     in_background(
-                        self.settle, functools.partial(self._packed.delivery.fail if self._packed else _raise, error)
+                        self.settle, functools.partial(self.packed.delivery.fail if self.packed else _raise, error)
                     )
-                case Reraise(exception, address) if self._packed:
-                    in_background(self.settle, functools.partial(self._packed.delivery.reraise, exception, address))
+                case Reraise(exception, address) if self.packed:
+                    in_background(self.settle, functools.partial(self.packed.delivery.reraise, exception, address))
         self._redial_the_silent(now)
         self._decide_in(self.coordinator.due_in_s)
 

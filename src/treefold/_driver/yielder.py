@@ -6,24 +6,20 @@ from collections.abc import Callable, Generator, Iterable
 from typing import Any
 
 from .._call.packed_job import PackedJob
-from .._core.job.goals import Agenda, Destination
+from .._core.job.goals import Agenda
 from .._options import CallOptions, run_serially
 from .._system.waiting import longest_nap_s
 from .._values.ownership import Ownership
 from .job import Job
 from .loop import CLOSED
-from .merger import Delivered, News, RunningJob
+from .merger import Delivered, RunningJob, Taker
 
 
-class Yielder:
-    """It takes a `Merger`'s place."""
-
-    destination = Destination.CALLER
-
+class Yielder(Taker):
     def __init__(self, job: Job[Any]) -> None:
+        super().__init__()
         self._job, self._pid = job, os.getpid()
         self._packed: PackedJob | None = None
-        self.inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
         self._runs = runs = queue.SimpleQueue[tuple[list[Any], Callable[[int], None]] | None]()
         """Each has its values, the last first, and whom to tell once they are taken. None follows the job's end."""
         job.add_done_callback(lambda _: runs.put(None))
@@ -54,9 +50,6 @@ class Yielder:
         packed.delivery.note_bad_items(run.span, run.bad_items)
         self._runs.put((packed.sections.decode(run.stored, run.span)[::-1], job.note_yielded))
         return run.span[1]
-
-    def note_delivery(self, has_result: bool) -> None:
-        pass
 
     def values(self) -> Generator[Any, None, None]:
         """An item's error ends the job only once the loop is there. So any error is due as soon as the job has it."""

@@ -1,0 +1,57 @@
+"""What a call with `checkpoint=` does as it starts. It runs in the caller's thread."""
+
+import contextlib
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+from .._checkpoint.call import CheckpointedJob
+from .._checkpoint.folder import CheckpointFolder
+from .._checkpoint.warm_workers import WarmWorkers
+from .._core.job.sections import SAVES
+from .._options import CallOptions
+from .._report.progress import progress_sink
+from .batch import save_before_signals
+from .call import Call
+from .links import Link
+from .persisted import Connection
+from .preflight import Preflight
+from .purpose import Launch, Purpose
+from .saver import Saver
+
+
+class Checkpointing(Purpose):
+    suits_a_crew = False
+
+    def __init__(
+        self, cluster: Connection, call: Call, folder: CheckpointFolder, preflight: Preflight, warm: WarmWorkers
+    ) -> None:
+        folder.check_writable()  # before a generator is drawn or an item verified
+        self._session, self._loop, self._call = cluster._session, cluster._loop, call
+        self._folder, self._preflight, self._warm = folder, preflight, warm
+
+    def pack(self, fn: Any, op: Any, items: Any, given: CallOptions, **how: Any) -> CheckpointedJob:
+        loop, states, tick = self._loop, self._session.node_states, self._preflight.tick
+
+        def states_on_nodes(uses: Sequence[tuple[str, str]], most_nodes: int | None = None) -> list[set[str]]:
+            return loop.run(states.of(uses, most_nodes), tick)
+
+        self._progress = given["progress"]
+        return CheckpointedJob(fn, op, items, given, states_on_nodes=states_on_nodes, **how)
+
+    def prepare(self, launch: Launch, links: list[Link]) -> None:
+        call, preflight, packed, admit = self._call, self._preflight, launch.packed, launch.admit
+        assert isinstance(packed, CheckpointedJob)
+        with (
+            progress_sink(self._progress, call.job.name)
+            if call.shows_progress_later
+            else contextlib.nullcontext(preflight.sink) as preflight.sink,
+            preflight.waiting_for("the nodes to check the checkpoint's inputs", packed.count, len(links)),
+        ):
+            packed.instructions.nodes = [(it.processor_for(packed.libraries), it.facts.dispatch) for it in links]
+            saver = Saver.resuming(self._folder, packed, {processor for processor, _ in packed.instructions.nodes})
+            call.unless_launched = saver.work.close
+        admit.environment += self._warm.token_for(call.job, (admit.kind, admit.evidence, packed.folder))
+        save_before_signals(self._session, call.job)
+        launch.taker, launch.policy = saver, replace(launch.policy, agenda=saver.agenda(), cadence=SAVES)
+        admit.items_resumed = call.tally.items_resumed = saver.items_resumed

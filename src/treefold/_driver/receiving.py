@@ -1,0 +1,139 @@
+"""Brings a job's value to the driver: as the root of one round, staged for `out=`, or in sections."""
+
+import functools
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any, Protocol
+
+from .._call.dense_sections import hold
+from .._call.packed_job import PackedJob
+from .._call.parts import Parts
+from .._core.job.coordinator import Coordinator
+from .._core.job.reduction import CollectRoot
+from .._core.job.remote_merge import CollectMerge
+from .._core.messages import NodeId
+from .._core.stand_ins import Makers
+from .._wire.pool import Pool, Scope, in_background_for
+from .collector import Collector
+from .job import Job
+from .merger import Merger, Taker
+from .receiver import Receiver
+from .reporting import Tally
+from .storer import Storer
+
+
+class Owner(Protocol):
+    """What it needs of a `Run`."""
+
+    job: Job[Any]
+    packed: PackedJob | None
+    coordinator: Coordinator
+    tally: Tally
+
+    def post(self, action: Callable[[], None]) -> None: ...
+    def check_kinds(self, packed: PackedJob) -> None: ...
+    def finish(self, deliver: Callable[[PackedJob], Any]) -> None: ...
+    def refuse(self, error: BaseException) -> None: ...
+    def fail(self, error: BaseException) -> None: ...
+
+
+class Receiving:
+    """Lives on the session's event loop, but for the collector's callbacks."""
+
+    def __init__(self, run: Owner, packed: PackedJob, pool: Pool) -> None:
+        self._run, self._coordinator, self._tally, self._pool = run, run.coordinator, run.tally, pool
+        admit = run.coordinator.admit
+        out = packed.out if admit.stores else None
+        self._storer = Storer(admit.job, pool, packed, out, self._broke, run.refuse) if out else None
+        store = self._storer.store if self._storer else None
+        self.collector = Collector(admit.job, pool, self._collected, self._broke, run.fail, store)
+        self.sections: Receiver | None = None
+
+    def tell_progress(self, now: float) -> None:
+        self._coordinator.reduction.collected(*self.collector.progress(), now)
+        if self._storer:
+            self._storer.tell(self._coordinator.reduction, now)
+
+    def collect(self, plan: CollectRoot) -> bool:
+        """True if that has finished the job: the root came in a status, and a caller that waits does the rest."""
+        part, packed = plan.part, self._run.packed
+        holder = self._coordinator.members[part.inbound[0].peer.id].heard.status
+        root = holder.root if holder and not (part.chunk_bytes or part.goal or part.stores) else b""
+        if holder and root:
+            plan = replace(plan, makers=dict(holder.pieces)[self._coordinator.goals.whole].makers)
+        if root and packed and not (packed.is_submitted or self.sections):
+            self.collector.received_bytes += len(root)
+            self._take_root(memoryview(root), plan.makers)
+            return True
+        self.collector.collect(plan, root)
+        return False
+
+    def collect_merge(self, merge: CollectMerge, scope: Scope) -> None:
+        def collect(sections: Receiver) -> None:
+            nbytes = sections.collect(merge, self._pool, scope)
+            self.collector.received_bytes += nbytes
+
+        if self.sections:
+            in_background_for(self._run.fail, collect, self.sections)
+
+    def in_sections(self, packed: PackedJob, taker: Taker | None = None) -> Receiver:
+        """From now on, if the job has had none so far."""
+        if self.sections:
+            return self.sections
+        chosen = taker or Merger(packed, Parts(packed.count, hold, keeps_the_edge=False))
+        job, is_submitted = self._run.job, packed.is_submitted
+
+        def last_step(value: Any) -> Any:
+            result = packed.finish(lambda op: value)
+            chosen.note_delivery(not (is_submitted and job.done()))
+            return result
+
+        def settle(root: Callable[[], Any]) -> None:
+            try:
+                step = functools.partial(last_step, root())
+                self._tally.bad_items = packed.bad_items()
+                self._run.finish(lambda _: step() if is_submitted else step)  # a caller that waits takes it itself
+            except BaseException as error:
+                self._run.refuse(error)
+            if job.cancelled():
+                chosen.note_delivery(False)
+
+        self.sections = Receiver(chosen, packed, self._coordinator, self._run.post, job.done)
+        self.sections.start(settle)
+        return self.sections
+
+    def end_rounds(self) -> None:
+        self.collector.close()
+        self.collector.received_bytes += self._storer.received_bytes if self._storer else 0
+        self._storer = None
+
+    def end_sections(self) -> None:
+        sections, self.sections = self.sections, None
+        if sections:
+            sections.end(self._tally)
+
+    def _collected(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
+        if plan.goal.span == self._coordinator.goals.whole and not self.sections:
+            self._take_root(value, makers, self._storer if plan.storing else None)
+        elif packed := self._run.packed:
+            self._run.check_kinds(packed)
+            self._run.post(functools.partial(self._take_section, plan, value, makers))
+
+    def _take_root(self, root: memoryview, makers: Makers, storer: Storer | None = None) -> None:
+        def deliver(packed: PackedJob) -> Any:
+            errors = self._coordinator.attempts.stand_ins.errors_in(makers)
+            packed.delivery.note_bad_items(self._coordinator.goals.whole, errors)
+            self._tally.result_bytes, self._tally.bad_items = len(root), packed.bad_items()
+            self._tally.result_bytes += storer.note_delivery() if storer else 0
+            return packed.deliver(root)
+
+        self._run.finish(deliver)
+
+    def _take_section(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
+        if (packed := self._run.packed) and self._coordinator.accepts(plan, time.monotonic()):
+            self._tally.result_bytes = max(self._tally.result_bytes, len(value))
+            self.in_sections(packed).take(plan.goal.span, value, makers)
+
+    def _broke(self, round_id: int, source: NodeId | None) -> None:
+        self._run.post(lambda: self._coordinator.collection_broke(round_id, source, time.monotonic()))
