@@ -48,3 +48,8 @@ Clearing an empty cache leaves no trace, so it first makes the cache count a mis
 It refused the script, and passed 87 of 88 tests of caches. The other demands that a worker's entry last for one job, and one whole program that changes a global between calls was refused too.
 It was taken out because an inversion that follows the released recipe for a GPU would fail in its second iteration, and the kind would still be open:
 it misses a value that has no pickle or holds an input, a cached property, a cache of a module that only workers import, and compiled kernels.
+
+No better check can end it, since two requirements meet on one program. A cached function reads a global, only workers call it, and the script changes that global between calls.
+As the recipe for a GPU, that must give 8, 16, 24, and it was a bug that `verify=` made it keep its first model. As `cache_that_workers_filled_is_forgotten`, it must give the first value or be refused.
+Only the author's intent differs. The rule compares a worker with the caller and the other workers, and here the caller has no entry, so each call equals the loop in its place.
+To refuse is a choice of the contract: every such inversion would need a `cache_clear()` that clears nothing.

@@ -41,3 +41,7 @@ spare new workers, but would not keep two running jobs apart (reasoned). loguru'
 The node also altered text: it replaced bytes that were not UTF-8, ended each task's last line, and broke lines at 64 KiB. It now sends bytes, keeps lines of 8 MiB whole, and ends a line only for a worker that has died.
 
 **Warnings** travel as records, whether or not the caller records them, since a submitted job may be running before `catch_warnings` begins. The caller does not filter them again, or it would undo a filter that `fn` sets.
+
+**Saves.** A resumed item logs nothing again, which loses nothing if its records reached the handlers before it was saved. A save waited only 1 s for them, and did not ask whether a handler had raised.
+A test with a handler that blocks showed items saved with none of their records handled. Now a save waits for the handlers and streams, and is left out if one has failed or is stuck.
+So a slow handler or reader delays saves. To store the records and replay them would instead double the rows of a handler that writes to a database.

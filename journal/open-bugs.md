@@ -17,10 +17,8 @@ Those that the simulator found are in [its journal](simulator.md#seeds-that-stil
 | `iterator_undoes_a_late_change` | Reading all that `fn` captures after every item would cost too much. | [Mended where a generator's `for` loop names the array that it overwrites](bugs/late-overwrite-of-a-large-array.md). Reading 8 MB after each of 2,000 items took a job from 1.4 s to 5.7 s, so it is not done for arrays that are only handed to a helper. Read-only flags miss older views, and protected pages would fail a `readinto`. |
 | `list_that_two_librarys_objects_share_is_changed` | A library's object is opaque, since a copy may have other parts, or the same in another order. | Open the kinds whose pickles keep them, one by one, as for [cells](bugs/shared-cell-was-changed-unnoticed.md) and [`UserDict`](bugs/list-in-two-user-dicts-was-changed.md). To open all would take a library's own cache for a write. |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
-| `alias_inside_a_library_is_ignored` | An alias [counts](bugs/alias-inside-a-library-was-ignored.md) only if running code assigns it with `=`, and its name is another. | None. Libraries rebind their own functions on first use, so to compare them all would refuse right programs. |
 | `fn_leaves_a_list_in_a_library` | Of a library's globals, only [counts](bugs/count-in-a-library-was-not-noticed.md) are watched. | None. To watch all that the job's code reads and assigns would refuse shims, and a `sys.argv` for each item. |
 | `librarys_cache_serves_a_later_job` | Only libraries with a `forget` are emptied, and [emptying all was rejected](bugs/libraries-caches-outlived-the-job.md). | Tried: a row that calls `ZoneInfo.clear_cache()`. It mended the script and made a right program wrong: an installed package's date kept the old zone object, so from the second job on, a difference across a change of the clocks was 23 hours for the loop's 24. It was taken out. Only zones whose files have changed may be dropped, and `zoneinfo` does not list its keys. A new worker for each job would cost about 0.4 s where a warm job takes 0.03 s. |
-| `class_that_a_library_hands_over_is_the_imports` | Only classes in reach are given the caller's members, and a library's own registry [shows nothing](bugs/subclass-of-a-librarys-class-was-the-imports.md). | To send every class with a library's base would send, or refuse, models that the job never uses. |
 | `import_begins_in_another_folder` | Nothing records the folder in which the caller's import began. Only [a `chdir` into the present folder](bugs/import-failed-on-its-link-or-folder.md) is skipped. | Note it in the caller's audit hook, for modules that are imported after treefold. Not tried. |
 | `lazily_imported_plug_in_is_refused` | A package that only workers import is marked when its own import ends, before the submodule's top level has run. b040fc4 was right. | Mark it when the outermost import statement ends. Not tried. |
 | `late_import_registers_twice` | The job's globals [stay in place for other threads](bugs/late-import-gave-threads-the-imports-globals.md), so the import meets the caller's registry. | None. Nothing shows that an idle thread will stay so, and to take the globals out gave wrong answers. |

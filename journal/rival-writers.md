@@ -40,7 +40,18 @@ Pools and servers never end, so something must tell them from work. Weighed and 
 - Wait only at the job's end. A kill would then lose output that the result vouches for.
 
 So a program is spared only if `setup` started it, or if it reads a pipe that the worker keeps open, which a script's exit would close too.
-Every child of `multiprocessing` has such a pipe, so a `Process` that the user starts is noted as a thread is. What is left: a program with pipes both ways is killed, and does not get to see its input end.
+Every child of `multiprocessing` has such a pipe, so a `Process` that the user starts is noted as a thread is.
+
+A program with pipes both ways was at first taken for a server and killed, with whatever it held. That it answers shows nothing: `tee` and a solver with a log do too.
+Now every program that `fn` has written to is [unfinished](unfinished-files.md). Its input is closed at the job's end, its answers are read and dropped, and it must end.
+
+| Weighed and not built | Why |
+|---|---|
+| Count it only while it has a file open for writing | A program may open its output only at its input's end |
+| Let it finish at the job's end, and forgive the loss of its worker | That loss would stay silent |
+| Keep killing one that only rests after 15 s | An upload rests too |
+
+So a job with a true server on pipes now fails with its worker and is refused a checkpoint, until `ignore_files=` lists the program.
 
 ## Threads
 

@@ -6,3 +6,6 @@
 - **Fix:** So does a function under another name, if the user's code that is running at the call names the module and assigns that attribute.
 - **Cost:** The script's bytecode is read once.
 - **Test:** `tests/answers/test_state_of_libraries.py`, "inner alias"
+
+A name in a string counts too, for `setattr`, `vars` and `mock.patch` (the row "by its text"). Nothing records who assigned a global, and libraries patch each other, so comparing all of them would refuse right programs (reasoned).
+A patch under a computed name, or by a module that is not running, is left to condition B.

@@ -123,6 +123,32 @@ PROGRAMS = {
         formats.Encoder.gain = 5
         fn = lambda i: formats.gain()
     """,
+    "classes that a library hands over": """
+        # file: formats.py
+        import json, threading, weakref
+        class Listed:
+            gain = 1
+        class Weak:
+            def gain():
+                return 1
+        class Derived(json.JSONDecoder):
+            class Meta:
+                gains = [1]
+        class Unused(json.JSONEncoder):
+            lock = threading.Lock()
+        json.listed, json.weak, json.derived = [Listed()], weakref.ref(Weak), json.JSONDecoder.__subclasses__
+        def gains(i):
+            return [json.listed[0].gain, json.weak().gain(), json.derived()[-1].Meta.gains[0]]
+        # main
+        import formats
+        def program(run):
+            seen = []
+            for gain in (1, 5, 1):
+                formats.Listed.gain = formats.Derived.Meta.gains[0] = gain
+                formats.Weak.gain = lambda gain=gain: gain
+                seen += run(formats.gains, operator.add, range(COUNT))
+            return seen
+    """,
     "count that is put back, and a shim": """
         def fn(i):
             math.depth, math.old_pi = 0, math.pi + 0
@@ -179,6 +205,7 @@ PATCHES = {
     "ufunc": ("numpy", "np.log = lambda x: 7", "numpy.log", "math.log(1) + np.log(i + 1)"),
     "ufunc of either": ("numpy", "np.log = lambda x: 7", "numpy.log", "(np if i else math).log(i + 1)"),
     "inner alias": ("statistics", "statistics.fsum = max", "statistics.fsum", "statistics.fmean([i, 2])"),
+    "by its text": ("statistics", "vars(statistics)['fsum'] = max", "statistics.fsum", "statistics.fmean([i, 2])"),
     "inner function": ("statistics", "statistics._convert = lambda *_: 7", "_convert", "statistics.mean([i])"),
 }
 

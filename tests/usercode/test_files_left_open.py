@@ -498,6 +498,44 @@ def test_a_job_fails_if_such_a_program_has_to_be_ended_at_work(warm, folder):
         warm.map_reduce(lambda item: own_pipe(folder, endless).write(f"{item}\n"), max, range(1), scratch=True)
 
 
+ANSWERS_AND_KEEPS = """
+while read shot; do kept="$kept $shot"; echo $shot; done
+head -c 200000 /dev/zero; head -c 200000 /dev/zero >&2; echo $kept >$0
+"""
+
+
+@functools.cache
+def own_solver(folder):
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    return subprocess.Popen(["sh", "-c", ANSWERS_AND_KEEPS, f"{folder}/{os.getpid()}"], text=True, **pipes)
+
+
+def solve(folder, shot):
+    print(shot, file=own_solver(folder).stdin, flush=True)
+    return int(own_solver(folder).stdout.readline())
+
+
+def test_a_program_that_answers_gets_to_finish_too(warm, folder):
+    assert warm.map_reduce(functools.partial(solve, folder), operator.add, range(6), scratch=True) == 15
+    assert written(folder) == [*range(6)]
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_it_is_unfinished_unless_it_is_listed(one_worker, folder, tmp_path, has_checkpoint):
+    def fn(shot):
+        if shot == 1 and not has_checkpoint and not killed.exists():
+            killed.touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return solve(folder, shot)
+
+    killed = tmp_path / "killed"
+    options = {"scratch": [own_solver], "checkpoint": tmp_path / "saved" if has_checkpoint else None}
+    with pytest.raises(treefold.JobError, match=r"\(the program /.*sh\) open.*ignore_files="):
+        one_worker.map_reduce(fn, operator.add, range(3), **options)
+    killed.unlink(missing_ok=has_checkpoint)
+    assert one_worker.map_reduce(fn, operator.add, range(3), ignore_files=[shutil.which("sh")], **options) == 3
+
+
 @functools.cache
 def own_helper(folder, kind):
     path, pipe = f"{folder}/{os.getpid()}", subprocess.PIPE

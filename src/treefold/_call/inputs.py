@@ -28,6 +28,7 @@ from treefold._pack.packet import Packet, payload_for
 from treefold._pack.patches import patches_in_reach
 from treefold._pack.persistence import HeldInputs
 from treefold._pack.settings import capture_settings, capture_variables, inherited_variables, take_secrets
+from treefold._pack.unsent_classes import describe_unsent
 from treefold._pack.working_folder import standpoint
 from treefold._storage.parts import Expected
 
@@ -93,6 +94,7 @@ class PackedInputs:
             most_fills_told=most_told_by_each(workers),
             verified=_evenly_spaced(min(options["verify"], len(items)), len(items)),
             patches=patches_in_reach(shipment.reach, builds),
+            unsent_classes=describe_unsent(pickle.loads(self.files), shipment.reach.classes),
             ignored_files=IgnoredFiles.of(options["ignore_files"]),
             kept_outputs=sorted(kept_outputs),
             persistence=held.persistence,

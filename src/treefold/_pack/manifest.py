@@ -8,6 +8,7 @@ from treefold._pack.packet import Packet, Payload
 from treefold._pack.patches import Patch
 from treefold._pack.persistence import Persistence
 from treefold._pack.settings import Settings
+from treefold._pack.unsent_classes import Descriptions
 from treefold._pack.working_folder import Standpoint
 
 
@@ -31,6 +32,7 @@ class Manifest(NamedTuple):
     """How many of a cached function's entries a worker has compared with the others'."""
     verified: list[int]
     patches: list[Patch]
+    unsent_classes: Descriptions
     ignored_files: IgnoredFiles
     kept_outputs: list[str]
     """The files that workers of the caller's earlier calls have emptied and kept open."""

@@ -129,7 +129,7 @@ def _modules_by_package(count: int) -> dict[str, list[str]]:
 
 
 def _aliases_in(modules: list[str], running: list[tuple[frozenset[str], frozenset[str]]]) -> Iterator[Patch]:
-    """A library's function under another name. Libraries make those too, so the running program must assign it."""
+    """A library's function under another name. Libraries make those too, so the running program must name it."""
     for stored, names in (each for each in running if each[0]):
         for module in (each for each in modules if each.rpartition(".")[2] in names and each in sys.modules):
             for name in sorted(stored & (held := globals_of(sys.modules[module])).keys()):

@@ -43,6 +43,7 @@ from treefold._worker.checks.looks import Looks
 from treefold._worker.loading.caches import KeptCaches, State
 from treefold._worker.loading.environ import reads
 from treefold._worker.loading.fetching import Ask, Fetcher
+from treefold._worker.loading.handed_over import fetch_changed_classes
 from treefold._worker.loading.handles import Handles
 from treefold._worker.loading.importer import finder
 from treefold._worker.loading.inputs import Inputs
@@ -99,6 +100,7 @@ class LoadedJob(Originals):
                 modules = len(sys.modules)
                 parts = [self._load_part(each, self.inputs.read, self.inputs.view) for each in manifest.parts]
                 self.roots = {name: value for part in parts for name, value in part.items()}
+            fetch_changed_classes(manifest.unsent_classes)
             self._note_state()
             # An import of the user's may have changed a setting that the caller changed again afterwards.
             apply_settings(manifest.settings, LIBRARIES if len(sys.modules) != modules else ["warnings"])

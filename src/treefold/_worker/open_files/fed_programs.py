@@ -1,8 +1,9 @@
-"""Programs that tasks feed by a pipe and that answer by none, as `gzip` does. They finish once that is closed."""
+"""Programs that tasks feed by a pipe. Any may hold output until that is closed, as `gzip` does, even if it answers."""
 
 import contextlib
 import io
 import os
+import shutil
 import signal
 import stat
 import subprocess
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from treefold._core.timings import CLOSING_S
+from treefold._pack.ignored_files import IgnoredFiles
 from treefold._python import collector
 from treefold._system.descriptors import is_open_as, open_paths
 
@@ -38,17 +40,19 @@ def _raw_of(file: Any) -> Any:
 
 
 class Pipeline:
-    def __init__(self, programs: list["subprocess.Popen[Any]"]) -> None:
+    def __init__(self, programs: list["subprocess.Popen[Any]"], ignored: IgnoredFiles) -> None:
         assert programs[0].stdin
         self._programs, self._input = programs, programs[0].stdin
         self._pipe = os.fstat(self._input.fileno())
-        self.output = f"the output of {programs[-1].args!r}"[:200]
+        file = _file_of(programs[-1])
+        self._is_ignored = ignored.matches(file)
+        self.output = f"the output of {programs[-1].args!r}"[:200] + f" (the program {file})"
 
     def is_open(self) -> bool:
         return not self._input.closed and self._is_running()
 
-    def is_fed(self) -> bool:
-        return _raw_of(self._input) in _fed
+    def may_have_output(self) -> bool:
+        return _raw_of(self._input) in _fed and not self._is_ignored
 
     def close(self) -> bool:
         """False if the worker has to end, since other descriptors led to the pipe, as its `stdout` may."""
@@ -79,23 +83,32 @@ class Pipeline:
         return found
 
     def is_cut_short(self, closed_at: float) -> bool:
-        """It waits for them. An exit status tells nothing, and one that rests may only have ignored the pipe's end."""
+        """It waits for them. An exit status tells nothing, and one that rests may be waiting for a network."""
         ends_at, worked_at = closed_at + CLOSING_S / 2, closed_at
         while self._is_running():
             if (now := time.monotonic()) > ends_at:
-                return self.is_fed() and (now < worked_at + _UNFED_S or bool(self._forks()))
+                return self.may_have_output()
+            self._discard_answers(ends_at)
             if any(_is_at_work(each.pid) for each in self._programs):
                 worked_at = now
-            elif not self.is_fed() and now > worked_at + _UNFED_S:
+            elif not self.may_have_output() and now > worked_at + _UNFED_S:
                 break
             time.sleep(0.005)
         return False
+
+    def _discard_answers(self, ends_at: float) -> None:
+        """No item is left to read them, and a full pipe would keep a program from its end."""
+        for pipe in filter(None, (self._programs[-1].stdout, *(each.stderr for each in self._programs))):
+            with contextlib.suppress(OSError, ValueError):
+                os.set_blocking(pipe.fileno(), False)
+                while os.read(pipe.fileno(), 1 << 16) and time.monotonic() < ends_at:
+                    pass
 
     def _is_running(self) -> bool:
         return any(each.poll() is None for each in self._programs)
 
 
-def pipelines_fed_by(pipes: Container[int]) -> list[Pipeline]:
+def pipelines_fed_by(pipes: Container[int], ignored: IgnoredFiles) -> list[Pipeline]:
     programs = [each for each in collector.instances_of(subprocess.Popen) if getattr(each, "pid", None)]
     readers = {_link(each.pid, 0): each for each in programs if each.returncode is None}
     found = []
@@ -104,9 +117,17 @@ def pipelines_fed_by(pipes: Container[int]) -> list[Pipeline]:
             line = [first]
             while (pipe := _link(line[-1].pid, 1)).startswith("pipe:") and readers.get(pipe, first) not in line:
                 line.append(readers[pipe])
-            if not line[-1].stdout or line[-1].stdout.closed:
-                found.append(Pipeline(line))
+            found.append(Pipeline(line, ignored))
     return found
+
+
+def _file_of(program: "subprocess.Popen[Any]") -> str:
+    """By which `ignore_files=` names it: the first word of its command."""
+    command: Any = program.args
+    is_a_line = isinstance(command, str | bytes | os.PathLike)
+    word = os.fsdecode(command).strip().partition(" ")[0] if is_a_line else os.fsdecode(next(iter(command), ""))
+    path = os.environ.copy().get("PATH", os.defpath)  # To read it by name would count as a use.
+    return os.path.realpath(shutil.which(word, path=path) or word)
 
 
 def _link(process: int, fd: int) -> str:

@@ -56,7 +56,7 @@ class LeftOpen:
 
     def unfinished(self) -> str:
         """An output that may lack what finished items have written to it, or nothing."""
-        fed = [each.output for each in self._pipelines if each.is_open() and each.is_fed()]
+        fed = [each.output for each in self._pipelines if each.is_open() and each.may_have_output()]
         return self.lost or next(iter(self._unfinished_files() + fed), "")
 
     def _unfinished_files(self) -> list[str]:
@@ -102,7 +102,7 @@ class LeftOpen:
         exit_handlers.of_the_task.clear()
         self._files += (new := [each for each in new_handles(before, now) if each.is_a_file()])
         pipes = {fd for fd, status in now.items() if stat.S_ISFIFO(status.st_mode) and is_new(fd, status, before)}
-        self._pipelines += pipelines_fed_by(pipes) if pipes else []
+        self._pipelines += pipelines_fed_by(pipes, self._ignored) if pipes else []
         if not all(each.only_reads() for each in new):
             collector.collect()  # One that the task has dropped may be in a cycle, and the worker may be killed.
             self._fortran_runtimes = fortran.runtimes()

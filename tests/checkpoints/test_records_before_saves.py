@@ -1,0 +1,62 @@
+"""A resumed item logs nothing again, so the caller's handlers have its records before it is saved."""
+
+import logging
+import operator
+import threading
+
+import pytest
+
+import treefold
+from treefold._checkpoint.script import script
+from treefold._driver import printing
+from treefold._driver.saver import Saver
+
+
+def shoot(shot):
+    logging.getLogger("picks").warning("%d", shot)
+    return shot
+
+
+@pytest.fixture
+def run(cluster, tmp_path):
+    """A script that is killed after its call. It gives the number of items that had been saved."""
+
+    def run(emit):
+        logging.getLogger("picks").addHandler(handler := logging.Handler())
+        handler.emit = lambda record: emit(*record.args)
+        try:
+            assert cluster.map_reduce(shoot, operator.add, range(4), checkpoint=tmp_path / "saved") == 6
+        finally:
+            logging.getLogger("picks").removeHandler(handler)
+            script.forget()
+        return cluster.last_report.items_resumed
+
+    return run
+
+
+def test_a_record_comes_in_the_run_that_maps_its_item(run):
+    first, second = [], []
+    assert (run(first.append), run(second.append)) == (0, 4)
+    assert (sorted(first), second) == ([0, 1, 2, 3], [])
+
+
+def test_an_item_is_not_saved_if_the_handler_fails(run):
+    with pytest.raises(treefold.JobError, match="a log handler or filter failed"):
+        run(lambda shot: shot / 0)
+    rows = []
+    assert (run(rows.append), sorted(rows)) == (0, [0, 1, 2, 3])
+
+
+def test_nor_while_the_handler_has_yet_to_take_its_record(run, monkeypatch):
+    save, has_tried, saved = Saver._save, threading.Event(), []
+
+    def save_and_tell(saver):
+        save(saver)
+        if saver.work.done:
+            saved.append(saver.work.saved)
+            has_tried.set()
+
+    monkeypatch.setattr(Saver, "_save", save_and_tell)
+    monkeypatch.setattr(printing, "_STUCK_S", 0)
+    run(lambda _: has_tried.wait())
+    assert saved[0] == []
