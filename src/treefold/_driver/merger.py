@@ -57,7 +57,7 @@ class Taker:
         self.inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
         """An error ends the thread, once it has dealt with what came before."""
 
-    def follow(self, members: Mapping[NodeId, Member], flush_output: Callable[[], object]) -> None:
+    def follow(self, members: Mapping[NodeId, Member], is_output_out: Callable[[], bool]) -> None:
         """On the loop, before `run`."""
 
     def run(self, job: RunningJob) -> Any:

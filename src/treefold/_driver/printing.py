@@ -80,6 +80,10 @@ class Printing:
             self.flush(seconds_until(deadline))
         self.check_handlers(call)
 
+    def has_handled_all(self, call: str) -> bool:
+        """It waits for what has come so far, unless a handler is stuck."""
+        return self.flush(None) and call not in self._printer.errors
+
     def check_handlers(self, call: str) -> None:
         if (error := self._printer.errors.get(call)) is not None:
             raise JobError(

@@ -95,7 +95,7 @@ class Run:
         """Empty if the job goes to all nodes."""
         self._connect_if_needed()
         if taker:
-            taker.follow(coordinator.members, printing.flush)
+            taker.follow(coordinator.members, functools.partial(printing.has_handled_all, self.id))
             self._receiving.in_sections(packed, taker)
 
     @property

@@ -30,7 +30,7 @@ class Saver(Merger):
         super().__init__(packed, self.work)
         self.notes: list[str] = []
         packed.on_unwatched = self._warn_of_no_evidence
-        self._flush_output: Callable[[None], bool] = lambda timeout: True
+        self._is_output_out: Callable[[], bool] = lambda: True
         self.items_resumed = 0
         """Those that were found saved for the job's present kind of node."""
 
@@ -55,8 +55,8 @@ class Saver(Merger):
         sound = (item for items in done for item in range(*items) if item not in bad_items)
         return super().agenda()._replace(sound_item=next(sound, None))
 
-    def follow(self, members: Mapping[NodeId, Member], flush_output: Callable[[None], bool]) -> None:
-        self._flush_output = flush_output
+    def follow(self, members: Mapping[NodeId, Member], is_output_out: Callable[[], bool]) -> None:
+        self._is_output_out = is_output_out
         self._call.has_had_rivals = lambda: any(each.spares for each in [*members.values()])
 
     def say(self, text: str) -> None:
@@ -123,7 +123,7 @@ class Saver(Merger):
 
     def _save(self) -> None:
         before = self.work.failure
-        if self._flush_output(None):  # No later run gets the saved items' records and prints.
+        if self._is_output_out():  # No later run gets the saved items' records and prints.
             self.work.save()
         if (failure := self.work.failure) and not before:
             self.say(text := f"a save failed ({failure}). The job goes on, and the last good save stays")
