@@ -26,6 +26,8 @@ Only Python's `open`, h5py and segyio are seen, and only zarr 3.
 ## Updates
 
 Items that each added a key to one shelf lost keys, with no error. They now ask the same question. netCDF4, `dbm.ndbm` and an HDF5 file that proves to be unlocked ask as they open for updating. `dbm.dumb` asks at its first change, since readers seldom pass `"r"` to `shelve.open`.
+That refused workers that opened an unlocked HDF5 file with `"r+"` and only read. Its mtime cannot tell, since HDF5 writes its flags at each opening, and a list of h5py's writing methods could miss one.
+So a task compares the file's bytes, and a file may have rivals or be changed, but not both. One over 32 MiB, or one that stays open, counts as changed.
 For Python's `open`, `"r+"` alone cannot be refused, since items may fill their own slots in a volume. A change of the file's size is refused, which covers zip and tar archives.
 A user's own lock makes such a job right, but nothing shows which file a lock guards, so that job needs `ignore_files=`.
 Reading a file and then writing it anew with `"w"` is not seen. One item there changes what another reads, which is the contract's condition A.

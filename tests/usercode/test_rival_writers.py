@@ -1,5 +1,6 @@
 """Writes that are safe in a loop only because one process makes them, and waits for them."""
 
+import contextlib
 import dbm.dumb
 import fcntl
 import functools
@@ -151,6 +152,21 @@ def test_they_may_read_a_shelf_that_they_open_for_updating(cluster, tmp_path):
             return shelf["shot9"]
 
     assert cluster.map_reduce(look_up, operator.add, range(4)) == 36
+
+
+@pytest.mark.parametrize("writer", [None, 0, 3])
+def test_and_an_unlocked_hdf5_file_while_none_changes_it(cluster, tmp_path, writer):
+    h5py = pytest.importorskip("h5py")
+    add_to_unlocked_hdf5(tmp_path / "picks", 9)
+
+    def look_up(path, shot):
+        with h5py.File(path, "r+", locking=False) as file:
+            if file["shot9"][()] == 9 and shot == writer:
+                file["shot9"][()] = 8
+
+    refusal = pytest.raises(treefold.ImpureFunction, match="items in two workers update")
+    with contextlib.nullcontext() if writer is None else refusal:
+        assert cluster.map_reduce(in_turns(look_up, tmp_path), operator.add, range(4)) == 6
 
 
 def test_they_may_fill_slots_or_use_a_library_that_locks(cluster, tmp_path):

@@ -16,6 +16,7 @@ from typing import Any
 from treefold._libraries.row import WorkerFacts
 
 _CREATES = os.O_RDWR | os.O_TRUNC
+_HDF5_HEAD_BYTES = 24  # They hold no data, and include the flags that say that the file is open.
 
 
 def adapt_h5py(h5py: Any, worker: WorkerFacts) -> None:
@@ -33,7 +34,7 @@ def adapt_h5py(h5py: Any, worker: WorkerFacts) -> None:
         """HDF5 keeps other processes out, unless its locks are turned off or the file system has none."""
         file = open_file(*args, **options)
         if file.get_intent() & h5py.h5f.ACC_RDWR and os.path.isfile(file.name) and not _is_locked(file.name):
-            worker.before_updating_a_file(file.name)
+            worker.after_opening_unlocked(file.name, _HDF5_HEAD_BYTES)
         return file
 
     @functools.wraps(open_object, updated=())

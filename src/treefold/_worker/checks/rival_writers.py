@@ -15,9 +15,11 @@ from treefold._core.position import NO_ITEM
 from treefold._errors import ImpureFunction
 from treefold._pack.manifest import Manifest
 from treefold._python.contexts import around_users_code
-from treefold._system.file_stamps import place_of
+from treefold._system.descriptors import open_paths
+from treefold._system.file_stamps import digest_of_part, opened, place_of
 from treefold._worker.open_files.descriptors import Handle
 
+_LARGEST_COMPARED_BYTES = 32 << 20  # Each task reads such a file twice.
 _KEPT_OPEN = (
     'opens it with "w" and keeps it open. A cached function and setup run again in each worker and call, so each would '
     'wipe out the others\' output. Open it with "a", write a file for each item, or list it in ignore_files=.'
@@ -36,6 +38,8 @@ class RivalWriters:
         """The path and item of each file that was emptied and left open, until something is written to it."""
         self._sizes: dict[str, tuple[int, int]] = {}
         """Of each file that this task has opened with "r+", as it then was, and the item."""
+        self._contents: dict[str, tuple[int, str, int]] = {}
+        """Of each file that this task has opened without a lock: where its data begin, their digest, and the item."""
         self._updated: set[str] = set()
         self._refusal: ImpureFunction | None = None
 
@@ -46,6 +50,7 @@ class RivalWriters:
             yield
         finally:
             RivalWriters.current = None
+            self._compare_contents()
         if self._refusal:  # fn or on_error has caught it.
             raise self._refusal
 
@@ -75,17 +80,38 @@ class RivalWriters:
     def note_size(self, path: str, size: int) -> None:
         self._sizes.setdefault(path, (size, self._position[0]))
 
+    def after_opening_unlocked(self, path: str, start: int) -> None:
+        """Workers may share it while none changes it. Even a reader cuts it to the size that it knows as it closes."""
+        if path not in self._contents and not self._is_settled(path):
+            self._contents[path] = start, (digest := _digest(path, start)), self._position[0]
+            self._share(path, self._position[0], is_changed=not digest)
+
+    def _compare_contents(self) -> None:
+        """One that is still open may have changes in memory."""
+        while self._contents:
+            path, (start, digest, item) = self._contents.popitem()
+            if path in open_paths().values() or _digest(path, start) != digest:
+                self.before_updating_a_file(path, item)
+
     def before_updating_a_file(self, path: str, item: int | None = None) -> None:
         """It may not exist yet."""
-        path, item = os.path.realpath(path), self._position[0] if item is None else item
-        if path in self._updated or self._manifest.ignored_files.matches(path):
-            return
-        if os.path.isdir(folder := os.path.dirname(path)):
-            if self._has_a_rival("first_to_write", path, place_of(os.stat(folder)), item):
+        if not self._is_settled(path := os.path.realpath(path)) and os.path.isdir(os.path.dirname(path)):
+            self._share(path, self._position[0] if item is None else item, is_changed=True)
+
+    def _is_settled(self, path: str) -> bool:
+        return path in self._updated or self._manifest.ignored_files.matches(path)
+
+    def _share(self, path: str, item: int, *, is_changed: bool) -> None:
+        """A file may have rivals or be changed, whichever the caller hears first."""
+        place = place_of(os.stat(os.path.dirname(path)))
+        has_a_rival = self._has_a_rival("first_to_write", path, place, item)
+        for news in ["has rivals"] * has_a_rival + ["is changed"] * is_changed:
+            if self._ask("first_to_write", path, f"news of {place}", news)[0] != news:
                 self._refuse(
                     f"items in two workers update {path}, so they could undo each other's writes. Only read it, "
                     "return the values and write them after the job. If your own lock guards it, use ignore_files=."
                 )
+        if is_changed:
             self._updated.add(path)
 
     def before_updating_a_chunk(self, chunk: str, place: str) -> None:
@@ -105,6 +131,14 @@ class RivalWriters:
         raise self._refusal
 
 
+def _digest(path: str, start: int) -> str:
+    """Empty if the file is large, or has gone."""
+    with contextlib.suppress(OSError), opened(os.fsencode(path)) as file:
+        if (size := os.fstat(file).st_size) <= _LARGEST_COMPARED_BYTES:
+            return digest_of_part(file, start, size)
+    return ""
+
+
 os.register_at_fork(after_in_child=lambda: setattr(RivalWriters, "current", None))  # A fork cannot ask.
 
 
@@ -116,6 +150,12 @@ def before_emptying(path: Any) -> None:
 def before_updating_a_file(path: Any) -> None:
     if RivalWriters.current:
         RivalWriters.current.before_updating_a_file(os.fsdecode(path))
+
+
+def after_opening_unlocked(path: bytes, start: int) -> None:
+    """Its bytes before `start` change whenever it is opened."""
+    if RivalWriters.current:
+        RivalWriters.current.after_opening_unlocked(os.path.realpath(os.fsdecode(path)), start)
 
 
 def after_opening_to_update(path: Any, fd: int) -> None:

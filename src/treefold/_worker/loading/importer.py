@@ -174,6 +174,7 @@ class _Finder(importlib.abc.MetaPathFinder):
         writes = (
             rival_writers.before_emptying,
             rival_writers.before_updating_a_file,
+            rival_writers.after_opening_unlocked,
             rival_writers.before_updating_a_chunk,
         )
         return WorkerFacts(self.nodes_temp_folder, self._is_as_sent, namespaces.fetch_for_callers, *writes)
