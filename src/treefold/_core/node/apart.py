@@ -1,53 +1,61 @@
-"""When a job that goes to storage leaves its large sums of Windows apart.
+"""When a node leaves its large sums of Windows apart. See `journal/large-sums.md`.
 
-Its round adds up any number of pieces as it reads them. So an add that saves little memory only copies, and once the
-sums have outgrown the node it would do so from disk to disk, at each level of the tree. See `journal/out.md`.
+An add of Windows needs new memory for its sum, so one that saves little only copies. Beyond the node's memory it would
+do so from disk to disk, at each level of the tree. A round adds up any number of pieces as it reads them.
 """
 
-import functools
-from dataclasses import dataclass
-from math import inf
-
-from ..form import SAMPLE_BYTES
-from ..messages import Admit
+from ..form import SAMPLE_BYTES, Form
+from .commands import ValueId
+from .ledger import Ledger
 from .steps import Partial
 
-LARGE_SHARE, LARGE_BYTES = 1 / 4, 256 << 20  # of the node's memory
-MOST_IN_LARGE = 4  # smaller ones are added while they are in memory, since each piece is in every status
+# These shares are of the node's memory.
+LARGE_RESULT_SHARE, LARGE_SHARE = 1 / 4, 1 / 8
+LARGE_STORED_SHARE, LARGE_STORED_BYTES = 1 / 4, 256 << 20
 IN_MEMORY_SHARE = 2 / 5  # operands of up to so much fit beside their sum
+ROOMY_SHARE = 2 / 3  # the rest is for workers and their results
+MOST_IN_LARGE = 4  # smaller ones are added in any case, since each piece is in every status
 LEAST_SAVING, LEAST_SAVING_ON_DISK = 1 / 4, 2 / 3  # of the operands' bytes
 
 
-@dataclass(frozen=True)
 class Apart:
-    large_bytes: float
-    in_memory_bytes: float
+    def __init__(self, usable: int, ledger: Ledger, *, stores: bool) -> None:
+        self._usable, self._ledger, self._stores = usable, ledger, stores
+        self.large_bytes = int(min(LARGE_STORED_SHARE * usable, LARGE_STORED_BYTES) if stores else LARGE_SHARE * usable)
+        self._kept: set[tuple[ValueId, ValueId, int]] = set()
+        """Each group by its ends and its length. It may have thousands of sums, and every decision asks about it."""
 
-    @classmethod
-    def of(cls, admit: Admit, usable: int) -> "Apart":
-        return cls(min(LARGE_SHARE * usable, LARGE_BYTES) if admit.stores else inf, IN_MEMORY_SHARE * usable)
-
-    @property
-    def is_on(self) -> bool:
-        return self.large_bytes < inf
+    def concerns(self, form: Form) -> bool:
+        return form.sparse and (self._stores or form.dense_bytes > LARGE_RESULT_SHARE * self._usable)
 
     def are_large(self, partials: tuple[Partial, ...]) -> bool:
-        is_large = self.is_on and sum(each.form.nbytes for each in partials) >= self.large_bytes
-        return is_large and len(partials) > 1 and all(each.form.sparse for each in partials)
+        are_sums = len(partials) > 1 and all(self.concerns(each.form) for each in partials)
+        return are_sums and sum(each.form.nbytes for each in partials) >= self.large_bytes
 
     def is_worth_a_spill(self, partial: Partial) -> bool:
         return partial.form.sparse and MOST_IN_LARGE * partial.form.nbytes >= self.large_bytes
 
     def keeps(self, partials: tuple[Partial, ...]) -> bool:
-        if not self.are_large(partials):
-            return False
-        nbytes = sum(each.form.nbytes for each in partials)
-        least = LEAST_SAVING if nbytes <= self.in_memory_bytes else LEAST_SAVING_ON_DISK
-        return MOST_IN_LARGE * nbytes >= len(partials) * self.large_bytes and _saving(partials) < least
+        """Once it has said so of a group, it always does."""
+        key = partials[0].value, partials[-1].value, len(partials)
+        if key not in self._kept and self.are_large(partials) and not self._is_worth_an_add(partials):
+            self._kept.add(key)
+        return key in self._kept
+
+    def _is_worth_an_add(self, partials: tuple[Partial, ...]) -> bool:
+        nbytes, ledger = sum(each.form.nbytes for each in partials), self._ledger
+        if MOST_IN_LARGE * nbytes < len(partials) * self.large_bytes:
+            return True
+        total, are_in_memory = _sum_bytes(partials, nbytes), all(ledger.in_memory(each.value) for each in partials)
+        has_room = ledger.pinned_bytes + ledger.value_bytes + total <= ROOMY_SHARE * self._usable
+        if are_in_memory and has_room and not self._stores:  # a striped round fills in the zeros of every piece
+            return True
+        is_cheap = are_in_memory and nbytes <= IN_MEMORY_SHARE * self._usable
+        return 1 - total / nbytes >= (LEAST_SAVING if is_cheap else LEAST_SAVING_ON_DISK)
 
 
-@functools.lru_cache(maxsize=64)
-def _saving(partials: tuple[Partial, ...]) -> float:
-    """One that has no sample may lie wholly within the rest."""
-    covered = len(frozenset[int]().union(*(each.form.sample for each in partials)))
-    return 1 - covered / sum(len(each.form.sample) or each.form.nbytes / SAMPLE_BYTES for each in partials)
+def _sum_bytes(partials: tuple[Partial, ...], nbytes: int) -> float:
+    """One that has no sample may lie wholly within the rest. A sum that covers over half of the result is dense."""
+    covered = len(frozenset[int]().union(*(each.sample for each in partials)))
+    sparse_bytes = nbytes * covered / sum(len(each.sample) or each.form.nbytes / SAMPLE_BYTES for each in partials)
+    return dense_bytes if 2 * sparse_bytes > (dense_bytes := partials[0].form.dense_bytes) else sparse_bytes

@@ -45,10 +45,10 @@ class Folding:
         self.sizing = Sizing(admit, slots, self._spare_bytes, self.work)
         self.pages = Pages(admit, slots, self._spare_bytes, ledger, commands)
         self.backlog = Backlog(admit.count)
-        self.shelf = Shelf(admit.job, admit.count, self.backlog, ledger, commands)
+        self._apart = apart = Apart(usable, ledger, stores=admit.stores)
+        self.shelf = Shelf(admit.job, admit.count, self.backlog, ledger, apart, commands)
         self.unfinished = unfinished = WorkInProgress()
         self.running, self._merges, self._unpaired = unfinished.running, unfinished.merges, unfinished.unpaired
-        self._apart = apart = Apart.of(admit, usable)
         self.peak = Peak(
             admit.count, slots, unfinished, self.shelf, self.doubts, self.pages, self.sizing, self.work, ledger, apart
         )
@@ -160,6 +160,8 @@ class Folding:
         else:
             form = with_makers_of(step.operands, form)
         form = with_making(step, form, f"{self._maker} {task.id}")
+        if sample := form.sample:  # or every status would carry it
+            form = msgspec.structs.replace(form, sample=frozenset())
         self.work.merges += step.kind == "merge"
         if step.kind == "merge" and 4 * form.side_bytes > 3 * side_bytes(step.operands):  # `op` only gathers them
             self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
@@ -178,7 +180,7 @@ class Folding:
             return None
         if step.for_round:
             self.shelf.merged(step.span)
-            self._publish(Partial(step.span, task.id, form, now))
+            self._publish(Partial(step.span, task.id, form, now, sample))
             self._rethink()
             return None
         if step.kind == "add":
@@ -186,7 +188,7 @@ class Folding:
         if task.into is not None:
             self._ledger.move(task.into, task.id)
         self._ledger.discard(*(operand.value for operand in step.operands))
-        partial = Partial(step.span, task.id, form, now)
+        partial = Partial(step.span, task.id, form, now, sample)
         if stand_ins:
             self._replaced(task, step, partial, stand_ins)
         else:
@@ -308,7 +310,7 @@ class Folding:
         task = Task(value, self._admit.job, step.kind, step.span, operands, spans, into, held_bytes, signature)
         if replaced := self.backlog.retry_plan.replaced:
             task = replace(task, replaced=tuple(replaced))
-        if step.kind == "add" and self._apart.is_on:
+        if step.kind == "add" and self._apart.concerns(step.operands[0].form):
             task = replace(task, is_sampled=True)
         if step.opinion:
             return replace(task, doubted=self.backlog.retry_plan.asked[step.opinion])
@@ -423,8 +425,6 @@ class Folding:
                     self._merges.append(combining(child, side))
 
     def _publish(self, partial: Partial) -> None:
-        if partial.form.sample:  # or every status would carry it
-            partial = replace(partial, form=msgspec.structs.replace(partial.form, sample=frozenset()))
         self.shelf.publish(partial)
         self._mergeable = ranges.subtract(self._mergeable, [partial.span])
         for span in [*self._unpaired] if self.backlog.piece_items else ():  # a short last span may be waiting for it

@@ -37,7 +37,7 @@ class Peak:
         if step.kind == "merge":
             return max(sizes)
         most = step.operands[0].form.dense_bytes + side_bytes(step.operands)
-        if self._apart.is_on and 2 * sum(sizes) <= most:  # so it stays sparse
+        if self._apart.concerns(step.operands[0].form) and 2 * sum(sizes) <= most:  # so it stays sparse
             return sum(sizes)
         return min(2 * sum(sizes), most) if not step.targets else 0
 

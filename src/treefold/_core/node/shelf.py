@@ -6,6 +6,7 @@ from .. import ranges
 from ..form import Form
 from ..messages import Flow, JobId, Round
 from ..tree import Span, children, length, tile
+from .apart import Apart
 from .backlog import Backlog
 from .commands import Command, FetchPiece, Publish, SetRound, ValueId, Withdraw
 from .drivers_merge import DriversMerge
@@ -16,8 +17,11 @@ MOST_FETCHES = 32  # of a whole round's pieces at once, since each takes a threa
 
 
 class Shelf:
-    def __init__(self, job: JobId, count: int, backlog: Backlog, ledger: Ledger, commands: list[Command]) -> None:
+    def __init__(
+        self, job: JobId, count: int, backlog: Backlog, ledger: Ledger, apart: Apart, commands: list[Command]
+    ) -> None:
         self._job, self._count, self._backlog, self._ledger, self._commands = job, count, backlog, ledger, commands
+        self._apart = apart
         self.pieces: dict[Span, Partial] = {}
         self.round: Round | None = None
         self.sum_wanted: Span | None = None
@@ -112,4 +116,5 @@ class Shelf:
         if not (self._backlog.is_closed or (self._backlog.piece_items and not self.round)):
             return None
         merges = merges_of_pieces(self.pieces, self._backlog.goals, self._count)
-        return next((step for step in merges if not self._backlog.holds_back(step.span)), None)
+        free = (step for step in merges if not self._backlog.holds_back(step.span))
+        return next((step for step in free if step.kind == "merge" or not self._apart.keeps(step.operands)), None)

@@ -20,6 +20,8 @@ class Partial:
     value: ValueId
     form: Form
     made_at: float = 0.0
+    sample: frozenset[int] = frozenset()
+    """See `Form.sample`."""
 
 
 @dataclass(frozen=True)
