@@ -267,7 +267,7 @@ class Folding:
         partials = 1 if self.work.dense_bytes else 3  # A worker's merge must find room too.
         if not self.backlog.queue or self.peak.must_wait_for_merges(partials * self.sizing.mapped_bytes):
             return None
-        if self.slots > self.sizing.lightness.workers <= len(self.running):
+        if self.slots > self.sizing.lightness.workers <= len(self.running) or self._awaits_a_large_add():
             return None
         if opinion := self.doubts.unanswered().get(span := self.backlog.queue[0]):
             step = Step("map", span, opinion=opinion)
@@ -444,6 +444,11 @@ class Folding:
             self._settle(copy.span, (copy,))
         self.backlog.changes += 1
         self._rethink()
+
+    def _awaits_a_large_add(self) -> bool:
+        """If maps went on, they would take its room as that came free, and its operands would pile up."""
+        adds = (step for step in self._merges if step.kind == "add" and self._apart.are_large(step.operands))
+        return any(not self.backlog.holds_back(step.span) for step in adds)
 
     def _next_merge_of_pieces(self) -> Step | None:
         merge = self.shelf.next_merge()
