@@ -123,6 +123,7 @@ def time_a_way(way: str, survey: Survey, path: Path, chunks: list[int]) -> dict[
         "seconds": seconds,
         "caller_mb": int(peak_kib) * 1024 / 1e6,
         "node_mb": max(node.peak_memory_bytes for node in report.nodes) / 1e6,
+        "spilled_gb": sum(node.spilled_bytes for node in report.nodes) / 1e9,
         "phases_s": {phase: round(each, 1) for phase, each in report.phases_s.items() if each >= 0.05},
         "report": str(report),
     }
@@ -173,7 +174,8 @@ def measure(args: argparse.Namespace, survey: Survey, memory: str) -> None:
         caller, node, disk = (max(row[key] for row in rows) for key in ("caller_mb", "node_mb", "disk_gb"))
         print(
             f"  {way}: {spread(row['seconds'] for row in rows)} s; at most {caller:.0f} MB in the caller,"
-            f" {node:.0f} MB in a node and {disk:.1f} GB on the disk; {rows[-1]['phases_s']}",
+            f" {node:.0f} MB in a node and {disk:.1f} GB on the disk; {rows[-1]['spilled_gb']:.1f} GB spilled;"
+            f" {rows[-1]['phases_s']}",
             flush=True,
         )
 
