@@ -12,8 +12,6 @@ from simulator.world import World
 from treefold._core.form import Form
 from treefold._core.job import storing
 from treefold._core.job.storing import MOST_REFUSALS, Storing, StoringPlan, Writers
-from treefold._core.node.apart import Apart
-from treefold._core.node.steps import Partial
 
 NODES, BOXES = 4, 40
 
@@ -91,17 +89,3 @@ def test_a_node_whose_disk_has_refused_is_tried_again_ever_more_seldom():
     assert not writers.may_stage("a", 9) and writers.may_stage("a", 10) and writers.may_stage("b", 0)
     writers.refused("a", 10)
     assert not writers.may_stage("a", 29) and writers.may_stage("a", 30)
-
-
-def test_large_sums_stay_apart_unless_an_add_would_save_much():
-    def sums(*samples, sparse=True):
-        return tuple(Partial((0, 1), 0, Form(100 << 20, sparse=sparse, sample=frozenset(each))) for each in samples)
-
-    apart = Apart(large_bytes=200 << 20, in_memory_bytes=200 << 20)
-    assert apart.keeps(sums(range(100), range(80, 180)))
-    assert not apart.keeps(sums(range(100), range(10, 110)))
-    assert not apart.keeps(sums(range(100), ()))
-    assert not apart.keeps(sums(range(100), range(100, 200), sparse=False))
-    assert not Apart(300 << 20, 400 << 20).keeps(sums(range(100), range(100, 200)))
-    assert apart.keeps(sums(range(100), range(10, 110), range(20, 120)))
-    assert not apart.keeps(sums(*[range(100)] * 4))

@@ -4,13 +4,14 @@ An add of Windows needs new memory for its sum, so one that saves little only co
 do so from disk to disk, at each level of the tree. A round adds up any number of pieces as it reads them.
 """
 
+from .. import ranges
 from ..form import SAMPLE_BYTES, Form
 from .commands import ValueId
 from .ledger import Ledger
 from .steps import Partial
 
 # These shares are of the node's memory.
-LARGE_RESULT_SHARE, LARGE_SHARE = 1 / 4, 1 / 8
+LARGE_RESULT_SHARE, LARGE_SHARE = 1 / 4, 1 / 16
 LARGE_STORED_SHARE, LARGE_STORED_BYTES = 1 / 4, 256 << 20
 IN_MEMORY_SHARE = 2 / 5  # operands of up to so much fit beside their sum
 ROOMY_SHARE = 2 / 3  # the rest is for workers and their results
@@ -48,10 +49,16 @@ class Apart:
             return True
         total, are_in_memory = _sum_bytes(partials, nbytes), all(ledger.in_memory(each.value) for each in partials)
         has_room = ledger.pinned_bytes + ledger.value_bytes + total <= ROOMY_SHARE * self._usable
-        if are_in_memory and has_room and not self._stores:  # a striped round fills in the zeros of every piece
+        if are_in_memory and has_room and not self._stores and _striped_again(partials) > total:
             return True
         is_cheap = are_in_memory and nbytes <= IN_MEMORY_SHARE * self._usable
         return 1 - total / nbytes >= (LEAST_SAVING if is_cheap else LEAST_SAVING_ON_DISK)
+
+
+def _striped_again(partials: tuple[Partial, ...]) -> int:
+    """The bytes that an add spares a striped round, which fills in each piece from its first cell to its last."""
+    extents = [ranges.subtract([(0, each.form.dense_bytes)], ranges.union(each.form.blank)) for each in partials]
+    return sum(map(ranges.size, extents)) - ranges.size(ranges.union(*extents))
 
 
 def _sum_bytes(partials: tuple[Partial, ...], nbytes: int) -> float:
