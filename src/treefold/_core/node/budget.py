@@ -147,9 +147,10 @@ class MemoryBudget:
 
     def _spill_sums(self, nbytes: int, job: NodeJob) -> bool:
         """A storing job's sums wait until its end. So they go before its workers do, and while those go on."""
-        ahead = job.folding.sizing.mapped_bytes * job.folding.slots * 2 if job.folding.backlog.queue else 0
-        if (short := nbytes + ahead - self.free_bytes() - self._ledger.cached_bytes) > 0:
-            self._begin_spill(short, job.folding.peak.waiting_sums(), set(), job)
+        folding, short = job.folding, nbytes - self.free_bytes() - self._ledger.cached_bytes
+        if (wanted := short + folding.peak.ahead_bytes() * bool(folding.backlog.queue)) > 0:
+            is_stuck = short > 0 and not folding.running
+            self._begin_spill(wanted, folding.peak.waiting_sums(also_growing=is_stuck), set(), job)
         return self.spill is not None
 
     def is_taken_by_lower_tasks(self, nbytes: int, job: NodeJob) -> bool:

@@ -93,9 +93,19 @@ class Peak:
         waiting += self._unfinished.waiting_operands() + self._doubts.partials
         return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
 
-    def waiting_sums(self) -> list[ValueId]:
+    def ahead_bytes(self) -> int:
+        """What the maps and adds fill while a spill is under way."""
+        return 2 * self._sizing.mapped_bytes * self._slots + self._apart.large_bytes
+
+    def waiting_sums(self, *, also_growing: bool) -> list[ValueId]:
         """Of a storing job, the large ones that no add is likely to need soon. The oldest come first."""
-        groups = (group for group in self._unfinished.unpaired.values() if len(group) == 1 or self._apart.keeps(group))
+
+        def rests(group: tuple[Partial, ...]) -> bool:
+            if len(group) > 1:
+                return self._apart.keeps(group)
+            return also_growing or group[0].form.nbytes >= self._apart.large_bytes
+
+        groups = filter(rests, self._unfinished.unpaired.values())
         in_use = {operand.value for step in self._unfinished.running.values() for operand in step.operands}
         sums = sorted(chain(self._shelf.pieces.values(), *groups), key=lambda each: each.made_at)
         return [each.value for each in sums if self._apart.is_worth_a_spill(each) and each.value not in in_use]
