@@ -8,6 +8,8 @@ from treefold._core.job.in_order import RUN_BYTES
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
+from treefold._core.node.apart import LARGE_RESULT_SHARE
+from treefold._core.node.ledger import usable_bytes
 from treefold._core.timings import DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S, UNREACHED_S
 
 from .cluster import Cluster
@@ -36,7 +38,7 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
         raise Violation(f"a healthy job mapped items twice: {run.id}")
     elif run.sections and _is_undisturbed(world, run):
         _check_partials_of_sections(world, run)
-    elif not _may_have_more(run) and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
+    elif not _may_have_more(world, run) and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
         raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
 
 
@@ -104,9 +106,11 @@ def _mapped_items_twice(world: Cluster, run: Run) -> bool:
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
 
 
-def _may_have_more(run: Run) -> bool:
-    """Than one partial a node. A job that goes to storage leaves large sums of Windows apart."""
-    return bool(run.spec.rebalance or (run.spec.boxes and run.spec.kind == "sparse"))
+def _may_have_more(world: Cluster, run: Run) -> bool:
+    """Than one partial a node. Large sums of Windows stay apart if the result goes to storage or is large."""
+    least_bytes = usable_bytes(min((member.memory for member in run.coordinator.members.values()), default=0))
+    is_large = run.spec.boxes or run.spec.partial_bytes > LARGE_RESULT_SHARE * least_bytes
+    return bool(run.spec.rebalance or (is_large and run.spec.kind == "sparse"))
 
 
 def _most_partials(world: Cluster, run: Run) -> int:

@@ -83,7 +83,8 @@ class NodeState(Host, ABC):
         if spec.kind != "whole" and task.kind == "map" and size >= LEAST_ARRAY_BYTES:
             form = msgspec.structs.replace(form, leaf_bytes=size)
         if task.is_sampled and form.sparse:
-            form = msgspec.structs.replace(form, sample=frozenset(spec.boxes_of(task.span)))
+            sample = spec.boxes_of(task.span) if spec.boxes else range(*(256 * at // spec.count for at in task.span))
+            form = msgspec.structs.replace(form, sample=frozenset(sample))
         if spec.kind == "gathered":  # but a few merges are for workers
             form = Form(size, joinable=Joinable() if is_joinable(bits) else None)
         if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now, stand_ins=stand_ins):

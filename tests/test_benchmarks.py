@@ -23,6 +23,7 @@ LOCAL = [
     "fake_nodes 24 4 4000 --item-s 0.3 --lose 1",
     "full_node --workers 2 --megabytes 2 --items 20 --runs 1",
     "items --count 100 --stream-gb 0.002",
+    "large_image --rows 2 --depth 2 --layout 2x1 --memory 1GB",
     "last_round --nodes 2 --pieces 5 --mb 1 --runs 1",
     "memory --toy",
     "node_cost --workers 2 --memory 2GB --waves 4 --item-s 0.01 --repeats 1",

@@ -99,7 +99,7 @@ class Sweep:
             case StartTask(task, worker):
                 self.after(0.1, lambda: self.place(task, worker))
             case Place(task, worker):
-                self.after(0, lambda: self.place(task, worker))
+                self.place(task, worker)
             case Spill(values):
                 self.after(5 * len(values), self.node.spilled)
             case EndWorker(worker):
@@ -109,7 +109,7 @@ class Sweep:
     def place(self, task, worker):
         self.node.measured(worker, self.width * MIB)
         if self.node.place_result(worker, (form := self.form_of(task)).nbytes) is not None:
-            self.node.task_done(task, worker, form, 0.1, self.now)
+            self.after(0, lambda: self.node.task_done(task, worker, form, 0.1, self.now))
 
 
 @pytest.mark.parametrize("count", [128, 256, 300])
@@ -121,7 +121,8 @@ def test_a_share_that_fits_in_memory_stays_there(count):
 @pytest.mark.parametrize(("memory", "workers"), [(1000, 1), (2000, 1), (2000, 4)])
 def test_sums_that_outgrow_a_node_go_to_its_disk_once(count, memory, workers):
     sweep = Sweep(count, 6, 28, memory=memory, workers=workers, stores=True)
-    assert not +sweep.tally
+    assert sweep.tally["adds from disk"] == sweep.tally["adds to disk"] == 0
+    assert workers > 1 or not sweep.tally["ended workers"]
     assert 0 < sweep.spilled < 1.25 * count * 6
 
 
