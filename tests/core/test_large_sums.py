@@ -126,5 +126,14 @@ def test_sums_that_outgrow_a_node_go_to_its_disk_once(count, memory, workers):
     assert 0 < sweep.spilled < 1.25 * count * 6
 
 
+def test_wide_windows_are_added_before_they_go_to_disk():
+    assert Sweep(1024, 6, 300, memory=8000, workers=4, stores=True).spilled < 2 * 1024 * 6
+
+
+def test_a_result_that_is_returned_goes_to_disk_once_too():
+    sweep = Sweep(1024, 6, 28, memory=2000, workers=4, stores=False)
+    assert not +sweep.tally and sweep.spilled < 1024 * 6
+
+
 def test_pieces_of_a_job_that_guards_against_losses_are_not_added_from_disk():
     assert not +Sweep(1024, 6, 28, memory=2000, workers=1, stores=True, piece_items=32).tally

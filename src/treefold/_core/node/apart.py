@@ -26,15 +26,18 @@ class Apart:
         self._kept: set[tuple[ValueId, ValueId, int]] = set()
         """Each group by its ends and its length. It may have thousands of sums, and every decision asks about it."""
 
+    def is_on(self, dense_bytes: int) -> bool:
+        return self._stores or dense_bytes > LARGE_RESULT_SHARE * self._usable
+
     def concerns(self, form: Form) -> bool:
-        return form.sparse and (self._stores or form.dense_bytes > LARGE_RESULT_SHARE * self._usable)
+        return form.sparse and self.is_on(form.dense_bytes)
 
     def are_large(self, partials: tuple[Partial, ...]) -> bool:
         are_sums = len(partials) > 1 and all(self.concerns(each.form) for each in partials)
         return are_sums and sum(each.form.nbytes for each in partials) >= self.large_bytes
 
     def is_worth_a_spill(self, partial: Partial) -> bool:
-        return partial.form.sparse and MOST_IN_LARGE * partial.form.nbytes >= self.large_bytes
+        return self.concerns(partial.form) and MOST_IN_LARGE * partial.form.nbytes >= self.large_bytes
 
     def keeps(self, partials: tuple[Partial, ...]) -> bool:
         """Once it has said so of a group, it always does."""
@@ -42,6 +45,12 @@ class Apart:
         if key not in self._kept and self.are_large(partials) and not self._is_worth_an_add(partials):
             self._kept.add(key)
         return key in self._kept
+
+    def are_grown(self, partials: tuple[Partial, ...]) -> bool:
+        """Whether no add in memory is to be expected of them."""
+        if len(partials) > 1:
+            return self.keeps(partials)
+        return 2 * partials[0].form.nbytes > IN_MEMORY_SHARE * self._usable
 
     def _is_worth_an_add(self, partials: tuple[Partial, ...]) -> bool:
         nbytes, ledger = sum(each.form.nbytes for each in partials), self._ledger

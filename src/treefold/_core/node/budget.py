@@ -119,7 +119,7 @@ class MemoryBudget:
         """Whether to go ahead with something that needs `nbytes` more. If not, a later event will free some."""
         if self.spill:
             return not self._is_spilling_inputs and self.free_bytes() >= nbytes
-        if job.admit.stores and self._spill_sums(nbytes, job):
+        if job.folding.peak.may_have_large_sums and self._spill_sums(nbytes, job):
             return self.free_bytes() >= nbytes
         if self.free_bytes() >= nbytes or self.reclaim(nbytes - self.free_bytes(), job, warm):
             return True
@@ -146,11 +146,15 @@ class MemoryBudget:
         return not self._spill(nbytes - self.free_bytes(), resting, job, at_rest) and at_rest
 
     def _spill_sums(self, nbytes: int, job: NodeJob) -> bool:
-        """A storing job's sums wait until its end. So they go before its workers do, and while those go on."""
+        """Large sums of Windows wait until the job's end. So they go before its workers do, and while those go on.
+
+        A result that is to be returned may yet fit, so its sums go only once that lets a task start.
+        """
         folding, short = job.folding, nbytes - self.free_bytes() - self._ledger.cached_bytes
-        if (wanted := short + folding.peak.ahead_bytes() * bool(folding.backlog.queue)) > 0:
-            is_stuck = short > 0 and not folding.running
-            self._begin_spill(wanted, folding.peak.waiting_sums(also_growing=is_stuck), set(), job)
+        if (wanted := short + folding.peak.ahead_bytes() * bool(job.admit.stores and folding.backlog.queue)) > 0:
+            sums = folding.peak.waiting_sums(also_growing=short > 0 and not folding.running)
+            if job.admit.stores or sum(map(self._ledger.in_memory, sums)) >= wanted:
+                self._begin_spill(wanted, sums, set(), job)
         return self.spill is not None
 
     def is_taken_by_lower_tasks(self, nbytes: int, job: NodeJob) -> bool:

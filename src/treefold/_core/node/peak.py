@@ -1,5 +1,6 @@
 """What one job's partials take of a node's memory, whether a further task fits its peak, and what may go to disk."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import chain, islice
 from math import inf
@@ -79,8 +80,7 @@ class Peak:
         waiting = [operand for step in self._unfinished.merges for operand in step.operands] + self._doubts.partials
         waiting += self._shelf.drivers_merge.operands
         in_use = {operand for step in self._unfinished.running.values() for operand in step.operands}
-        # A striped round keeps its pieces in memory, even if they are copied to disk.
-        pieces = self._outside_the_round() if self._shelf.is_in_striped_round else self._shelf.pieces.values()
+        pieces = self._movable_pieces()
         everything = (*pieces, *chain(*self._unfinished.unpaired.values()), *self._shelf.borrowed.values(), *waiting)
         pages = [] if self._unfinished.running else self._pages.arrived()
         return [partial.value for partial in everything if partial not in in_use] + pages
@@ -93,21 +93,20 @@ class Peak:
         waiting += self._unfinished.waiting_operands() + self._doubts.partials
         return [each.value for each in waiting if now - each.made_at > each.form.nbytes / DISK_RATE]
 
+    @property
+    def may_have_large_sums(self) -> bool:
+        return self._apart.is_on(self._work.dense_bytes)
+
     def ahead_bytes(self) -> int:
         """What the maps and adds fill while a spill is under way."""
         return 2 * self._sizing.mapped_bytes * self._slots + self._apart.large_bytes
 
     def waiting_sums(self, *, also_growing: bool) -> list[ValueId]:
-        """Of a storing job, the large ones that no add is likely to need soon. The oldest come first."""
-
-        def rests(group: tuple[Partial, ...]) -> bool:
-            if len(group) > 1:
-                return self._apart.keeps(group)
-            return also_growing or group[0].form.nbytes >= self._apart.large_bytes
-
-        groups = filter(rests, self._unfinished.unpaired.values())
+        """The large ones that no add is likely to need. The oldest come first."""
+        unpaired = self._unfinished.unpaired.values()
+        groups = (group for group in unpaired if self._apart.are_grown(group) or (also_growing and len(group) == 1))
         in_use = {operand.value for step in self._unfinished.running.values() for operand in step.operands}
-        sums = sorted(chain(self._shelf.pieces.values(), *groups), key=lambda each: each.made_at)
+        sums = sorted(chain(self._movable_pieces(), *groups), key=lambda each: each.made_at)
         return [each.value for each in sums if self._apart.is_worth_a_spill(each) and each.value not in in_use]
 
     def addable_bytes(self) -> int:
@@ -120,6 +119,10 @@ class Peak:
     def must_wait_for_merges(self, nbytes: int) -> bool:
         room = self._sizing.most_in_flight_bytes() - nbytes
         return self._ledger.value_bytes > room and self._unfinished.is_merging() and self._in_flight_bytes() > room
+
+    def _movable_pieces(self) -> Iterable[Partial]:
+        """A striped round keeps its own in memory, even if they are copied to disk."""
+        return self._outside_the_round() if self._shelf.is_in_striped_round else self._shelf.pieces.values()
 
     def _outside_the_round(self) -> list[Partial]:
         plan = self._shelf.round
