@@ -62,3 +62,22 @@ def test_a_link_that_stood_still_for_one_window_has_a_rate():
             links.observe(node, SimpleNamespace(clock=second, traffic=traffic), SOURCES[node])
     assert links.culprits(lambda node: "") == {"n5"}
     assert 0 < links.crawl_rate("n5") < RATE / 10
+
+
+def rates_read(received_by):
+    """The link's rate after each second, in which every flow has got so far."""
+    links = LinkWatch(32 << 10)
+    for second, received in enumerate(received_by):
+        for node in NODES:
+            traffic = Traffic([TreeTraffic(received, on_wire=received) for _ in range(2)])
+            links.observe(node, SimpleNamespace(clock=second, traffic=traffic), SOURCES[node])
+        assert not links.culprits(lambda node: "")
+        yield links.link_rate
+
+
+def test_the_wait_for_a_deep_trees_first_bytes_is_no_rate():
+    assert [*rates_read([0, 1000, 1000 + RATE])] == [0, 0, 2 * RATE]
+
+
+def test_a_rate_that_was_far_too_low_is_corrected_by_the_next_window():
+    assert [*rates_read([1000, 2000, 2000 + RATE])] == [0, 2000, 2 * RATE]

@@ -56,11 +56,15 @@ class LinkWatch:
             window, before = self._windows.get(key), self._crawls(key)
             if window and window.source == sources[tree] and decoded:
                 seconds = status.clock - window.clock
-                # The first window may be short, so that a tree which is soon over still shows what a link can do.
-                is_telling = key not in self._rates and decoded - window.decoded > telling_bytes
-                if seconds < least_s and window.decoded and not traffic.done:
+                is_telling = decoded - window.decoded > telling_bytes
+                # Its own bytes can end it, or a usual rate that is far too low would put off its own correction.
+                is_full = seconds >= (WINDOW_S if is_telling else least_s)
+                if not is_full and window.decoded and not traffic.done:
                     continue
-                if (seconds >= least_s and not traffic.done) or (is_telling and seconds > 0):
+                # One in which the flow began may have been all waiting, as it is deep in a tree.
+                is_steady = is_full and not traffic.done and (is_telling or window.decoded > 0)
+                # The first may be short, so that a tree which is soon over still shows what a link can do.
+                if is_steady or (is_telling and key not in self._rates and seconds > 0):
                     self._rates[key] = _Rate((decoded - window.decoded) / seconds, (on_wire - window.on_wire) / seconds)
                     self._measured_from[key] = window.source
                 # Nothing is judged by the time that it took to connect.
