@@ -1,6 +1,7 @@
 """Chains of `persist`, in the simulator: what moves, and what a loss costs."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
 
@@ -15,8 +16,8 @@ from treefold._core.series import Series
 ITEMS = 16
 
 
-def play(links, faults=(), item_s=0.1, value_bytes=8 * MB, nodes=4, memory=1 << 36, rate=125e6, model_bytes=KB):
-    """Each link is made from the last, which is then released. The faults strike in a pause before the final sum."""
+def begin(links, item_s=0.1, value_bytes=8 * MB, nodes=4, memory=1 << 36, rate=125e6, model_bytes=KB):
+    """Each link is made from the last, which is then released. It returns in a pause before the final sum."""
     job = JobSpec(ITEMS, [item * item_s for item in range(ITEMS + 1)], [model_bytes], 64, "whole")
     jobs = [job, *(replace(job, page_items=1, model=number) for number in range(1, links + 1))]
     steps = [Step((), value_bytes), *(Step((last,), value_bytes, (last,)) for last in range(links - 1))]
@@ -24,8 +25,17 @@ def play(links, faults=(), item_s=0.1, value_bytes=8 * MB, nodes=4, memory=1 << 
     world = ChainWorld(Chain(Scenario(0, [NodeSpec(1, memory)] * nodes, jobs, rate, heal_at=1e5), steps))
     world.start()
     world.clock.run(1e4, until=lambda: f"job{links - 1}" in world.ended)
+    return world
+
+
+def play(links, faults=(), **options):
+    world = begin(links, **options)
     for fault in faults:
         world.clock.after(10, world._strike, fault)
+    return finish(world)
+
+
+def finish(world):
     world.clock.run(1e4, until=world.all_ended)
     assert world.all_ended() and not world.errors
     return world
@@ -99,3 +109,14 @@ def test_a_repair_of_minutes_is_no_stall():
 def test_a_repair_gets_the_memory_of_the_job_that_waits_for_it():
     world = play(2, [fault("kill", 1)], nodes=2, memory=450 * MB, model_bytes=250 * MB, rate=1e9)
     assert len(world.repairs) == 2
+
+
+def test_a_long_repair_keeps_its_progress_through_further_losses():
+    links, world = 20, begin(20, value_bytes=KB)
+    world.clock.after(10, world._strike, replace(fault("kill", 1, 2, 3), lasts_s=1))
+    for node, link in enumerate([8, 11, 14, 17]):
+        world.clock.run(1e4, until=lambda link=link: any(repair.series.id == link for _, repair in world.repairs))
+        world._strike(replace(fault("kill", node), lasts_s=0.1))
+    order = [repair.series.id for _, repair in finish(world).repairs]
+    assert len(order) > links and max(a - b for a, b in pairwise(order)) < 2 * holdings.SHORTEST_CHAIN
+    world._tidy_up()

@@ -20,7 +20,7 @@ COPY_TIMES = 8
 many times as long as the copy will. See journal/persist.md."""
 MOST_COPY_RATE = 250e6  # on any link, a copy takes a core from the maps for about so long
 STRETCHES_A_NODE = 4  # its copies go to so many others, which then share its items
-MOST_TRIES = 3  # at one parcel's copy
+MOST_TRIES = 3  # in a row, at one parcel's copy
 
 
 @dataclass(frozen=True)
@@ -51,7 +51,7 @@ class Holdings:
     def __init__(self) -> None:
         self.kept: dict[SeriesId, Series] = {}
         """Those whose values nodes may have. Other ancestors are known only to their children."""
-        self._last_id = 0
+        self._last_id, self._copy_rate = 0, MOST_COPY_RATE
         self._nodes: Mapping[NodeId, str] = {}
         """The addresses of those that answer."""
         self._leaving: dict[NodeId, int] = {}
@@ -85,8 +85,8 @@ class Holdings:
                 self._keeps[node].confirmed.append(parcel)
         values = sum(parcel.stop - parcel.start for parcel in series.holders)
         series.nbytes = sum(parcel.nbytes for parcel in series.holders) * series.count // max(values, 1)
-        series.wants_two = len(self._staying()) > 1 and self._ends_a_long_chain(series, link_rate)
-        self._has_news = self._may_lack_copies = True
+        self._copy_rate = min(link_rate, MOST_COPY_RATE)
+        self._note_new_values(series)
 
     def release(self, series: Series, user: object) -> None:
         """With None for `user`, it is the program that lets go."""
@@ -137,7 +137,10 @@ class Holdings:
     def repaired(self, *, has_failed: bool) -> list[Series]:
         """It gives those that it has failed for. They are tried again when they are next asked for."""
         assert self._repair
-        series, self._repair, self._served, self._has_news = self._repair.series, None, [], True
+        series, self._repair, self._served = self._repair.series, None, []
+        if not (has_failed or self._is_cancelled):
+            self._note_new_values(series)
+        self._has_news = True
         failed = [each for each in self._wanted.values() if has_failed and self._needs([each]).get(series)]
         for each in failed:
             del self._wanted[each.id]
@@ -218,21 +221,28 @@ class Holdings:
         self._repair, self._served, self._is_cancelled = Repair(oldest, needs[oldest]), [*self._wanted.values()], False
         return [self._repair]
 
-    def _keep_only(self, needs: Iterable[Series]) -> None:
+    def _keep_only(self, needs: dict[Series, Ranges]) -> None:
         used = [series for series in self.kept.values() if series.is_used]
-        may_have_starts = used if any(series.wants_two for series in self.kept.values()) else ()
-        starts = (each for series in may_have_starts for each in series.since_the_last_copies() if each.wants_two)
         repaired = [self._repair.series, *self._repair.series.parents] if self._repair else []
+        reached = [*used, *repaired, *(series for series, lost in needs.items() if not lost)]
+        may_have_starts = reached if any(series.wants_two for series in self.kept.values()) else ()
+        starts = (each for series in may_have_starts for each in series.since_the_last_copies() if each.wants_two)
         earlier, self.kept = self.kept, {series.id: series for series in (*used, *starts, *needs, *repaired)}
         for series in (series for series in earlier.values() if series.id not in self.kept):
             series.wants_two = series.has_had_two = False
             for parcel in [*series.holders]:
                 self._drop(series, parcel, series.holders[parcel])
 
-    def _ends_a_long_chain(self, series: Series, link_rate: float) -> bool:
+    def _note_new_values(self, series: Series) -> None:
+        """A repair's get second copies as a call's do, so a further loss takes it back only to the last of those."""
+        series.has_had_two = False
+        series.wants_two |= len(self._staying()) > 1 and self._ends_a_long_chain(series)
+        self._has_news = self._may_lack_copies = True
+
+    def _ends_a_long_chain(self, series: Series) -> bool:
         chain = {each: steps for each, steps in series.since_the_last_copies().items() if not each.has_had_two}
         calls, chain_s = 1 + max(chain.values()), sum(each.seconds for each in chain)
-        copy_s = series.nbytes / max(len(self._nodes), 1) / min(link_rate, MOST_COPY_RATE)
+        copy_s = series.nbytes / max(len(self._nodes), 1) / self._copy_rate
         is_long = calls >= LONGEST_CHAIN or (calls >= SHORTEST_CHAIN and chain_s >= COPY_TIMES * copy_s)
         return is_long and not any(each.wants_two for each in chain)
 
@@ -266,6 +276,8 @@ class Holdings:
             if has_failed:
                 self._cut.add(ends)
                 self._tries[parcel] += 1
+            else:
+                del self._tries[parcel]
             self._may_lack_copies |= not self._copying
 
     def _stop_copies(self, is_away: Callable[[NodeId], bool]) -> None:
