@@ -160,6 +160,13 @@ def _mapped_after(call: Call, at: float) -> bool:
     return is_new or any(each["kind"] == "redo" and call.start + each["stop_s"] > at for each in activities)
 
 
+def _link_mapped_after(history: History, link: Event, at: float) -> bool:
+    """The same of a link. It has no report, so the workers' record shows what it did again."""
+    by_item = history.attempts[link["chain"]["seed"]].values()
+    starts = ([each.start for each in attempts if link["start"] <= each.start <= link["at"]] for attempts in by_item)
+    return link["start"] >= at or any(len(each) > 1 and max(each) > at for each in starts)
+
+
 def goes_on_without_the_lost(history: History) -> Findings:
     """Every fault is undone in the end, so `finishes` would pass an engine that only waits for that."""
     for fault in history.faults:
@@ -167,9 +174,9 @@ def goes_on_without_the_lost(history: History) -> Findings:
         together = [other for other in history.faults if other["start"] < stop and start < other["at"]]
         if stop - start >= LASTING_S and all(other["kind"] in NODE_LOSSES for other in together):
             ended = (call for call in history.succeeded if start + NOTICED_S < call.stop < stop)
-            links = (link for link in history.events["link"] if start <= link["start"] and "error" not in link)
+            links = (link for link in history.events["link"] if start + NOTICED_S < link["at"] < stop)
             went_on = any(_mapped_after(call, start) for call in ended)
-            went_on |= any(start + NOTICED_S < link["at"] < stop for link in links)
+            went_on |= any("error" not in link and _link_mapped_after(history, link, start) for link in links)
             yield _unless(went_on, f"{fault['kind']} at {start}", f"no job was done in its {stop - start:.0f} s")
 
 

@@ -376,6 +376,19 @@ def test_only_silence_of_either_node_or_the_driver_excuses_an_overlap(fault, is_
     assert ("attempts_never_overlap" not in record.verdict().broken) == is_excused
 
 
+@pytest.mark.parametrize(
+    ("starts", "counts"), [([-0.5, 1], True), ([1], False), ([-0.9, -0.5], False), ([-2, 1], False)]
+)
+def test_a_link_that_began_before_a_loss_counts_only_if_it_did_work_again(starts, counts):
+    record = SoundRecord()
+    record.hit["node"].update(items_mapped=0)
+    lost_at = record.fault["start"]
+    record.add("link", chain=CHAIN, start=lost_at - 1, at=lost_at + 5, fetched=[])
+    for start in starts:
+        record.add("attempt", at=lost_at + start, name=[CHAIN["seed"], 0, "host1", 1, lost_at + start])
+    assert ("goes_on_without_the_lost" not in record.verdict().broken) == counts
+
+
 def test_an_attempt_that_is_killed_is_recorded_up_to_its_death(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     spec = SPEC | {"straggler": 3}
