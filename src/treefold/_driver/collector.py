@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import operator
 import threading
 from collections.abc import Callable
 
@@ -24,7 +25,7 @@ from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Pool, Scope, in_background, in_background_for
 from .._wire.protocol import PullPiece, PullStripes, StripeFrame
-from .._wire.streams import Pulled, pull_value
+from .._wire.streams import Begun, Pulled, pull_value
 from .._wire.stripe_frames import Stream, chunks_in, pull_stripes, read_body, streams_of
 from .pacer import QUEUE_BYTES, Pacer
 
@@ -78,7 +79,10 @@ class Collector:
         self._part: Round | None = None
         """The last one that has written to `_root`."""
         self._chunks: list[Span] = []
-        self._chunk_count = self._flags = 0
+        self._sizes: dict[Span, int] = {}
+        self._begun: dict[tuple[Span, NodeId], Begun] = {}
+        """Those two are of the last whole round."""
+        self._chunk_count = self._flags = self._whole_bytes = 0
         self._is_delivered = False
         self.received_bytes = 0
 
@@ -97,9 +101,14 @@ class Collector:
         with self._lock:
             return self._part.id if self._part else 0, self._chunks
 
+    def has_more_of_a_whole_value(self) -> bool:
+        """Than when it was last asked."""
+        before, self._whole_bytes = self._whole_bytes, sum(begun.offset for begun in self._begun.values())
+        return self._whole_bytes > before
+
     def close(self) -> None:
         self._scope.cancel()
-        self._thread, self._root, self._store = None, memoryview(b""), None
+        self._thread, self._root, self._store, self._begun = None, memoryview(b""), None, {}
 
     def _collect(self, plan: CollectRoot, scope: Scope, earlier: threading.Thread | None) -> None:
         if earlier:
@@ -107,6 +116,8 @@ class Collector:
         if self._is_delivered:  # the result is the caller's now
             return
         part = plan.part
+        if part.stores or part.chunk_bytes or any(begun.is_stale for begun in self._begun.values()):
+            self._begun = {}
         try:
             scope.check()
             if part.stores:
@@ -119,14 +130,19 @@ class Collector:
             self._on_broken(part.id, None)
             return
         self._is_delivered, self._root = part.goal is None, memoryview(b"")  # no later round may write to it
+        self._begun = {}
         self._on_root(plan, *root)
 
     def _collect_whole(self, plan: CollectRoot, scope: Scope) -> Pulled:
-        self._root = memoryview(b"")
+        """A piece that comes from the same node as in the last round goes on from where it was."""
         part = plan.part
+        if not self._begun or plan.sizes != self._sizes:
+            self._root, self._begun, self._sizes = memoryview(b""), {}, plan.sizes
+        flows = ((flow.span, flow.peer.id) for flow in part.inbound)
+        self._begun = {flow: self._begun.get(flow) or Begun() for flow in flows}
         if not plan.sizes:
             return self._pull_piece(part, part.inbound[0], new_root, scope)
-        root = new_root(plan.form.nbytes)
+        self._root = root = self._root or new_root(plan.form.nbytes)
         places: dict[Span, memoryview] = {}
         lay_out(root, plan.goal.span, plan.sizes, places)
 
@@ -138,15 +154,17 @@ class Collector:
         return Pulled(root, plan.makers)
 
     def _pull_piece(self, part: Round, flow: Flow, allocate: Callable[[int], memoryview], scope: Scope) -> Pulled:
+        begun = self._begun.get((flow.span, flow.peer.id)) or Begun()
+        had = begun.offset
         try:
             request = PullPiece(self._job, flow.span, only_sides=bool(part.chunk_bytes or part.stores))
-            piece = pull_value(self._pool, flow.peer, request, part.patience_s, scope, allocate)
+            return pull_value(self._pool, flow.peer, request, part.patience_s, scope, allocate, operator.call, begun)
         except OSError:
             self._on_broken(part.id, flow.peer.id)
             raise
-        with self._lock:
-            self.received_bytes += len(piece.value)
-        return piece
+        finally:
+            with self._lock:
+                self.received_bytes += begun.offset - had
 
     def _collect_stored(self, plan: CollectRoot, scope: Scope) -> memoryview:
         if not (store := self._store):  # it has been closed

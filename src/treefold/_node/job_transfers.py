@@ -35,6 +35,7 @@ from .broadcast import Broadcast
 from .client import Client
 from .disputes import Disputes
 from .fills import FillRelay
+from .incoming import Incoming
 from .parcels import Parcels
 from .storing_round import StoringRound
 from .striped_round import StripedRound
@@ -81,6 +82,7 @@ class JobTransfers:
         self._pieces: dict[Span, tuple[ValueId, Makers]] = {}
         self._parcels: dict[int, list[Parcel]] = {}
         """By page."""
+        self._incoming: dict[tuple[Span, NodeId], Incoming] = {}
         self._striped: StripedRound | None = None
         self._storing: StoringRound | None = None
         self._likely_peers: list[Peer] = []
@@ -147,6 +149,8 @@ class JobTransfers:
             dial_ahead(self.client.pool, peers, self._scope)
 
     def set_round(self, plan: Round | None) -> None:
+        flows = ((flow.span, flow.peer.id) for flow in plan.inbound) if plan and self._incoming else ()
+        self._incoming = {flow: self._incoming[flow] for flow in flows if flow in self._incoming}
         with self._changed:
             self._round_scope.cancel()
             self._traffic.arrivals = {}
@@ -198,7 +202,12 @@ class JobTransfers:
 
     def fetch_piece(self, command: FetchPiece) -> None:
         outside_rounds = self._scope if command.source.id == DRIVER else self._copy_scope
-        self._start(self._fetch_piece, command, self._round_scope if command.round else outside_rounds)
+        incoming, flow = Incoming(command.value), (command.span, command.source.id)
+        if flow in self._incoming and self._incoming[flow].value == command.value:
+            incoming = self._incoming[flow]
+        elif command.round:
+            self._incoming[flow] = incoming
+        self._start(self._fetch_piece, command, incoming, self._round_scope if command.round else outside_rounds)
 
     def stop_copy(self) -> None:
         self._copy_scope.cancel()
@@ -279,7 +288,8 @@ class JobTransfers:
                 self._events.fetched(self._job, command.value, Segment(memoryview(b"")), ())
                 return
         request = PullPage(self._job, command.page, have=digest(kept.view[: kept.page_bytes]) if kept else b"")
-        if not self._fetch(command.value, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, self._keep_trying):
+        incoming = Incoming(command.value)
+        if not self._fetch(incoming, Peer(DRIVER), request, DRIVER_PATIENCE_S, self._scope, self._keep_trying):
             assert kept
             self._events.fetched(self._job, command.value, kept, ())
 
@@ -303,38 +313,42 @@ class JobTransfers:
         with self._changed:
             self._changed.notify_all()
 
-    def _fetch_piece(self, command: FetchPiece, scope: Scope) -> None:
+    def _fetch_piece(self, command: FetchPiece, incoming: Incoming, scope: Scope) -> None:
         try:
-            request = PullPiece(self._job, command.span)
-            nbytes = self._fetch(command.value, command.source, request, command.patience_s, scope)
-            self._traffic.partials_received += nbytes
+            with incoming.turn:
+                if incoming.begun.is_stale:
+                    incoming.let_go()
+                if not incoming.has_come:
+                    request = PullPiece(self._job, command.span)
+                    nbytes = self._fetch(incoming, command.source, request, command.patience_s, scope)
+                    self._traffic.partials_received += nbytes
         except OSError as error:
             if not scope.cancelled.is_set():
                 self._flow_broke(command.round, command.source, error)
 
     def _fetch(
         self,
-        value: ValueId,
+        incoming: Incoming,
         source: Peer,
         request: PullPage | PullPiece,
         patience_s: float,
         scope: Scope,
         retry: Callable[[Callable[[], None]], None] = operator.call,
     ) -> int:
-        placed: list[Segment] = []
-
         def allocate(nbytes: int) -> memoryview:
             # Only memory of the very same size is used again, and pages of records all differ.
             room = max(min(1 << nbytes.bit_length(), self.admit.page_bytes) * isinstance(request, PullPage), nbytes)
-            if (segment := self._events.allocate(self._job, value, room, self._storage)) is None:
+            if (segment := self._events.allocate(self._job, incoming.value, room, self._storage)) is None:
                 raise Cancelled
-            placed[:] = [segment]
+            incoming.segment = segment
             return segment.view[:nbytes]
 
-        view, makers = pull_value(self.client.pool, source, request, patience_s, scope, allocate, retry)
-        if placed:
-            placed[0].seal()
-            self._events.fetched(self._job, value, dataclasses.replace(placed[0], page_bytes=len(view)), makers)
+        view, makers = pull_value(self.client.pool, source, request, patience_s, scope, allocate, retry, incoming.begun)
+        if segment := incoming.segment:
+            incoming.let_go()
+            segment.seal()
+            incoming.has_come = True
+            self._events.fetched(self._job, incoming.value, dataclasses.replace(segment, page_bytes=len(view)), makers)
         return len(view)
 
     def _flow_broke(self, round_id: int, peer: Peer, error: OSError) -> None:

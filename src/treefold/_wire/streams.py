@@ -6,6 +6,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
@@ -31,6 +32,17 @@ PullValue = PullPage | PullAnswer | PullPiece | PullParcel
 class Pulled(NamedTuple):
     value: memoryview
     makers: Makers
+
+
+@dataclass
+class Begun:
+    """What a pull that failed has brought of a piece. The next one from that node goes on from there."""
+
+    value: memoryview | None = None
+    offset: int = 0
+    serial: int = 0
+    is_stale: bool = False
+    """The node has made the piece anew."""
 
 
 def new_buffer(nbytes: int) -> memoryview:
@@ -109,12 +121,15 @@ def pull_value(
     scope: Scope,
     allocate: Callable[[int], memoryview],
     retry: Callable[[Callable[[], None]], None] = operator.call,
+    begun: Begun | None = None,
 ) -> Pulled:
     """`retry` may call its argument again after an error, and that goes on from where it was.
 
     A page or an answer that has been made anew starts again, and is allocated again if it has another size.
     """
-    value, offset, serial = memoryview(b""), 0, 0
+    begun = begun or Begun()
+    value, serial = begun.value or memoryview(b""), begun.serial
+    offset = begun.offset - (0 < begun.offset == len(value))  # only a chunk shows which making the node has now
     makers: Makers = ()
     relay: Peer | None = None
     may_restart = not isinstance(request, PullPiece)
@@ -143,11 +158,14 @@ def pull_value(
             elif not isinstance(chunk, Later):
                 raise BadFrame(f"{type(chunk).__name__} came in a stream of chunks")
         if not isinstance(chunk, Done) or offset < len(value):
-            offset *= not may_restart
+            offset, begun.is_stale = 0 if may_restart else offset, True
             raise BadFrame("a chunk came out of turn, or is of a value that has been made anew")
         makers = chunk.makers
 
-    retry(lambda: resuming(pool, source, patience_s, scope, pull))
+    try:
+        retry(lambda: resuming(pool, source, patience_s, scope, pull))
+    finally:
+        begun.value, begun.offset, begun.serial = value, offset, serial
     if relay:
         request = msgspec.structs.replace(request, asker="")
         try:

@@ -62,13 +62,19 @@ class Shelf:
             self._released[:] = [value for value in self._released if value in in_use]
 
     def set_round(self, plan: Round | None) -> None:
-        self.round = plan
-        self._ledger.discard(*self.fetching, *self._buffers)
-        self._buffers = [self._ledger.reserve(self._job, plan.buffer_bytes)] if plan else []
-        self.fetching.clear()
-        self._commands.append(SetRound(self._job, plan))
+        """A piece that is still to come from the same node keeps its place, and so what has come of it."""
         inbound = plan.inbound if plan and not plan.chunk_bytes else []
-        self._unfetched = sorted(inbound, key=lambda flow: length(flow.span))[::-1]
+        sources = {flow.span: flow.peer.id for flow in self.round.inbound} if self.round and self.fetching else {}
+        same = {flow.span: flow for flow in inbound if sources.get(flow.span) == flow.peer.id}
+        self.round = plan
+        self._ledger.discard(*(value for value, span in self.fetching.items() if span not in same), *self._buffers)
+        self._buffers = [self._ledger.reserve(self._job, plan.buffer_bytes)] if plan else []
+        self.fetching = {value: span for value, span in self.fetching.items() if span in same}
+        self._commands.append(SetRound(self._job, plan))
+        for value, span in self.fetching.items():
+            self._fetch(same[span], value)
+        others = (flow for flow in inbound if flow.span not in self.fetching.values())
+        self._unfetched = sorted(others, key=lambda flow: length(flow.span))[::-1]
         self._fetch_more()
 
     def fetched(self, value: ValueId, form: Form) -> None:
@@ -92,11 +98,14 @@ class Shelf:
 
     def _fetch_more(self) -> None:
         """The shortest go first. A piece waits only for shorter ones, so no two nodes can wait for each other."""
-        while (plan := self.round) and self._unfetched and len(self.fetching) < MOST_FETCHES:
+        while self._unfetched and len(self.fetching) < MOST_FETCHES:
             if (flow := self._unfetched.pop()).span not in self.borrowed and flow.span not in self.pieces:
-                value = self._ledger.reserve(self._job, 0)
-                self.fetching[value] = flow.span
-                self._commands.append(FetchPiece(self._job, plan.id, flow.span, flow.peer, value, plan.patience_s))
+                self._fetch(flow, self._ledger.reserve(self._job, 0))
+
+    def _fetch(self, flow: Flow, value: ValueId) -> None:
+        assert self.round
+        self.fetching[value] = flow.span
+        self._commands.append(FetchPiece(self._job, self.round.id, flow.span, flow.peer, value, self.round.patience_s))
 
     def _round_merge(self) -> Step | None:
         for span in self.round.merges if self.round and not self.round.chunk_bytes else ():
