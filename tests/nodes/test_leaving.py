@@ -15,6 +15,8 @@ import psutil
 import pytest
 
 import treefold
+from treefold._core.messages import Ping
+from treefold._driver.links import Link
 
 TREEFOLD = [sys.executable, "-m", "treefold"]
 COUNT = 48
@@ -60,9 +62,9 @@ class Site:
         self.folder, self.key, self.nodes = folder, secrets.token_hex(32), {}
         self.environment = os.environ | {"TREEFOLD_KEY": self.key}
 
-    def start(self, listen="127.0.0.1:0", program=TREEFOLD):
+    def start(self, listen="127.0.0.1:0", program=TREEFOLD, memory="2GB"):
         seeds = [address for address, node in self.nodes.items() if node.poll() is None]
-        command = [*program, "node", "--listen", listen, "--workers", "2", "--memory", "2GB"]
+        command = [*program, "node", "--listen", listen, "--workers", "2", "--memory", memory]
         node = subprocess.Popen(
             [*command, "--join", ",".join(seeds)], env=self.environment, stdout=subprocess.PIPE, text=True
         )
@@ -169,6 +171,21 @@ def test_the_last_node_of_a_checkpointed_call_waits_for_an_heir(site, is_cancell
             assert drain.wait(60) == site.nodes[first].wait(60) == 0
         if not is_cancelled:
             check_result(job, "numbers")
+
+
+def test_a_node_that_sits_the_call_out_is_no_heir(site, monkeypatch):
+    told, first, small = {}, site.start(), site.start(memory="300MB")
+
+    def send(link, message, real=Link.send):
+        if isinstance(message, Ping) and message.jobs:
+            told[link.facts.address] = message.has_other_nodes
+        real(link, message)
+
+    monkeypatch.setattr(Link, "send", send)
+    with treefold.Cluster([first, small], key=site.key, min_nodes=2) as cluster:
+        job = site.submit(cluster, "numbers", memory_per_item="500MB")
+        wait_until(lambda: told == {first: False, small: True})
+        job.cancel()
 
 
 def test_what_is_finished_is_safe_before_a_running_item_ends(site):

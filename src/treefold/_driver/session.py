@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import queue
 import sys
 import time
@@ -263,7 +264,7 @@ class Session:
                 run.disconnected(link, gone=gone)
 
     def began_to_leave(self) -> None:
-        if self.runs and len(self._staying()) < 2:  # Nodes that are drained together must not all go.
+        if any(len(nodes) < 2 for nodes in self._staying()):  # Nodes that are drained together must not all go.
             self._say_alive(self.links.connected())
 
     def doubt(self, node: NodeId) -> None:
@@ -344,14 +345,17 @@ class Session:
     def warn(self, text: str) -> None:
         self.printing.warn(text)
 
-    def _staying(self) -> list[Link]:
-        return [link for link in self.links.connected() if not (link.silent or link.is_leaving)]
+    def _staying(self) -> set[frozenset[NodeId]]:
+        """For each job, up to two of the nodes that could go on with it."""
+        nodes = [link.facts.node for link in self.links.connected() if not (link.silent or link.is_leaving)]
+        able = (filter(run.coordinator.could_use, nodes) for run in self.runs.values() if not run.ended)
+        return {frozenset(itertools.islice(each, 2)) for each in able}
 
     def _say_alive(self, links: list[Link]) -> None:
         jobs = [job for job, run in self.runs.items() if not run.ended]
-        staying = [*self._staying(), *self.links.heads.values()]
+        staying = () if self.links.heads else self._staying()
         for link in links:
-            link.send(Ping(jobs, has_other_nodes=any(other is not link for other in staying)))
+            link.send(Ping(jobs, has_other_nodes=all(nodes - {link.facts.node} for nodes in staying)))
 
     def _ping(self) -> None:
         self._timer = self._loop.call_later(PING_S, self._ping)

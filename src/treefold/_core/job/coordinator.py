@@ -371,6 +371,10 @@ class Coordinator:
     def needs_no_node(self) -> bool:
         return self.goals.are_met and not self.goals.merging
 
+    def could_use(self, node: NodeId) -> bool:
+        """At least once it has no other."""
+        return node not in self.members or not self.members[node].causes.keys() & {Cause.UNFIT, Cause.FAILED}
+
     def waiting_for(self) -> str:
         """Why nothing is happening, or "" if something is."""
         if any(not member.is_failing for member in self._roster.live) or self.needs_no_node:

@@ -47,7 +47,7 @@ class Departure:
         is_the_last = (
             job.admitted and job.orders is not None and job.orders.goals is not None and not job.has_other_nodes
         )
-        return is_the_last and self._items_until == inf and now < driver_heard_at + LINGER_S
+        return is_the_last and now < min(driver_heard_at, self._items_until - LAST_ITEMS_S) + LINGER_S
 
     def offers(self, unaided: Iterable[NodeJob], now: float) -> list[OfferPieces]:
         """`unaided` are the jobs whose drivers are silent."""
