@@ -76,6 +76,19 @@ def test_stores_that_were_opened_to_read_are_refused(cluster, zarr, tmp_path):
                 cluster.map_reduce(never, operator.add, SHOTS, out=given)
 
 
+@pytest.mark.parametrize("form", ["NETCDF4", "NETCDF3_CLASSIC"])
+def test_a_netcdf_variable_is_refused_only_if_it_was_opened_to_read(cluster, tmp_path, form):
+    netcdf = pytest.importorskip("netCDF4")
+    with netcdf.Dataset(tmp_path / "a.nc", "w", format=form) as file:
+        file.createDimension("x", 5)
+        image = file.createVariable("image", "f4", ("x",))
+        cluster.map_reduce(lambda _: np.ones(5, "f4"), operator.add, range(4), out=image)
+    with netcdf.Dataset(tmp_path / "a.nc") as file:
+        assert file["image"][:].tolist() == [4] * 5
+        with pytest.raises(ValueError, match="read-only"):
+            cluster.map_reduce(never, operator.add, SHOTS, out=file["image"])
+
+
 def test_a_target_that_an_input_holds_is_refused(cluster):
     image = np.ones(SHAPE, np.float32)
     state = {"last": image[1]}

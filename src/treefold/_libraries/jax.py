@@ -23,6 +23,10 @@ _refused: weakref.WeakKeyDictionary[Any, Callable[["Traced"], None]] = weakref.W
 """In a worker, by function: what raises if the caller's trace for those arguments is stale."""
 
 
+def is_jax_array(obj: Any) -> bool:
+    return isinstance(obj, getattr(sys.modules.get("jax"), "Array", ()))
+
+
 def reduce_jax_array(array: Any) -> Any:
     return _jax_array, (sys.modules["jax"].device_put, np.asarray(array), array.weak_type)
 

@@ -5,6 +5,7 @@ Its C structures are read through /proc, so that another layout gives no answer,
 
 import contextlib
 import ctypes
+import fcntl
 import os
 import struct
 import sys
@@ -34,6 +35,14 @@ def descriptor_of(dataset: Any) -> int | None:
             if file.value >> _H5I_TYPE_SHIFT == _H5I_FILE and library.H5Iis_valid(file) > 0:
                 return _of_hdf5(library, file)
     return None
+
+
+def is_opened_to_read(variable: Any) -> bool:
+    """False for all but a netCDF4 variable."""
+    if type(variable) is not getattr(sys.modules.get("netCDF4"), "Variable", None):
+        return False
+    descriptor = descriptor_of(variable.group())
+    return descriptor is not None and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
 
 
 def _of_hdf5(library: Any, file: ctypes.c_int64) -> int | None:

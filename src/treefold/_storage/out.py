@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import OutOfMemory
-from treefold._libraries import zarr_arrays
+from treefold._libraries import netcdf_handles, zarr_arrays
+from treefold._libraries.jax import is_jax_array
 from treefold._partials.splitting import replaced
 from treefold._python.containers import children_of, container_kind, is_literal
 from treefold._python.notes import add_note
@@ -166,7 +167,9 @@ def _check_target(array: Any, name: str) -> None:
     if dtype.hasobject or not dtype.itemsize:
         raise TypeError(f"{name} must have elements of a fixed size, not {dtype}")
     is_opened_to_read = getattr(getattr(array, "file", None), "mode", "") == "r"  # as an HDF5 dataset's file can be
+    is_opened_to_read |= netcdf_handles.is_opened_to_read(array)
     is_locked = isinstance(array, np.ndarray) and not array.flags.writeable
+    is_locked |= is_jax_array(array)  # its `__setitem__` only raises
     if is_locked or is_opened_to_read or getattr(array, "read_only", False) is True:
         raise ValueError(f"{name} is read-only")
 
