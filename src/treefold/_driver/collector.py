@@ -116,8 +116,8 @@ class Collector:
         if self._is_delivered:  # the result is the caller's now
             return
         part = plan.part
-        if part.stores or part.chunk_bytes or any(begun.is_stale for begun in self._begun.values()):
-            self._begun = {}
+        if any(part.stores or part.chunk_bytes or begun.is_stale for begun in self._begun.values()):
+            self._root, self._begun = memoryview(b""), {}
         try:
             scope.check()
             if part.stores:
