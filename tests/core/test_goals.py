@@ -124,3 +124,17 @@ def test_nodes_of_another_kind_do_not_finish_what_is_partly_delivered(monkeypatc
     run, _ = play(with_saves(healthy_job(2, 2, 64, 1.0, "even")), kill)
     others = [member.heard.work.items for member in run.coordinator.members.values() if member.address == "host1"]
     assert others == [0 if returns else 64]
+
+
+@pytest.mark.parametrize("has_an_heir", [True, False])
+def test_a_drained_node_waits_for_an_heir_of_its_kind_as_long_as_its_work_took(monkeypatch, has_an_heir):
+    connected = Coordinator.node_connected
+
+    def connect(self, node, address, *facts, **options):
+        connected(self, node, address, *facts, **options, kind=Kind(True, address != "host1"))
+
+    monkeypatch.setattr(Coordinator, "node_connected", connect)
+    faults = Fault("drain", "map", 20, None, (0,), 0, 200), Fault("kill", "start", 0, 30 * has_an_heir or None, (2,), 0)
+    run, _ = play(healthy_job(3, 2, 64, 1.0, "even"), *faults)
+    others = [member.heard.work.items for member in run.coordinator.members.values() if member.address == "host1"]
+    assert others == [0 if has_an_heir else 64]

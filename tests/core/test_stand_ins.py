@@ -98,6 +98,13 @@ def test_a_second_restart_is_awaited_as_the_first_is(item_s):
         assert world.ended["job0"].bad_items == set()
 
 
+@pytest.mark.usefixtures("host0_lacks_a_disk")
+def test_a_node_that_kept_restarting_is_asked_before_an_item_fails_the_job():
+    kills = (Fault("kill", "map", at, 1, (1,), 0) for at in (0.1, 2.5))
+    world, _ = play(healthy_job(2, 1, 40, 2.0, "even"), *kills, partial_bytes=8)
+    assert world.ended["job0"].bad_items == set()
+
+
 @pytest.mark.parametrize("job", [{"bad_item": ("errs", 15)}, {"on_error": {15: "errs"}}], ids=["plain", "on_error"])
 @pytest.mark.parametrize("kind", ["kill", "restart_loop"])
 @pytest.mark.parametrize(("nodes", "most_s"), [(2, 80), (3, 20)])

@@ -3,7 +3,7 @@
 from .. import ranges
 from ..timings import ABSENCE_S, BLIND_OVERDUE_S, NO_NODES_S
 from .member import Member
-from .records import DOUBTFUL_SHARE, NodeRecord, WorkRecord
+from .records import DOUBTFUL_SHARE, MOST_REOPENINGS, NodeRecord, WorkRecord
 from .roster import Roster
 from .standing import Cause
 
@@ -39,7 +39,9 @@ class Census:
         self.available += members
 
     def recall_the_unasked(self, work: WorkRecord, now: float) -> bool:
-        """A node that failed in an earlier section may have recovered, and be the only one that can map an item."""
+        """A node that kept restarting, or failed in an earlier section, may be the only one that can map an item."""
+        if work.lost_tries < MOST_REOPENINGS and self.lacks_agreement(work) and self.recall_the_restarted(now):
+            return True
         failing = (m for m in self.roster.members.values() if m.cause is Cause.SICK or (m.live and m.is_failing))
         unasked = [m for m in failing if self.roster.goals.has_sections and m.is_idle and not m.recalls]
         if unasked := [member for member in unasked if not work.tries_on(member)]:

@@ -51,7 +51,7 @@ class Kinds:
             self._choose(answering, now)
         elif any(self._of[member.id] == self._chosen for member in answering):
             self._answered_at = now
-        elif self._roster.goals.delivered and now - self._answered_at < self._patience_s:
+        elif self._has_work_to_lose() and now - self._answered_at < self._patience_s:
             pass
         elif now >= self._answered_at + ABSENCE_S or all(self._of[m.id] != self._chosen for m in members):
             self._choose(answering, now)
@@ -70,9 +70,13 @@ class Kinds:
         self._is_mixed = any(kind != self._chosen for kind in self._of.values())
         return True
 
+    def _has_work_to_lose(self) -> bool:
+        """What has been delivered, or what leaving nodes hold."""
+        return bool(self._roster.done())
+
     @property
     def _patience_s(self) -> float:
-        """To start again voids what has been delivered, so nodes that may be restarting get as long as that took."""
+        """To start again voids that work, so a new node of the same kind is awaited for as long as it took."""
         return min(self._answered_at - self._began_at, NO_NODES_S)
 
     def try_another(self, now: float) -> bool:
