@@ -77,6 +77,24 @@ def test_such_a_map_while_the_node_is_paused(tmp_path):
         assert job.result() == 9
 
 
+def test_maps_that_are_too_large_only_together_wait_for_the_paused_node(tmp_path):
+    for name in "ab":
+        with open(tmp_path / name, "wb") as file:
+            file.truncate(300_000_000)
+    a, b = (np.memmap(tmp_path / name, "f4", "r") for name in "ab")
+    with WatchedNode(workers=1, memory="500MB") as node:
+
+        def wake(progress):
+            if progress.waiting_for == "a node to answer":
+                os.kill(node.pid, signal.SIGCONT)
+
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            assert node.cluster.map_reduce(lambda i: a[i] + b[i] + 1, operator.add, range(9), progress=wake) == 9
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+
+
 @pytest.mark.parametrize("large", ["map", "item"])
 def test_a_node_that_has_gone_sets_no_limit_for_one_that_has_more_memory(tmp_path, monkeypatch, large):
     monkeypatch.setenv("TREEFOLD_KEY", secrets.token_hex(32))
@@ -171,7 +189,7 @@ def test_a_submitted_job_keeps_what_the_file_held(cluster, path):
 def test_it_is_sent_if_any_node_has_another_file(path):
     survey, stamp = np.load(path, mmap_mode="r"), file_stamps.stamp_at(bytes(path))
     for stamps, is_sent in (({stamp}, False), ({stamp, ""}, True), ({"other"}, True), (set(), True)):
-        options = {"is_submitted": False, "workers": 1, "stamps_on_nodes": lambda path, stamps=stamps: stamps}
+        options = {"is_submitted": False, "workers": 1, "stamps_on_nodes": lambda *_, stamps=stamps: stamps}
         job = PackedJob(lambda i: survey[i], max, range(5), with_defaults({}), **options)
         assert (sum(job.buffer_sizes) > survey.nbytes) == is_sent
 

@@ -45,7 +45,7 @@ class PackedJob:
         is_submitted: bool,
         workers: int,
         memory: int = sys.maxsize,
-        stamps_on_nodes: Callable[[bytes], set[str]] = lambda path: set(),
+        stamps_on_nodes: Callable[[bytes, bool], set[str]] = lambda path, may_wait: set(),
         deadline: float | None = None,
         in_callers_thread: InThread | None = None,
         late: LateGlobals | None = None,

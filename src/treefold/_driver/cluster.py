@@ -65,6 +65,7 @@ from .naming import name_blocks
 from .persist import reading, run_persist
 from .persisted import Persisted
 from .preflight import Preflight
+from .presence import wait_for_a_node
 from .printing import BRIEF_S, IMPATIENT
 from .purpose import Launch, Purpose
 from .repair import start_repair
@@ -353,11 +354,13 @@ class Cluster:
         need = CallsNeed(secrets.token_hex(6), name_of_job(fn, given), given["priority"], threads, gpus, items=1)
         answering = list(links)
 
-        def stamps_on_nodes(path: bytes) -> set[str]:
-            if heads.are_alone and not (is_submitted or job.id):  # or a file that the nodes have would be sent
-                heads.add(job, need)
-                with preflight.waiting_for(NEW_NODES, 0, 0):
-                    answering[:] = self._await(heads.wait_for_nodes(), preflight.tick)
+        def stamps_on_nodes(path: bytes, may_wait: bool) -> set[str]:
+            stamps = self._await(self._session.stamps(answering, path))
+            if stamps or not may_wait or job.id or (is_submitted and not links):
+                return stamps
+            heads.add(job, need)
+            with preflight.waiting_for(NEW_NODES if heads.are_alone else "a node to answer", 0, 0):
+                answering[:] = self._await(wait_for_a_node(self._session.links), preflight.tick)
             return self._await(self._session.stamps(answering, path))
 
         packed = purpose.pack(

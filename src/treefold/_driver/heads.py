@@ -15,7 +15,6 @@ from .job import Job, fail
 from .links import Link, Links
 
 MOST_CALLS_TOLD = 1000
-_POLL_S = 0.05
 
 
 class Extent(NamedTuple):
@@ -81,11 +80,6 @@ class Heads:
     def are_alone(self) -> bool:
         """Whether a head answers, and there is no node."""
         return not self._links.by_node and self._links.has_head()
-
-    async def wait_for_nodes(self) -> list[Link]:
-        while self.are_alone:
-            await asyncio.sleep(_POLL_S)
-        return [*self._links.by_node.values()]
 
     def _tell(self) -> None:
         calls = [*itertools.islice(self._calls.copy().items(), MOST_CALLS_TOLD)] if self._links.heads else []

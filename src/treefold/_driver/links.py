@@ -234,11 +234,10 @@ class Links:
         while (now := time.monotonic()) < (math.inf if deadline is None else deadline) and (
             awaited := [*filter(is_awaited, [*self.by_node.values(), *self._refused.values()])]
         ):
-            if now > asked_at + 1:  # A node without a job says nothing unasked.
+            if now > asked_at + 1:
                 asked_at = now
                 with contextlib.suppress(RuntimeError):  # The loop has closed.
-                    for link in awaited:
-                        self._loop.call_soon_threadsafe(link.send, AskMembers(self._members.checksum))
+                    self._loop.call_soon_threadsafe(self.ask_for_a_sign_of_life, awaited)
             meanwhile()
             time.sleep(0.002)
 
@@ -254,6 +253,11 @@ class Links:
                 )
             if unfinished:
                 self._listener.warn(f"fn left {unfinished} open, which is incomplete until its node answers again")
+
+    def ask_for_a_sign_of_life(self, links: list[Link]) -> None:
+        """A node without a job says nothing unasked."""
+        for link in links:
+            link.send(AskMembers(self._members.checksum))
 
     def ask_for_members(self) -> None:
         """A seed has the freshest list. Others are asked in turn, in case the seeds are lost."""

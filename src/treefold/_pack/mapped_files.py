@@ -24,7 +24,8 @@ _CLOCK_TICK_S = 0.02
 
 
 class MappedFiles:
-    def __init__(self, stamps_on_nodes: Callable[[bytes], set[str]], memory: int, is_submitted: bool) -> None:
+    def __init__(self, stamps_on_nodes: Callable[[bytes, bool], set[str]], memory: int, is_submitted: bool) -> None:
+        """`stamps_on_nodes` is told whether to wait, if no node answers."""
         self._stamps_on_nodes, self._is_submitted = stamps_on_nodes, is_submitted
         self._memory = memory
         self._least_bytes = memory // 2 if is_submitted else 0
@@ -64,7 +65,7 @@ class MappedFiles:
         stamp = self._versions.stamps[path]
         if len(whole) > self._most_sent_bytes:
             return stamp
-        return with_any_ctime(stamp) not in map(with_any_ctime, self._stamps_on_nodes(path)) or stamp
+        return with_any_ctime(stamp) not in map(with_any_ctime, self._stamps_on_nodes(path, False)) or stamp
 
     def content(self, address: int) -> mmap.mmap:
         return self._by_address[address][0]
@@ -81,7 +82,7 @@ class MappedFiles:
             stamp = stamp_of(status := os.fstat(descriptor))
         tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds.
         time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
-        stamps = self._stamps_on_nodes(path)
+        stamps = self._stamps_on_nodes(path, not is_too_large)
         # If no node answers and a copy would fit on none, the proof is left to the workers, which repeat it anyway.
         if stamps != {stamp} and (stamps or not is_too_large):
             self._unshared_devices.add(line.device)
