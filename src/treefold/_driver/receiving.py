@@ -136,4 +136,9 @@ class Receiving:
             self.in_sections(packed).take(plan.goal.span, value, makers)
 
     def _broke(self, round_id: int, source: NodeId | None) -> None:
-        self._run.post(lambda: self._coordinator.collection_broke(round_id, source, time.monotonic()))
+        def tell() -> None:
+            if self.collector.has_more_of_a_whole_value():  # or its node would be set aside for moving no data
+                self._coordinator.reduction.advanced(time.monotonic())
+            self._coordinator.collection_broke(round_id, source, time.monotonic())
+
+        self._run.post(tell)
