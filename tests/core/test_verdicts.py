@@ -201,3 +201,9 @@ def test_work_that_is_redone_in_a_round_shows_in_the_timeline(sickness, kind):
     assert blamed(coordinator) == {"host1": {Cause.SILENT}}
     assert all(start > coordinator.reduction.reducing_since for start, _ in redone)
     assert sum(stop - start for start, stop in redone) == pytest.approx(16 * 0.1, abs=0.3)
+
+
+def test_without_rebalance_a_job_that_has_fallen_to_one_survivor_spreads_to_the_new_nodes():
+    kills = Fault("kill", "map", 1, 5, (1, 2, 3), 0)
+    _, coordinator = play(healthy_job(4, 2, 128, 1.0, "even"), kills, rebalance=False, partial_bytes=8)
+    assert max(member.heard.work.items for member in coordinator.members.values()) <= 48

@@ -27,6 +27,7 @@ from .outlook import PIECE_S, Outlook, piece_s
 from .policy import Policy
 from .roster import Roster
 from .sections import Sections
+from .standing import Cause
 from .stealing import Move
 from .waves import Waves
 
@@ -78,6 +79,8 @@ class Assignment:
         """Items that go before all others, wherever they are."""
         self.link_rate = link_rate
         self._laid_out = self._has_spares = self._has_left_items = self._had_dealt_all = False
+        self._has_taken_over = False
+        """Some node has had to take another's items."""
         self._next_look_at = self._drop_at = -inf
         self._search: tuple[Iterator[Move | None], dict[NodeId, Member]] | None = None
         """With the nodes that had their items when it began."""
@@ -162,6 +165,7 @@ class Assignment:
         orphans = orphans and ranges.subtract(orphans, self._may_be_fetching(now))
         self._roster.has_loose_items = orphans != loose
         if orphans:
+            self._has_taken_over |= len(self._roster.live) < len(self._roster.members)
             trusted = [member for member in live if not member.is_doubted] or live
             proven = [member for member in trusted if member.heard.work.items or not member.is_newcomer] or trusted
             if self._sections.least_items > 1:  # nodes are being replaced, and few spans are long enough to be stolen
@@ -297,8 +301,9 @@ class Assignment:
         self.drop_finished_elsewhere(live, now)
         ready = [member for member in live if member.heard.may_map]
         idle = [member for member in ready if not member.unstarted]
-        may_move = self._rebalance and not self._goals.undealt  # until then, the dealer evens things out
-        is_looking_ahead = may_move and len(ready) > 1 and self._balancer.looks_ahead(live, now)
+        may_move = self._rebalance or any(map(self._has_missed_its_share, idle))
+        may_move &= not self._goals.undealt  # until then, the dealer evens things out
+        is_looking_ahead = may_move and self._rebalance and len(ready) > 1 and self._balancer.looks_ahead(live, now)
         if not (idle or is_looking_ahead):
             return
         longest_s = max(member.heard.longest_task_s for member in ready)
@@ -313,7 +318,8 @@ class Assignment:
         if self._has_left_items:
             self._pass_on_ranges(idle, supplied)
         if may_move and len(live) > 1 and any(member.unstarted for member in live):
-            takers = {member.id for member in self._worth_using(live, [])} - {offer.taker.id for offer in self._offers}
+            takers = {m.id for m in self._worth_using(live, []) if self._rebalance or self._has_missed_its_share(m)}
+            takers -= {offer.taker.id for offer in self._offers}
             price_s = piece_s(live, self.link_rate)
             self._balancer.move_s = self._admit.held_bytes / self.link_rate
             search = self._balancer.search(live, takers, price_s, 2 * look_s, now, ahead=is_looking_ahead)
@@ -322,6 +328,11 @@ class Assignment:
         for member in supplied.values():
             if not (member.heard.awaits_items and member.heard.stalled_s < BLOCKED_S):
                 self._help(member, idle, overdue_s, now)
+
+    def _has_missed_its_share(self, member: Member) -> bool:
+        """Such a node steals even with `rebalance=False`, or a job could stay on one survivor beside idle heirs."""
+        was_away = member.is_newcomer or bool(member.past_causes)
+        return Cause.WAITING in member.past_causes or (self._has_taken_over and was_away)
 
     def _search_on(self, now: float) -> None:
         if self._search:
