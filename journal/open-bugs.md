@@ -30,15 +30,10 @@ Those that the simulator found are in [its journal](simulator.md#seeds-that-stil
 | `op_that_looks_up_objects_copies_its_values` | Only [a comparison of plain fields](bugs/op-that-checks-a-grid-copied-every-image.md) is spared the run on copies. | Share large arrays with the copies, read-only, and take the error of a write for a change. |
 | `limit_computed_from_the_time_is_refused` | It cannot be told from [a limit that was edited](bugs/limit-from-a-set-was-refused.md), which would give wrong answers. | Send the caller's limits, and rebuild the validators. |
 | `wave_reader_is_refused` | Its position is a field, and a read that relies on another item's looks the same. | None: `scratch=` says that none does. |
-| `brief_resets_keep_a_whole_result_from_arriving` | `resuming` gives up after a refused dial. The collector then drops what it has of a whole value, and the next round starts at byte 0. | Keep the part across rounds, with a proof that the bytes are the same. Not tried. |
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |
-| `absent_node_still_makes_maps_too_large` | If no node answers, a map is copied unless it [alone exceeds all of `--memory`](bugs/absent-node-made-a-map-too-large.md). A smaller one also marks its device as unshared. While the only node restarts, no memory is known. | Tried: go by the memory of the node that has gone. That [failed calls after a restart with more](bugs/gone-nodes-memory-limited-a-call.md), and was taken out. Not tried: wait for a node before packing a map. |
-| `drain_beside_a_node_that_sits_out` | `Session._staying` counts nodes that sit the call out. After SIGTERM a node [asks only whether an open section needs it](bugs/drain-did-not-wait-with-a-checkpoint.md), which the script does not show. | Count only the nodes that can run the call. Not tried. |
-| `drain_beside_another_kind_loses_work` | `Kinds` takes a leaving node for gone, so the job [changes its kind at once](bugs/restart-beside-another-kind-failed-the-job.md). | Give it a minute to find an heir of its kind. To wait for ever would hang a job that the other kind can finish. Not tried. |
 | `bad_item_waits_for_a_busy_restarted_node` | An item is reopened on a node that has been away, and only a spare try is taken back from a busy node. | Not changed: to take it back could give a good item a stand-in, if the nodes on which it failed share a fault. |
 | `item_kills_its_node_again_and_again` | A node that is lost before it has tried an item [is asked again](bugs/second-restart-let-a-sick-node-replace-good-items.md), up to four times. | Tell a node that died during the item from one that died before it. Not tried. |
 | `sound_items_meet_only_sick_nodes` | Until `fn` has returned once, each item is tried on two nodes, and both may be sick. The simulator found it, at seed 91881. Seed 54718 is the same bug: its 5 sound items of 15 meet two of the six nodes that crash, and neither of the two sound ones. | Ask every node. Not tried: a mistyped path would then cost a new worker for each item on each node. |
-| `second_restart_leaves_a_sick_nodes_error` | A node that kept restarting is set aside for a minute, and is [recalled only before a stand-in](bugs/second-restart-let-a-sick-node-replace-good-items.md). | Recall it in `_recall_the_unasked`, with a bound for an item that kills its nodes. Not tried. |
 | `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
@@ -69,13 +64,3 @@ In the simulator, with one lasting node of four, a crashing item's error came on
 ## A job of only bad items beside a slow link
 
 `python -m simulator --seed 475012203` passes its limit, and ends with the right error after 1,622 s. Its one item is bad, under `on_error`, and one link of seven is 637 times slower. Not traced.
-
-## A long repair starts again
-
-At seed 3000003 [the soak](soak.md#thirty-minutes) killed five of six nodes, which took both copies of some values of a chain's 50th link. Their repair was 50 calls, of about a second each on the shared nodes.
-Churn then took the repaired values too. Of 38 values that were repaired, 28 went through the chain about two or three times, and a job of 0.5 core-seconds gave its right result after 133 s.
-Not reproduced in the simulator. The leads are to copy every eighth link of a repair, and to run a value's links as one task.
-
-## A job with `rebalance=False` stays on its first nodes
-
-Nodes that turn it away at first get none of its items later, though each could take one span and still send one partial. [The soak](soak.md#why-the-two-checks-of-time-broke) had a job on one shared node of four for 179 s.

@@ -274,7 +274,7 @@ All runs had three cores, which other tests shared, on a machine with a load ave
 | Seed | Break | Cause | Evidence |
 |---|---|---|---|
 | 2000000 | `no_hang`: `WorkerCrashed` after 168 s | The engine: [no node on which the item had crashed was probed](bugs/crashing-item-visited-every-idle-node.md), which is mended. We had guessed at the minute's wait for a restart. | 64 tries of 3 s or less, one after another. The simulator shows the same. |
-| 3000003 | `no_hang`: 133 s, 67 with no fault | The engine: [a repair starts again](open-bugs.md#a-long-repair-starts-again) when its nodes are lost. | 3,946 maps for 38 values of 50 links |
+| 3000003 | `no_hang`: 133 s, 67 with no fault | The engine: [a repair starts again](long-repairs.md) when its nodes are lost. | 3,946 maps for 38 values of 50 links |
 | 3000001 | `no_hang`: 179 s | `rebalance=False`, as documented. Three of four nodes turned the job away at first, so all its 80 core-seconds stayed on the fourth. | It had 83 of that node's 358 worker-seconds, and three other callers had 266. A fair quarter needs 160 s, so the limit of 150 s can break on an idle machine too. |
 | 3000002 | `no_hang`: 90 s | Too little processor time | Items of 4 ms took 47 ms, evenly on all nodes. The same call, with no faults, took 10 s and 28 processor-seconds on three cores, and gave the same bits. |
 | 3000001 | `goes_on_without_the_lost`, under `gray-in` | The check ignored links. | Today's checker passes that case. |

@@ -1,0 +1,38 @@
+# Long repairs, and the soak's two checks of time
+
+[The soak](soak.md#thirty-minutes) at seed 3000003 broke `no_hang` and `goes_on_without_the_lost` once each. Both were traced from its record.
+
+## A repair started again
+
+Five of six nodes were killed, which took both copies of 38 values of a chain's 50th link. Their repair was 50 calls, of about a second each on the shared nodes.
+Its values had one copy, so each further loss sent that node's items back to the first link. A job of 0.5 core-seconds took 133 s and 3,946 maps.
+
+| Option | Outcome |
+|---|---|
+| **Copy a repair's values by the rule of a chain's** | Built. It needs no new message, and a repair's last copies are kept as a used series' are. |
+| Run all of a value's links as one task | Not built. A worker would need every link's model at once. |
+| Run several links' repairs at once | Not built, for the same reason. It would hide the wait between calls, but keep no progress. |
+| Keep a copy on the caller | Not built. It would survive any loss, but `persist` exists to spare the caller's link. |
+
+Simulated: six nodes of two workers, and 50 links of 48 values that take 0.1 s. Five nodes are killed and come back. Five seconds into the repair, nodes begin to be killed in turn.
+
+| Further losses | Seconds | Repairs | Maps |
+|---|---|---|---|
+| None | 16.1, and 15.9 before | 50 | 1,616 |
+| One of four nodes every 3 s | 18.6 | 57 | 1,715 |
+| One of four every 1.5 s | 23.6 | 76 | 1,919 |
+| One of all six every 1.5 s | 24.4 | 80 | 2,007 |
+
+A loss of both copies still costs one call for each link of the whole chain.
+
+## The check missed a link that went on
+
+In the other break, four callers shared the two workers that were left. A link that had begun 2.1 s before the kill had its lost inputs repaired, and ended 5.9 s after it.
+The promise counts a job that "did lost work again", but the check counted only links that began after the fault. It now reads that from the workers' record.
+It will still accuse a sound engine if every caller has more work than the survivors can end during the fault.
+
+## Jobs that stayed on one survivor
+
+Six of the seven slowest calls in that record were no repairs, and five of those had `rebalance=False`. In two, one node mapped all 80 core-seconds while the others' replacements stood idle.
+One had 44 s with no fault in force, where the check allows 60, and a like job had broken it at seed 3000001.
+The contract allows further partials after a failure. So a node that has turned the job away, or that returns or joins after others took over, now steals as it would by default. A healthy job moves nothing.
