@@ -1,6 +1,7 @@
 """What goes to a disk comes back as it was, or the job fails with an error that names the disk."""
 
 import contextlib
+import errno
 import operator
 import os
 import tempfile
@@ -52,6 +53,10 @@ os.posix_fallocate = emulated
 SPILL_EVERYTHING = """
 from treefold._core.node.scheduler import Scheduler
 Scheduler._lacks_room = lambda *_, **__: True
+"""
+ALWAYS_OVER_ITS_PEAK = """
+from treefold._core.node.peak import Peak
+Peak.surplus_bytes = lambda *_: 1
 """
 
 
@@ -128,6 +133,23 @@ def test_a_job_with_memory_to_spare_leaves_half_of_the_disk_to_fn(tmp_path):
         (tmp_path / "go").touch()
         assert job.result()[-1] == sum(range(64))
     assert taken_bytes <= 100 * MB
+
+
+@pytest.mark.parametrize("options", [{}, {"on_error": lambda *_: np.zeros(MB)}], ids=["plain", "on_error"])
+def test_an_item_that_finds_the_disk_full_of_waiting_partials_gets_it_back(options, tmp_path):
+    def shot(item):
+        (tmp_path / f"{item} {os.getpid()}").touch()
+        for descriptor in Path("/proc/self/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if os.readlink(descriptor).startswith(f"{disk}/") and 512 * descriptor.stat().st_blocks > MB:
+                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return np.full(MB, item + 1.0)
+
+    (disk := tmp_path / "disk").mkdir()
+    with AlteredNode(f"{ALWAYS_OVER_ITS_PEAK}os.environ['TMPDIR'] = {str(disk)!r}", workers=1) as node:
+        total = node.cluster.map_reduce(shot, operator.add, range(2), retries=0, timeout=120, **options)
+    assert total.min() == total.max() == 3
+    assert len([*tmp_path.glob("1 *")]) == 2
 
 
 def test_a_file_system_without_fallocate_takes_a_spill():

@@ -360,3 +360,9 @@ class Storage:
         np.copyto(np.asarray(copy.view), np.asarray(segment.view))
         copy.seal()
         return copy
+
+    def copy_to_memory(self, segment: Segment) -> Segment:
+        check_on_disk([segment])
+        copy = self.allocate_value(len(segment.view), on_disk=False)
+        np.copyto(np.asarray(copy.view), np.asarray(segment.view))
+        return copy

@@ -16,6 +16,7 @@ from .._core.blocks import DIGEST_BYTES
 
 READ_BYTES = 1 << 20
 TRUST_TIMES = 10  # what a check took; with one for every use, a large value might never be used in time
+FULL_DISK = errno.ENOSPC, errno.EDQUOT
 _FOLDER = "the folder for temporary files ($TMPDIR)"
 
 
@@ -28,7 +29,7 @@ class BadReadBack(Exception):
 
 
 def _refusal(error: OSError) -> NoRoom:
-    is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+    is_full = error.errno in FULL_DISK
     what = f"so is {_FOLDER}" if is_full else f"it cannot write to the disk of {_FOLDER}"
     return NoRoom(f"its memory is full, and {what}: {error}")
 

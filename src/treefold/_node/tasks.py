@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import itertools
+import os
 import signal
 import time
 from collections.abc import Iterable, Set
@@ -37,7 +38,7 @@ from .._supervision.protocol import (
 )
 from .._system.threads import Threads
 from .arena import Segment, check_on_disk, parts_of
-from .disk import NoRoom
+from .disk import FULL_DISK, NoRoom
 from .footprint import activity
 from .job_transfers import JobTransfers
 from .launcher import Launcher
@@ -347,6 +348,8 @@ class Tasks:
         has_failed, departure = isinstance(message, Raised) or message.stand_ins, self._scheduler.departure
         if has_failed and task.kind == "map" and departure and departure.explains_a_crash(task, time.monotonic()):
             self._scheduler.retire(process.id)  # The signal may have ended a program of fn's, so it does not count.
+        if has_failed and _tells_of_a_full_disk(message):
+            self._scheduler.found_a_full_disk(process.id)
         if isinstance(message, Raised):
             if message.other_files:
                 self._scheduler.job_failed(task.job, Failure("other files", message.other_files))
@@ -421,6 +424,12 @@ class Tasks:
 def _store_in(segment: Segment) -> Store:
     assert segment.extent
     return Store((*segment.extent[:2], segment.range_bytes), segment.serial, segment.is_fresh, bool(segment.on_disk))
+
+
+def _tells_of_a_full_disk(message: Computed | Raised) -> bool:
+    """By the system's words, which libraries pass on where they drop the number."""
+    errors = [message.passing] if isinstance(message, Raised) else message.stand_ins.errors if message.stand_ins else []
+    return any(os.strerror(code) in error for error in errors for code in FULL_DISK)
 
 
 def _no_worker(error: OSError) -> Failure:

@@ -99,7 +99,7 @@ class Values:
             self._owners.post(None, lambda: self._settle(spill))
             return
         self._spills += 1
-        self._chores.submit(self._spill, spill)
+        self._chores.submit(self._bring_back if command.is_reversed else self._spill, spill)
         self._await_headway(spill)
 
     @contextlib.contextmanager
@@ -159,6 +159,15 @@ class Values:
                 self._owners.blame(spill.command.job, error)
         self._owners.post(None, lambda: self._end(spill))
 
+    def _bring_back(self, spill: _Spilling) -> None:
+        with self._owners.owned_by(spill.command.job), contextlib.suppress(NoRoom):
+            for value, storage in [(value, held[0]) for value, held in spill.values.items()]:
+                copy = storage.copy_to_memory(spill.values[value][1])
+                self._owners.ask(None, functools.partial(self._swap, spill, value, copy))
+                del copy
+                storage.disk.settle()
+        self._owners.post(None, lambda: self._end(spill))
+
     def _swap(self, spill: _Spilling, value: ValueId, copy: Segment) -> None:
         if spill.values.pop(value, None) and value in self.segments:
             self.segments[value] = copy
@@ -178,8 +187,11 @@ class Values:
         self._settle(spill)
 
     def _settle(self, spill: _Spilling) -> None:
-        """What is not on disk by now stays in memory."""
+        """What has not moved by now stays where it is."""
         if not spill.is_settled:
-            self._scheduler.ledger.unspill(spill.values, [block.key for block in spill.blocks])
+            if spill.command.is_reversed:
+                self._scheduler.ledger.leave_on_disk(spill.values)
+            else:
+                self._scheduler.ledger.unspill(spill.values, [block.key for block in spill.blocks])
             self._scheduler.spilled(is_refused=bool(spill.values or spill.blocks))
             spill.is_settled, spill.values, spill.blocks = True, {}, []

@@ -177,7 +177,9 @@ class MemoryBudget:
     def keeps_to_its_peak(self, job: NodeJob, kind: str, now: float) -> bool:
         """Whether a task may start. If not, what waits for slow items goes to disk. With no disk, memory is used."""
         spilling_bytes = self._spilling_bytes if self.spill and self.spill.job == job.id else 0
-        if job.has_met_a_full_disk or (surplus := job.folding.peak.surplus_bytes(kind, spilling_bytes)) <= 0:
+        if job.has_met_a_full_disk or job.leaves_the_disk:
+            return True
+        if (surplus := job.folding.peak.surplus_bytes(kind, spilling_bytes)) <= 0:
             return True
         if not (self.spill or job.folding.unfinished.is_merging()):
             values = job.folding.peak.long_waiting_values(now if job.folding.running else inf)
@@ -185,10 +187,13 @@ class MemoryBudget:
         return not (job.folding.running or self.spill)
 
     def is_moving(self, values: Iterable[ValueId]) -> bool:
-        """Whether a task would find any of these on its way to disk."""
+        """Whether a task would find any of these on its way to or from the disk."""
         return self.spill is not None and not {value for _, value in self.spill.values}.isdisjoint(
             self._ledger.with_parts(values)
         )
+
+    def bring_back(self, values: list[ValueId], job: NodeJob) -> None:
+        self.spill = self._ledger.bring_back(values, job.id, self.free_bytes() - job.working_bytes)
 
     def spilled(self) -> None:
         self.spill, self._spilling_bytes, self._is_spilling_inputs = None, 0, False

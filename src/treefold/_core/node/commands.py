@@ -236,6 +236,8 @@ class Spill:
     """No task is running that could give memory back, so a full disk fails that job here."""
     is_optional: bool = False
     """Memory is not short, so a disk that makes no headway counts as one that refuses."""
+    is_reversed: bool = False
+    """They come back from the disk instead."""
 
 
 @dataclass(frozen=True)

@@ -75,6 +75,8 @@ class NodeJob:
     """The most that a worker has grown in a merge. Promised to slow items too, it could leave no room for others."""
     has_met_a_full_disk: bool = False
     """From then on it waits for running tasks, and spills only if there are none."""
+    leaves_the_disk: bool = False
+    """An item has needed it, so from then on partials go there only for want of memory."""
     has_other_nodes: bool = True
     """As its driver has last said."""
     failed_at: float = 0.0

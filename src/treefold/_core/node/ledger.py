@@ -56,6 +56,8 @@ class _Value:
     nbytes: int
     on_disk: bool = False
     joins: tuple[ValueId, ...] = ()
+    is_there_by_choice: bool = False
+    """It is on disk although memory was not short."""
 
 
 class Ledger:
@@ -167,6 +169,7 @@ class Ledger:
             self.spilled[self._values[value].job] += nbytes
         self.value_bytes -= self.in_memory(value)
         self._values[value].nbytes, self._values[value].on_disk = nbytes, on_disk
+        self._values[value].is_there_by_choice = on_disk and is_optional
         self.value_bytes += self.in_memory(value)
 
     def in_memory(self, value: ValueId) -> int:
@@ -174,7 +177,8 @@ class Ledger:
 
     def move(self, source: ValueId, target: ValueId) -> None:
         """`target` takes over the place where `source` is stored."""
-        self.resize(target, self._values[source].nbytes, self._values[source].on_disk)
+        entry = self._values[source]
+        self.resize(target, entry.nbytes, entry.on_disk, is_optional=entry.is_there_by_choice)
 
     def join(self, left: ValueId, right: ValueId, left_bytes: int) -> ValueId:
         job, value = self._values[left].job, self.new_id()
@@ -262,6 +266,24 @@ class Ledger:
             return None
         self._commands.append(spill)
         return spill
+
+    def spilled_by_choice(self, job: JobId) -> set[ValueId]:
+        return {value for value, entry in self._values.items() if entry.is_there_by_choice and entry.job == job}
+
+    def leave_on_disk(self, values: Iterable[ValueId]) -> None:
+        for value in filter(self._values.__contains__, values):
+            self.value_bytes -= self.in_memory(value)
+            self._values[value].on_disk, self._values[value].is_there_by_choice = True, False
+
+    def bring_back(self, values: Iterable[ValueId], job: JobId, free_bytes: int) -> Spill | None:
+        """From disk, as many as fit."""
+        spill, most_bytes = Spill([], [], job, is_reversed=True), self.used_bytes + free_bytes
+        for value in values:
+            if self.used_bytes + (nbytes := self._values[value].nbytes) <= most_bytes:
+                self.resize(value, nbytes, on_disk=False)
+                spill.values.append((job, value))
+        self._commands += [spill] * bool(spill.values)
+        return spill if spill.values else None
 
     def unspill(self, values: Iterable[ValueId], blocks: Iterable[BlockKey]) -> None:
         """These did not fit on the disk, and are still in memory."""

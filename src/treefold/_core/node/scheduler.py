@@ -47,6 +47,7 @@ from .folding import Folding
 from .gpus import Gpus, slots_of
 from .job import NodeJob
 from .ledger import Ledger, usable_bytes
+from .lent_disk import LentDisk
 from .needs import KnownNeeds
 from .reports import Reports
 from .store import FREE_SHARE, Store
@@ -69,6 +70,7 @@ class Scheduler:
         self.ledger = Ledger(self.usable, self._commands, self.workers.mapped_blocks)
         self.store = Store(self.ledger, self._commands)
         self.budget = MemoryBudget(self.usable, self.ledger, self.workers, self.jobs, self.store)
+        self._lent_disk = LentDisk(self.ledger, self.budget, self.jobs)
         self._admission = Admission(workers, self.usable, self.ledger, self.budget)
         self._gpus = Gpus(gpus, self.usable, self.workers)
         self._dispatch = Dispatch(workers, self._gpus, self.workers, self.budget, self._commands)
@@ -352,6 +354,13 @@ class Scheduler:
             else:
                 self.job_failed(task.job, Failure("raised", exception=exception))
 
+    def found_a_full_disk(self, worker_id: WorkerId) -> None:
+        """Call it before its task's end. If waiting partials may have filled the disk, the task runs again."""
+        worker = self.workers.all[worker_id]
+        step = worker.job and worker.task and worker.job.folding.running.get(worker.task.id)
+        if step and self._lent_disk.excuses(step.began_at):
+            self.workers.end(worker)
+
     def retire(self, worker_id: WorkerId) -> None:
         self.workers.end(self.workers.all[worker_id])
 
@@ -400,7 +409,9 @@ class Scheduler:
         for job in ready:
             job.folding.attend(self._heard_at[job.driver], now)
         self._gpus.note_jobs(self.jobs.values(), ready, silent)
+        self._lent_disk.advance(now)
         may_map = [job for job in self._dispatch.start_merges(ready, silent, now) if job.may_map]
+        may_map = [] if self._lent_disk.is_being_returned else may_map
         self._gpus.take_back(now)
         may_map = [job for job in may_map if not first or job.admit.priority > first.admit.priority]
         self._dispatch.share_cores(may_map, silent, self.jobs.values(), now)
