@@ -34,7 +34,6 @@ Those that the simulator found are in [its journal](simulator.md#seeds-that-stil
 | `bad_item_waits_for_a_busy_restarted_node` | An item is reopened on a node that has been away, and only a spare try is taken back from a busy node. | Not changed: to take it back could give a good item a stand-in, if the nodes on which it failed share a fault. |
 | `item_kills_its_node_again_and_again` | A node that is lost before it has tried an item [is asked again](bugs/second-restart-let-a-sick-node-replace-good-items.md), up to four times. | Tell a node that died during the item from one that died before it. Not tried. |
 | `sound_items_meet_only_sick_nodes` | Until `fn` has returned once, each item is tried on two nodes, and both may be sick. The simulator found it, at seed 91881. Seed 54718 is the same bug: its 5 sound items of 15 meet two of the six nodes that crash, and neither of the two sound ones. | Ask every node. Not tried: a mistyped path would then cost a new worker for each item on each node. |
-| `waiting_partials_take_the_disk_of_fn` | They [go to disk](bugs/optional-spill-failed-a-job-that-fits.md) to keep the stated peak. | When `fn` finds the disk full, bring back those that no task is reading. |
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
