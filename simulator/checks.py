@@ -208,7 +208,8 @@ def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
     spec, now, driver = run.spec, world.clock.now, world.drivers[run.spec.driver].machine
 
     def is_out_of_reach(node: Node) -> bool:
-        is_cut = node.paused or node.machine.loses_large_out or world.network.blocks(driver, node.machine)
+        is_gray = node.machine.loses_large_out or node.machine.loses_large_in  # a padded order blocks all later ones
+        is_cut = node.paused or is_gray or world.network.blocks(driver, node.machine)
         is_unknown = node.id not in run.coordinator.members  # it has restarted behind the cut
         return node.alive and is_cut and (is_unknown or now >= world.scenario.heal_at + UNREACHED_S)
 

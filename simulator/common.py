@@ -53,6 +53,11 @@ class Common(ABC):
         """Items whose stand-ins were upheld while no other sound node was at hand."""
         self.hangs: Counter[tuple[JobId, int]] = Counter()
         """By the first item of the task."""
+        self.hung_on: dict[tuple[JobId, int], set[Host]] = defaultdict(set)
+        """The nodes of those hangs that had finished one of the job's items."""
+        self.mapped_on: dict[JobId, set[Host]] = defaultdict(set)
+        self.bad_tries_s: dict[tuple[JobId, int], dict[Host, float]] = defaultdict(dict)
+        """What one try at a bad item takes, for each node that has begun one."""
         self.longest_item_s: dict[JobId, float] = {}
         """Of those that have finished, each as the mean of its task."""
         self.ended: dict[JobId, Any] = {}

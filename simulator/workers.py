@@ -241,6 +241,7 @@ class Workers:
         if worker.is_hung:
             self.hanging.remove(task.kind)
             node.world.hangs[task.job, start] += 1
+            node.world.hung_on[task.job, start] |= {node} & node.world.mapped_on[task.job]
             worker.hung_at = node.clock.now
             self._hung.append((worker, spec, operands))
             return
@@ -261,6 +262,9 @@ class Workers:
             node.world.mishaps[task.job].append(mishap)
         elif bad:
             worker.item = first_bad
+        for item in (item for item in spec.bad_items if is_map and item in items):
+            try_s = (spec.elapsed_s[item + 1] - spec.elapsed_s[item]) / (2 if bad else 1)
+            node.world.bad_tries_s[task.job, item].setdefault(node, try_s)
         if bad == "crashes":
             node.after(seconds / 2, self.kill, worker.id)
         elif bad:
@@ -306,6 +310,7 @@ class Workers:
         if not worker.killed:
             self._node.world.overlaps.ended(worker)
             if (task := worker.task).kind == "map":
+                self._node.world.mapped_on[task.job].add(self._node)
                 longest = self._node.world.longest_item_s
                 longest[task.job] = max(longest.get(task.job, 0), seconds / (task.span[1] - task.span[0]))
             self._measure(worker)

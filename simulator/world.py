@@ -2,7 +2,7 @@
 
 from treefold._core.messages import JobId
 from treefold._core.node.interpreters import IDLE_S
-from treefold._core.timings import FORGET_S
+from treefold._core.timings import FORGET_S, IDLE_STALL_S
 from treefold._core.tree import length
 
 from . import faults
@@ -45,6 +45,7 @@ class World(Cluster):
         # A job with a checkpoint may have been drawn long, and the node may have memory for only one worker.
         long_s = sum(job.elapsed_s[-1] for job in self.scenario.jobs if job.sections and job.sections.cadence)
         self.clock.run(LONGEST_S + long_s, until=self.all_ended)
+        self._wait_for_what_is_owed()
         if not self.all_ended():
             self._mend_all_if_the_first_is_too_small()
         while not self.all_ended():
@@ -75,6 +76,21 @@ class World(Cluster):
         if not self.healed:
             faults.strike(self, fault)
 
+    def _wait_for_what_is_owed(self) -> None:
+        limit = self.clock.now
+        while (left_s := limit + max(map(self._owed_s, self._running()), default=0) - self.clock.now) > POLL_S:
+            self.clock.run(left_s, until=self.all_ended)
+
+    def _owed_s(self, job: JobId) -> float:
+        """What the manual has a job spend beyond its work, so that it is not counted against the limit.
+
+        A bad item may be tried once on every node, one at a time. Each run of an `imap` crosses the caller's link once.
+        """
+        spec, tries = self.specs[job], (each for (its_job, _), each in self.bad_tries_s.items() if its_job == job)
+        runs = len(self.sections[job].delivered_at) if spec.sections and spec.sections.body_s else 0
+        tries_s = max((sum(each.values()) for each in tries), default=0)
+        return tries_s + runs * spec.partial_bytes / self.scenario.link_rate
+
     def _mend_all_if_the_first_is_too_small(self) -> None:
         """A merge of gathered values may not fit on the mended node. The job then rightly waits for the lost ones."""
         late = [self.drivers[spec.driver].runs.get(job) for job, spec in self.specs.items() if job in self._running()]
@@ -100,11 +116,14 @@ class World(Cluster):
     def _allowed_until(self, worker: Worker) -> float:
         """A hung task has its allowance, and one item on a slow node has the time that it takes there.
 
-        Once an item has finished there is a proven node for a retry, so an item's second hang explains nothing.
+        Once an item has finished there is a proven node for a retry, so an item's further hangs explain something only
+        if each was on another proven node.
         """
         task, longest_s = worker.task, self.longest_item_s.get(worker.task.job)
         if worker.is_hung and task.kind == "map":
             hangs = self.hangs[task.job, task.span[0]]
+            if 1 < hangs == len(self.hung_on[task.job, task.span[0]]):
+                return worker.hung_at + 5 + max(IDLE_STALL_S, 10 * longest_s) * 2 ** (hangs - 1)
             return worker.hung_at + 5 + (600 * 2 ** (hangs - 1) if longest_s is None else 10 * longest_s * (hangs == 1))
         if worker.is_hung:
             return worker.hung_at + 5 + 10 * (longest_s or 0)

@@ -66,6 +66,11 @@ def test_a_retry_does_not_keep_going_to_the_node_whose_time_is_nearly_up():
     assert world.clock.now < 4 * 30
 
 
+def test_an_item_that_was_lost_twice_goes_to_the_youngest_node():
+    figures = churn.play(Trial(nodes=4, items=4, item_s=4, shape="even", model_mb=0.01, partial_mb=0.01, life=9))
+    assert figures["outcome"] == "right" and figures["wall_s"] < 20
+
+
 def test_a_job_that_losses_outrun_says_so():
     figures = churn.play(replace(LIGHT, life=20, items=8, item_s=30))
     assert "nodes are lost faster than the job advances" in figures["outcome"]
@@ -83,6 +88,28 @@ def test_a_slow_link_holds_up_no_round(kind, slowdown, victim):
     seconds, members, _ = play(Fault("slow_link", "map", 2, None, (victim,), 0, slowdown=slowdown), kind=kind)
     assert seconds < 30
     assert "its link carried only" in members[victim].reason
+
+
+@pytest.mark.parametrize(
+    ("kind", "nodes", "victims"),
+    [
+        ("striped", 2, (0,)),
+        ("striped", 2, (1,)),
+        ("gathered", 4, (1, 2)),
+        ("striped", 4, (0, 1, 3)),
+        ("whole", 4, (0, 1, 3)),
+    ],
+)
+def test_a_round_does_without_slow_links_however_many_they_are(kind, nodes, victims):
+    """One partial would take 1,700 s on such a link."""
+    crawls = Fault("slow_link", "map", 0.5, None, victims, 0, slowdown=5000)
+    assert play(crawls, nodes=nodes, items=8, kind=kind)[0] < 100 * len(victims)
+
+
+@pytest.mark.parametrize(("victims", "rebalance"), [((0, 2), False), ((1, 2), True)])
+def test_the_only_sound_link_does_not_wait_for_slow_relays(victims, rebalance):
+    crawls = Fault("slow_link", "start", 0, None, victims, 0, slowdown=5000)
+    assert play(crawls, nodes=3, items=6, buffer_sizes=[40 * MB], rebalance=rebalance)[0] < 300
 
 
 def test_a_slow_link_is_waited_for_if_its_items_would_take_longer():
@@ -128,7 +155,21 @@ def test_a_lone_flow_that_crawls_is_tried_from_one_other_node(slow, most_s):
 
 
 @pytest.mark.parametrize(
-    "seed", [125004162, 150000383, 300004414, 400001312, 408060370, 450070043, 475070039, 500000227]
+    "seed",
+    [
+        8000402,
+        25000437,
+        125004162,
+        150000383,
+        300004414,
+        400001312,
+        408060370,
+        425000500,
+        425000802,
+        450070043,
+        475070039,
+        500000227,
+    ],
 )
 def test_seeds_that_once_failed_keep_every_promise(seed):
     assert try_seed(seed) == ""

@@ -127,3 +127,9 @@ def test_a_job_of_bad_items_ends_though_two_nodes_take_over_a_minute_to_fetch_th
     world = World(replace(healthy_job(3, 1, 1, 1, "even"), jobs=[spec], link_rate=MB, faults=[crawls], heal_at=1))
     world.run_jobs()
     assert world.clock.now < 400
+
+
+@pytest.mark.parametrize("bad", [{"bad_item": ("errs", 0)}, {"on_error": {0: "errs"}}])
+def test_a_long_item_that_fails_everywhere_is_tried_once_on_each_node(bad):
+    """Each try fails after 25 s."""
+    assert seconds(roomy(4), [job(1, 50.0, partial_bytes=8, **bad)], heal_at=0) < 5 * 25

@@ -168,8 +168,12 @@ class Assignment:
             self._has_taken_over |= len(self._roster.live) < len(self._roster.members)
             trusted = [member for member in live if not member.is_doubted] or live
             proven = [member for member in trusted if member.heard.work.items or not member.is_newcomer] or trusted
-            if self._sections.least_items > 1:  # nodes are being replaced, and few spans are long enough to be stolen
+            lost = [ranges.union(m.spares) for m in self._roster.members.values() if m.outcome in ("lost", "left")]
+            # Where nodes keep being replaced, the oldest may be the next to go.
+            if self._sections.least_items > 1 or ranges.intersect(orphans, ranges.union(*lost)):
                 proven = sorted(trusted, key=attrgetter("joined_at"), reverse=True)
+            if unlucky := ranges.intersect(orphans, ranges.overlaps(lost)):
+                orphans = ranges.subtract(orphans, self._give_to_lasting_nodes(unlucky, trusted, now))
             admitted = [member for member in proven if member.heard.state != "asked"] or proven
             admitted = self._attempts.proven_for(orphans, admitted)
             takers = self._worth_using(admitted, orphans) or admitted
@@ -179,6 +183,15 @@ class Assignment:
             elif orphans:  # nobody has begun them, so nothing is done again
                 for taker, span in self._spread(orphans, takers, now):
                     self._give(taker, span)
+
+    def _give_to_lasting_nodes(self, items: Ranges, trusted: list[Member], now: float) -> Ranges:
+        """They have been lost three times, and may take longer than other nodes live. Gives those that are placed."""
+        takers = [member for member in self._roster.lasting() if not member.unstarted and member in trusted]
+        if not takers:
+            return []
+        start, stop = items[0]
+        self._give_spares(first := [(start, min(stop, start + sum(taker.slots for taker in takers)))], takers, now)
+        return first
 
     def _give_left_items(self, orphans: Ranges, takers: list[Member]) -> Ranges:
         """Each range goes whole, and idle nodes steal from it later. Every cut makes pieces for later handovers."""

@@ -142,6 +142,8 @@ class Attempts:
             work = self._items.setdefault(span, WorkRecord(span))
             attempt.follows_success = work.was_confirmed
             work.attempts.append(attempt)
+            work.spent_s += now - work.handed_out_at if work.handed_out_at and not stalled_s else 0.0
+            work.handed_out_at = None
             work.runner = member if self._stays(attempt) else None
             if not work.runner:
                 self._roster.take(member, [span])
@@ -273,7 +275,7 @@ class Attempts:
             if may_replace and any(self._could_prove(member, work) for member in self._roster.live):
                 return True
             if not (may_replace and (self._awaits_proof() or self._search.goes_on(self._done, self._items, now))):
-                self._give_up(failures, now)
+                self._give_up(work, now)
             return False
         failed_on = {attempt.member for attempt in failures}
         has_rival = any(m.live and not (work.tries_on(m) or self._census.has_a_past(m)) for m in self._census.available)
@@ -359,9 +361,13 @@ class Attempts:
             return True
         return self._replaces and self._may_prove_sound(member)
 
-    def _give_up(self, failures: list[Attempt], now: float) -> None:
-        """But first, nodes that have not been tried lately get a last chance."""
+    def _give_up(self, work: WorkRecord, now: float) -> None:
+        """But first, nodes that have not been tried lately get a last chance.
+
+        Tries that have outlasted an outage are not repeated, since each would leave all other nodes stale again.
+        """
         failing = [member for member in self._census.present if self._records[member].recent]
+        failing = [member for member in failing if work.spent_s < OUTAGE_S or not work.tries_on(member)]
         stale = [
             m for m in failing if m.heard.status and now - m.heard.status.failed_at - self._clock_offsets[m] > RETRY_S
         ]
@@ -376,15 +382,17 @@ class Attempts:
             self._census.present += doubted
             self._census.available += doubted
         else:
-            self.fatal = self.fatal or _typical(failures)
+            self.fatal = self.fatal or _typical(work.failures)
 
     def _retry(self, work: WorkRecord, now: float) -> None:
+        lasting = {*self._roster.lasting()} if work.lost_tries else set()
+
         def rank(member: Member) -> tuple[float, ...]:
             failures = self._records[member].failures if member in self._records else 0
             standing = (member.is_failing, work.tries_on_its_like(member), member.is_flapping, not member.heard.may_map)
             load = (len(member.ordered.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
             # Where nodes have a time limit, the oldest is always the next to go.
-            age = -member.joined_at if work.lost_tries else 0
+            age = -inf if member in lasting else -member.joined_at if work.lost_tries else 0
             return (*standing, age, not member.heard.work.returned, failures, *load)
 
         live, record = [m for m in self._census.available if m.live], self._records[work.attempts[-1].member]
@@ -394,6 +402,7 @@ class Attempts:
             record.stand_in = min(live or self._roster.live, key=rank)
         work.lost_tries += bool(work.runner and not work.runner.live)
         work.runner, work.was_confirmed = record.stand_in, any(attempt.is_confirmed for attempt in work.attempts)
+        work.handed_out_at = now
         self._roster.give(record.stand_in, work.span)
 
     def _may_retry_in_vain(self, now: float) -> bool:
@@ -429,7 +438,7 @@ class Attempts:
             return True
         self._roster.needs_more_nodes = True
         if len(failures) > self._retries and not (self._has_hope and any(m in self._census.available for m in untried)):
-            self._give_up(failures, now)
+            self._give_up(work, now)
             return False
         return self._may_retry_in_vain(now)
 

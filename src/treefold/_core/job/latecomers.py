@@ -3,6 +3,7 @@
 Inputs that are small show no link's rate, so `relays` may never find out whose link crawls.
 """
 
+from .. import ranges
 from ..timings import CRAWL_S, NO_INPUTS_S
 from .member import Member
 from .roster import Roster
@@ -21,11 +22,16 @@ class Latecomers:
         for member in roster.members.values():
             if member.heard.may_map:
                 roster.clear(member, Cause.NO_INPUTS, now)
-        idle = sum(m.heard.may_map and m.is_idle and not m.is_doubted for m in roster.live)
-        awaited = [m for m in roster.live if m.unstarted and not m.heard.may_map]
-        if len(awaited) > idle:  # a few nodes that had a large model cached must not get all the work
-            awaited = []
+        idle = [m for m in roster.live if m.heard.may_map and m.is_idle and not m.is_doubted]
+        awaited = [m for m in roster.live if idle and m.unstarted and not m.heard.may_map]
         self._awaited_since = {member: self._awaited_since.get(member, now) for member in awaited}
+        # A few nodes that had a large model cached must not get work that takes them longer than the wait.
+        patience_s = max(NO_INPUTS_S, self._takeover_s(awaited, idle) if len(awaited) > len(idle) else 0.0)
         for member, since in self._awaited_since.items():
-            if now - since >= NO_INPUTS_S:
+            if now - since >= patience_s:
                 roster.mark(member, Cause.NO_INPUTS, now, f"{now - since:.0f} s")
+
+    def _takeover_s(self, awaited: list[Member], idle: list[Member]) -> float:
+        works = [member.heard.work for member in self._roster.members.values()]
+        item_s = sum(work.busy_s for work in works) / max(sum(work.items for work in works), 1)
+        return item_s * sum(ranges.size(m.unstarted) for m in awaited) / sum(m.slots for m in idle)

@@ -77,6 +77,9 @@ class WorkRecord:
     reopened_for: list[Member] = field(default_factory=list)
     was_confirmed: bool = False
     """Whether a failure was, when it was last handed out."""
+    handed_out_at: float | None = None
+    spent_s: float = 0.0
+    """On its retries that have failed."""
     lost_tries: int = 0
     """How often it was handed to a node that went before the try had ended."""
 

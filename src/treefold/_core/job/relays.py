@@ -4,6 +4,7 @@ from operator import attrgetter
 
 from ..messages import DRIVER, Admit, NodeId, Peer, Status
 from ..timings import MOST_PATIENCE_S
+from .direct_feed import DirectFeed
 from .fanout import Node, choose_sources
 from .link_watch import LinkWatch
 from .member import Member
@@ -14,6 +15,7 @@ class Relays:
     def __init__(self, admit: Admit, roster: Roster) -> None:
         self._members, self._touched = roster.members, roster.touched
         self._watch = LinkWatch(admit.chunk_bytes)
+        self._feed = DirectFeed(sum(admit.buffer_sizes))
         self.outdated = False
         self._supplied: set[NodeId] = set()
         self._lone_source: NodeId | None = None
@@ -36,7 +38,9 @@ class Relays:
             for member in self._members.values():
                 if not member.live:
                     self._watch.forget(member.id)
-        if any(not member.heard.has_inputs for member in live):
+        fetching = [member for member in live if not member.heard.has_inputs]
+        self.outdated |= self._feed.plan(fetching)
+        if fetching:
             before, self._supplied = self._supplied, {member.id for member in live if member.heard.has_inputs}
             # The first to have them relieves the driver of late nodes, and one that has forgotten the job cannot.
             self.outdated |= not before <= self._supplied or bool(self._supplied and not before)
@@ -82,7 +86,7 @@ class Relays:
                 first = Peer(DRIVER)
             if member.id in self._half_fed and chosen[member.id][1] == self._lone_source:
                 second = Peer(DRIVER)
-            sources = (first, second)
+            sources = (Peer(DRIVER), Peer(DRIVER)) if member is self._feed.member else (first, second)
             if not member.heard.has_inputs and sources != member.ordered.sources:
                 member.ordered.sources = sources
                 self._touched.add(member.id)

@@ -111,6 +111,12 @@ class Roster:
         slots = sum(other.slots for other in self.live if other is not member)
         return max(member.worth_s / max(slots, 1), member.heard.work.longest_item_s)
 
+    def lasting(self) -> list[Member]:
+        """The live nodes that have far outlived all that came and went."""
+        lost = (member for member in self.members.values() if member.is_newcomer and member.outcome in ("lost", "left"))
+        life_s = max((member.heard.at - member.joined_at for member in lost), default=float("inf"))
+        return [member for member in self.live if member.heard.at - member.joined_at > 2 * life_s]
+
     def set_aside(self) -> list[Member]:
         """Those that a recall would put to work, at once or when they have the memory."""
         bars = ((member, member.causes.keys() - {Cause.WAITING}) for member in self.members.values() if member.causes)

@@ -6,7 +6,7 @@ frame take long to arrive once it has begun to.
 
 from collections import Counter
 from collections.abc import Callable
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
 from ..._sizes import format_size
@@ -22,7 +22,10 @@ from .standing import Cause
 BUSY_SHARE = 1 / 3  # of the time
 SLOW_SHARE = 1 / 8  # of the other links' rate
 SURE_TIMES = 2  # what the repair is thought to take
-GUESS_TIMES = 10  # what a wrong guess would cost
+GUESS_TIMES = 3  # what a wrong guess would cost
+FURTHER_TIMES, FURTHER_TIMES_AT_THE_DRIVER = 2, 12  # what each guess adds to that
+GUESS_RATE = SLOW_SHARE * 125e6  # a link that carries more is not set aside on a guess
+MOST_SUSPECTS = 8
 
 
 class _Ends(NamedTuple):
@@ -42,7 +45,6 @@ class SlowLinks:
         self._looked_at = 0.0
         self._moved: dict[_Ends, _Moved] = {}
         """In this round, until the last look."""
-        self._began_at = 0.0
         self._arrivals = reduction.arrivals
         self._earlier: dict[_Ends, _Moved] = {}
         """Each node's last flow to the driver. A section's round often has no second flow to compare with."""
@@ -50,21 +52,22 @@ class SlowLinks:
         self._suspects: list[NodeId] = []
         self._busy_rounds: dict[NodeId, set[int | None]] = {}
         self._set_aside_at: dict[Member, float] = {}
-        self._guess_made: tuple[Member, float] | None = None
-        """The node that was set aside with nothing to compare it with, and its rate."""
+        self._held_up: dict[NodeId, _Moved] = {}
+        """For how long each node has seemed to hold up this round, and what it has moved meanwhile."""
+        self._guessed: dict[Member, bool] = {}
+        """Those that sit out on a guess, and whether the driver's own flows crawled then."""
+        self._guess_times = GUESS_TIMES
 
     def check(self, link_rate: float | None, now: float) -> None:
         reduction = self._reduction
-        for member, at in list(self._set_aside_at.items()):
-            if now > at + SLOW_LINK_S and not reduction.is_final:
-                del self._set_aside_at[member]
-                self._roster.clear(member, Cause.SLOW_LINK, now)
+        if self._set_aside_at and not reduction.is_final:
+            self._take_back([member for member, at in self._set_aside_at.items() if now > at + SLOW_LINK_S], now)
         if self._arrivals is not reduction.arrivals:
             flows, self._arrivals = self._arrivals.copy(), reduction.arrivals
             self._earlier |= {_Ends(node, DRIVER): _Moved(it.nbytes, it.seconds) for node, it in flows.items()}
         if reduction.current != self._round:
             self._round, self._looked_at, self._moved, self._suspects = reduction.current, now, {}, []
-            self._began_at = now
+            self._held_up = {}
         if not (self._round and reduction.is_tiled) or (window_s := now - self._looked_at) < CRAWL_S:
             return
         before, self._moved, self._looked_at = self._moved, self._all_moved(), now
@@ -73,17 +76,17 @@ class SlowLinks:
             earlier = before.get(ends, _Moved())
             lately[ends] = _Moved(nbytes - earlier.nbytes, seconds - earlier.seconds)
         busy = [ends for ends, moved in lately.items() if moved.seconds >= BUSY_SHARE * window_s]
+        carried = _carried(lately)
         suspected, self._suspects = self._suspects, self._explain(busy)
         for node in (node for node in self._suspects if node in suspected):
-            nbytes = max(sum(moved.nbytes for ends, moved in lately.items() if ends[end] == node) for end in (0, 1))
             peers = {peer for ends in busy if node in ends for peer in ends} - {node}
-            nbytes = max(nbytes, *map(self._other_bytes, {node, *peers} if len(peers) == 1 else {node}))
-            if all_crawl := all(SLOW_SHARE * _rate([moved]) * window_s < nbytes for moved in self._moved.values()):
-                self._check_the_guess(node, nbytes / window_s, now)
-            if usual_rate := self._usual_rate(peers, link_rate):
-                self._judge(self._roster.members[node], nbytes / window_s, usual_rate, now)
-            elif all_crawl:
-                self._guess(self._roster.members[node], nbytes / window_s, now)
+            nbytes = max(carried[node], *map(self._other_bytes, {node, *peers} if len(peers) == 1 else {node}))
+            self._judge(self._roster.members[node], nbytes / window_s, self._usual_rate(peers, link_rate), now)
+        for node in (slower := self._slower_ends(busy, carried, window_s)):
+            nbytes, seconds = self._held_up.get(node, _Moved())
+            self._held_up[node] = _Moved(nbytes + carried[node], seconds + window_s)
+        if any(self._held_up[node].seconds > MOST_PATIENCE_S for node in slower):
+            self._guess(slower, now, is_driver_waiting=any(DRIVER in ends for ends in busy))
         self._traffic = {m.id: m.heard.status.traffic for m in self._roster.holding if m.heard.status}
 
     def _other_bytes(self, node: NodeId) -> int:
@@ -114,7 +117,7 @@ class SlowLinks:
         suspects: list[NodeId] = []
         for node in {node for ends in busy for node in ends}:
             self._busy_rounds.setdefault(node, set()).add(self._round)
-        while busy and len(suspects) < min(max(len(self._roster.holding) // 4, 1), 8):
+        while busy and len(suspects) < min(max(len(self._roster.holding) // 4, 1), MOST_SUSPECTS):
             suspects.append(self._likeliest(busy))
             busy = [ends for ends in busy if suspects[-1] not in ends]
         return [] if busy or DRIVER in suspects else suspects
@@ -152,23 +155,49 @@ class SlowLinks:
         if left / rate > SURE_TIMES * (self._redo_s(member) + nbytes / usual_rate):
             self._set_aside(member, rate, now)
 
-    def _guess(self, member: Member, rate: float, now: float) -> None:
-        """With no flow to compare, the slow links may be those at the other ends. A round without it shows that.
+    def _slower_ends(self, busy: list[_Ends], carried: Counter[NodeId], window_s: float) -> list[NodeId]:
+        """Of each flow, the end that has not shown far more speed, or else has been in more such flows."""
+        counts = Counter(node for ends in busy for node in ends)
+        flows = (self._earlier | self._moved).items()
+        quick = {n for ends, moved in flows for n in ends if SLOW_SHARE * _rate([moved]) * window_s > carried[n]}
 
-        That has a price, so it is tried only once, and only if the price is a small share of the wait.
+        def doubt(node: NodeId) -> tuple[bool, int, bool, int]:
+            return node not in quick, counts[node], node != DRIVER, len(self._busy_rounds[node])
+
+        return sorted({max(ends, key=doubt) for ends in busy})
+
+    def _guess(self, nodes: list[NodeId], now: float, *, is_driver_waiting: bool) -> None:
+        """Whatever the evidence, no round waits several times as long as one without these nodes would take to begin.
+
+        The slow link may be the driver's, which no guess can mend. So each raises the bar for the next, and all
+        together cost only a share of the wait.
         """
-        if member.holds and rate > 0 and not self._guess_made and now > self._began_at + MOST_PATIENCE_S:
-            price_s = now - self._began_at + self._redo_s(member)
-            if self._bytes_of(member)[1] / rate > GUESS_TIMES * price_s and self._set_aside(member, rate, now):
-                self._guess_made = member, rate
+        if is_driver_waiting:  # those that crawled only to other nodes may be sound
+            self._take_back([member for member, was_direct in self._guessed.items() if not was_direct], now)
+        if guessed := self._set_aside_if_worth_it(nodes, now):
+            self._guessed |= dict.fromkeys(guessed, is_driver_waiting)
+            self._guess_times += FURTHER_TIMES_AT_THE_DRIVER if is_driver_waiting else FURTHER_TIMES
+        elif is_driver_waiting:
+            self._take_back([*self._guessed], now)
 
-    def _check_the_guess(self, node: NodeId, rate: float, now: float) -> None:
-        """If this node's flows crawl too, the other was not to blame."""
-        if self._guess_made:
-            member, its_rate = self._guess_made
-            if node != member.id and SLOW_SHARE * rate < its_rate and member in self._set_aside_at:
-                del self._set_aside_at[member]
-                self._roster.clear(member, Cause.SLOW_LINK, now)
+    def _set_aside_if_worth_it(self, nodes: list[NodeId], now: float) -> list[Member]:
+        if DRIVER in nodes or len(nodes) > MOST_SUSPECTS:
+            return []
+        rates = {self._roster.members[node]: _rate([self._held_up[node]]) for node in nodes}
+        price_s, guessed = max(self._held_up[node].seconds for node in nodes), []
+        for member, rate in sorted(rates.items(), key=itemgetter(1)):
+            if member.holds and 0 < rate < GUESS_RATE:
+                wait_s, redo_s = self._bytes_of(member)[1] / rate, self._redo_s(member)
+                if wait_s > self._guess_times * (price_s + redo_s) and self._set_aside(member, rate, now):
+                    price_s += redo_s
+                    guessed.append(member)
+        return guessed
+
+    def _take_back(self, members: list[Member], now: float) -> None:
+        for member in members:
+            del self._set_aside_at[member]
+            self._guessed.pop(member, None)
+            self._roster.clear(member, Cause.SLOW_LINK, now)
 
     def _redo_s(self, member: Member) -> float:
         elsewhere = ranges.union(*(other.heard.done for other in self._roster.live if other is not member))
@@ -203,6 +232,16 @@ class SlowLinks:
         moved = [sum(it.nbytes for ends, it in self._moved.items() if ends[end] == member.id) for end in (0, 1)]
         later = sum(form.nbytes for span, form in member.heard.pieces.items() if not part.concerns(span))
         return max(totals), later + max(total - so_far for total, so_far in zip(totals, moved, strict=True))
+
+
+def _carried(flows: dict[_Ends, _Moved]) -> Counter[NodeId]:
+    """By each link, in its busier direction."""
+    sent: Counter[NodeId] = Counter()
+    received: Counter[NodeId] = Counter()
+    for (source, target), moved in flows.items():
+        sent[source] += moved.nbytes
+        received[target] += moved.nbytes
+    return sent | received
 
 
 def _rate(flows: list[_Moved]) -> float:

@@ -52,7 +52,8 @@ class Shelf:
             self._released += [self.pieces.pop(span).value for span in spans]
             self._commands.append(Withdraw(self._job, spans))
             self._backlog.changes += 1
-        self._released += [self.borrowed.pop(span).value for span in [*filter(self._is_delivered, self.borrowed)]]
+        useless = [span for span in self.borrowed if ranges.touching(self._backlog.delivered, span)]
+        self._released += [self.borrowed.pop(span).value for span in useless]
 
     def discard_released(self, running: Iterable[Step]) -> None:
         """Each stays for as long as a task reads it."""
