@@ -54,7 +54,7 @@ class Common(ABC):
         self.hangs: Counter[tuple[JobId, int]] = Counter()
         """By the first item of the task."""
         self.hung_on: dict[tuple[JobId, int], set[Host]] = defaultdict(set)
-        """The nodes of those hangs that had finished one of the job's items."""
+        """The nodes of those hangs that had finished one of the job's items. A bad item has to try the others too."""
         self.mapped_on: dict[JobId, set[Host]] = defaultdict(set)
         self.bad_tries_s: dict[tuple[JobId, int], dict[Host, float]] = defaultdict(dict)
         """What one try at a bad item takes, for each node that has begun one."""

@@ -241,7 +241,8 @@ class Workers:
         if worker.is_hung:
             self.hanging.remove(task.kind)
             node.world.hangs[task.job, start] += 1
-            node.world.hung_on[task.job, start] |= {node} & node.world.mapped_on[task.job]
+            if node in node.world.mapped_on[task.job] or start in spec.bad_items:
+                node.world.hung_on[task.job, start].add(node)
             worker.hung_at = node.clock.now
             self._hung.append((worker, spec, operands))
             return

@@ -117,7 +117,7 @@ class World(Cluster):
         """A hung task has its allowance, and one item on a slow node has the time that it takes there.
 
         Once an item has finished there is a proven node for a retry, so an item's further hangs explain something only
-        if each was on another proven node.
+        if each was on another proven node, or if it is a bad one and each was on another node.
         """
         task, longest_s = worker.task, self.longest_item_s.get(worker.task.job)
         if worker.is_hung and task.kind == "map":

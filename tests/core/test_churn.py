@@ -166,6 +166,7 @@ def test_a_lone_flow_that_crawls_is_tried_from_one_other_node(slow, most_s):
         408060370,
         425000500,
         425000802,
+        450002936,
         450070043,
         475070039,
         500000227,

@@ -149,7 +149,12 @@ class Sections:
         begun = sum(goal not in self.offcuts for goal in takewhile(goals.front.__ne__, goals.open))
         if not self.cadence or begun + self.unreceived < self.cadence.most_open:
             return False
-        return bool(goals.sound) or not self._admit.has_on_error or any(each.heard.work.returned for each in members)
+        return bool(goals.sound) or not self._admit.has_on_error or any(map(self._has_a_sound_item, members))
+
+    def _has_a_sound_item(self, member: Member) -> bool:
+        """One that counts. Nothing can be probed with an item that a witness has tried, or a lost node has mapped."""
+        sound, done = ranges.union(member.heard.work.sound), member.heard.done if member.holds else []
+        return bool(ranges.intersect(sound, ranges.union(done, self._goals.delivered)))
 
     def _most_cost(self, cadence: Cadence) -> float:
         if not self._unit_s:
