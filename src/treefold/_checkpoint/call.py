@@ -40,7 +40,6 @@ class CheckpointedJob(PackedJob):
         items: Iterable[Any],
         options: CallOptions,
         states_on_nodes: StatesOnNodes,
-        is_over: object = None,
         **given: Any,
     ) -> None:
         super().__init__(fn, op, items, options, **given)
