@@ -55,6 +55,9 @@ Now every program that `fn` has written to is [unfinished](unfinished-files.md).
 
 So a job with a true server on pipes now fails with its worker and is refused a checkpoint, until `ignore_files=` lists the program.
 
+Programs on an `os.pipe` and on C's `popen` lost their output in the same way, so any child whose standard input is the worker's pipe counts. Nothing shows the writes to those, so they count as written to.
+A `Popen`'s pipe that is written only through its descriptor passes for unused. That program still sees its input end, but is killed after a second of rest.
+
 ## Threads
 
 Python's exit joins threads and pools, and a worker may be killed once its task counts. So the task waits. Waiting only at the job's end would keep the overlap

@@ -548,13 +548,25 @@ def own_helper(folder, kind):
         if kind == "pipeline":
             first.stdout.close()
         return first.stdin.write
+    if kind == "own pipes":
+        (its_input, ours), (_, its_output) = os.pipe(), os.pipe()
+        command = ["sh", "-c", ANSWERS_AND_KEEPS, path]
+        subprocess.Popen(command, stdin=its_input, stdout=its_output, stderr=its_output)
+        os.close(its_input)
+        return functools.partial(os.write, ours)
+    if kind == "C's popen":
+        (libc := ctypes.CDLL(None)).popen.restype = ctypes.c_void_p
+        stream = ctypes.c_void_p(libc.popen(f"sort >{path}".encode(), b"w"))
+        return lambda text: libc.fwrite(text, 1, len(text), stream)
     helper = subprocess.Popen(["sleep", "600"], stdin=pipe)
     if kind == "killed":
         helper.kill()
     return open(path, "wb").write
 
 
-@pytest.mark.parametrize("kind", ["tee", "pipeline", "pipeline with a spare end", "server", "killed"])
+@pytest.mark.parametrize(
+    "kind", ["tee", "pipeline", "pipeline with a spare end", "server", "killed", "own pipes", "C's popen"]
+)
 def test_other_programs_on_a_pipe_lose_nothing_and_fail_nothing(warm, folder, kind):
     assert warm.map_reduce(lambda item: own_helper(folder, kind)(b"%d\n" % item), max, range(6), scratch=True) == 2
     assert written(folder) == [*range(6)]

@@ -18,7 +18,8 @@ from treefold._pack.packages import is_library_module
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._worker.checks import import_guard
-from treefold._worker.checks.left_programs import LeftPrograms, command_of
+from treefold._worker.checks.left_programs import LeftPrograms
+from treefold._worker.open_files.fed_programs import command_of
 
 LONGEST_WAIT_S = 20
 _futures: set[Future[Any]] = set()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from treefold._supervision.orphans import worker_of
 from treefold._worker.checks.looks import Looks
-from treefold._worker.open_files.fed_programs import children_of, descendants_of
+from treefold._worker.open_files.fed_programs import children_of, descendants_of, is_running
 from treefold._worker.programs import has_a_child
 
 
@@ -23,7 +23,7 @@ class LeftPrograms:
         if reaped == self._reaped_when_none_ran and not has_a_child():
             return set()
         earlier, listed = None, _listed()
-        while not (found := {*filter(_is_running, listed)}) and listed != earlier:  # One may have forked as it ended.
+        while not (found := {*filter(is_running, listed)}) and listed != earlier:  # One may have forked as it ended.
             earlier, listed = listed, _listed()
         if not found:
             self._reaped_when_none_ran = reaped
@@ -41,23 +41,11 @@ class LeftPrograms:
         return [*ends]
 
 
-def command_of(process: int) -> str:
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{process}/cmdline").read_text(errors="replace").replace("\0", " ").strip()[:200]
-    return ""
-
-
 def _listed() -> set[int]:
     worker, mark = os.getpid(), worker_of(os.getpid())
     with Looks.unnoticed():  # Its folder of threads stands in for a working folder that is missing.
         children = children_of(worker) + children_of(os.getppid())
     return {each for each in children if each != worker and worker_of(each) == mark}
-
-
-def _is_running(process: int) -> bool:
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{process}/stat").read_bytes().rpartition(b") ")[2][:1] not in b"ZX"
-    return False
 
 
 def _pipe_ends(processes: Iterable[int]) -> tuple[set[str], set[str]]:

@@ -9,7 +9,7 @@ import stat
 import subprocess
 import time
 import weakref
-from collections.abc import Container, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -40,24 +40,27 @@ def _raw_of(file: Any) -> Any:
 
 
 class Pipeline:
-    def __init__(self, programs: list["subprocess.Popen[Any]"], ignored: IgnoredFiles) -> None:
-        assert programs[0].stdin
-        self._programs, self._input = programs, programs[0].stdin
-        self._pipe = os.fstat(self._input.fileno())
-        file = _file_of(programs[-1])
-        self._is_ignored = ignored.matches(file)
-        self.output = f"the output of {programs[-1].args!r}"[:200] + f" (the program {file})"
+    def __init__(self, fd: int, processes: list[int], popens: dict[int, Any], ignored: IgnoredFiles) -> None:
+        """`fd` leads to the first of the `processes`. Any of them may have a `Popen`."""
+        self._fd, self._pipe, self._processes = fd, os.fstat(fd), processes
+        self._popens = [popens[each] for each in processes if each in popens]  # They keep the answers' pipes open.
+        self._input = getattr(popens.get(processes[0]), "stdin", None)
+        command = getattr(popens.get(processes[-1]), "args", None) or command_of(processes[-1])
+        self._is_ignored = ignored.matches(file := _file_of(command))
+        self.output = f"the output of {command!r}"[:200] + f" (the program {file})"
 
     def is_open(self) -> bool:
-        return not self._input.closed and self._is_running()
+        return is_open_as(self._fd, self._pipe) and self._is_running()
 
     def may_have_output(self) -> bool:
-        return _raw_of(self._input) in _fed and not self._is_ignored
+        """Only the writes to a `Popen`'s own pipe are seen."""
+        return (not self._input or _raw_of(self._input) in _fed) and not self._is_ignored
 
     def close(self) -> bool:
         """False if the worker has to end, since other descriptors led to the pipe, as its `stdout` may."""
         with contextlib.suppress(OSError, RuntimeError):
-            self._input.close()
+            if self._input:
+                self._input.close()
         others = [fd for fd in open_paths() if is_open_as(fd, self._pipe)]
         with open(os.devnull, "wb") as nowhere:
             for fd in others:
@@ -89,7 +92,7 @@ class Pipeline:
             if (now := time.monotonic()) > ends_at:
                 return self.may_have_output()
             self._discard_answers(ends_at)
-            if any(_is_at_work(each.pid) for each in self._programs):
+            if any(map(_is_at_work, self._processes)):
                 worked_at = now
             elif not self.may_have_output() and now > worked_at + _UNFED_S:
                 break
@@ -98,32 +101,57 @@ class Pipeline:
 
     def _discard_answers(self, ends_at: float) -> None:
         """No item is left to read them, and a full pipe would keep a program from its end."""
-        for pipe in filter(None, (self._programs[-1].stdout, *(each.stderr for each in self._programs))):
-            with contextlib.suppress(OSError, ValueError):
-                os.set_blocking(pipe.fileno(), False)
-                while os.read(pipe.fileno(), 1 << 16) and time.monotonic() < ends_at:
-                    pass
+        answers = {_link(each, fd) for each in self._processes for fd in (1, 2)}
+        answers -= {_link(each, 0) for each in self._processes}
+        for fd in (fd for fd, pipe in open_paths().items() if pipe.startswith("pipe:") and pipe in answers):
+            with contextlib.suppress(OSError):
+                if not _writes(fd):
+                    os.set_blocking(fd, False)
+                    while os.read(fd, 1 << 16) and time.monotonic() < ends_at:
+                        pass
 
     def _is_running(self) -> bool:
-        return any(each.poll() is None for each in self._programs)
+        self._processes = [*filter(is_running, self._processes)]
+        return bool(self._processes)
 
 
-def pipelines_fed_by(pipes: Container[int], ignored: IgnoredFiles) -> list[Pipeline]:
-    programs = [each for each in collector.instances_of(subprocess.Popen) if getattr(each, "pid", None)]
-    readers = {_link(each.pid, 0): each for each in programs if each.returncode is None}
-    found = []
-    for first in programs:
-        if first.stdin and not first.stdin.closed and first.stdin.fileno() in pipes:
-            line = [first]
-            while (pipe := _link(line[-1].pid, 1)).startswith("pipe:") and readers.get(pipe, first) not in line:
-                line.append(readers[pipe])
-            found.append(Pipeline(line, ignored))
+def pipelines_fed_by(pipes: Iterable[int], ignored: IgnoredFiles) -> list[Pipeline]:
+    """The worker's children whose standard input is one of these."""
+    fds = {_link(os.getpid(), fd): fd for fd in sorted(pipes) if _writes(fd)}
+    readers = {pipe: each for each in children_of(os.getpid()) if (pipe := _link(each, 0)).startswith("pipe:")}
+    started = (each for each in collector.instances_of(subprocess.Popen) if getattr(each, "pid", None))
+    popens, found = {each.pid: each for each in started if each.returncode is None}, []
+    for process, each in popens.items():  # A program may hide its descriptors, or move them.
+        if each.stdin and not each.stdin.closed:
+            readers[_link(os.getpid(), each.stdin.fileno())] = process
+    for pipe in sorted(fds.keys() & readers.keys()):
+        line = [readers[pipe]]
+        while (following := readers.get(_link(line[-1], 1), line[0])) not in line:
+            line.append(following)
+        found.append(Pipeline(fds[pipe], line, popens, ignored))
     return found
 
 
-def _file_of(program: "subprocess.Popen[Any]") -> str:
-    """By which `ignore_files=` names it: the first word of its command."""
-    command: Any = program.args
+def _writes(fd: int) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(os.lstat(f"/proc/self/fd/{fd}").st_mode & stat.S_IWUSR)
+    return False
+
+
+def is_running(process: int) -> bool:
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{process}/stat").read_bytes().rpartition(b") ")[2][:1] not in b"ZX"
+    return False
+
+
+def command_of(process: int) -> str:
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{process}/cmdline").read_text(errors="replace").replace("\0", " ").strip()[:200]
+    return ""
+
+
+def _file_of(command: Any) -> str:
+    """By which `ignore_files=` names a program: the first word."""
     is_a_line = isinstance(command, str | bytes | os.PathLike)
     word = os.fsdecode(command).strip().partition(" ")[0] if is_a_line else os.fsdecode(next(iter(command), ""))
     path = os.environ.copy().get("PATH", os.defpath)  # To read it by name would count as a use.
