@@ -43,8 +43,8 @@ def test_a_record_comes_in_the_run_that_maps_its_item(run):
 def test_an_item_is_not_saved_if_the_handler_fails(run):
     with pytest.raises(treefold.JobError, match="a log handler or filter failed"):
         run(lambda shot: shot / 0)
-    rows = []
-    assert (run(rows.append), sorted(rows)) == (0, [0, 1, 2, 3])
+    rows = set()  # A worker of the failed call may still send one.
+    assert (run(rows.add), rows) == (0, {0, 1, 2, 3})
 
 
 def test_nor_while_the_handler_has_yet_to_take_its_record(run, monkeypatch):
