@@ -122,7 +122,7 @@ class World(Cluster):
         task, longest_s = worker.task, self.longest_item_s.get(worker.task.job)
         if worker.is_hung and task.kind == "map":
             hangs = self.hangs[task.job, task.span[0]]
-            if 1 < hangs == len(self.hung_on[task.job, task.span[0]]):
+            if longest_s is not None and 1 < hangs == len(self.hung_on[task.job, task.span[0]]):
                 return worker.hung_at + 5 + max(IDLE_STALL_S, 10 * longest_s) * 2 ** (hangs - 1)
             return worker.hung_at + 5 + (600 * 2 ** (hangs - 1) if longest_s is None else 10 * longest_s * (hangs == 1))
         if worker.is_hung:

@@ -142,8 +142,7 @@ class Attempts:
             work = self._items.setdefault(span, WorkRecord(span))
             attempt.follows_success = work.was_confirmed
             work.attempts.append(attempt)
-            work.spent_s += now - work.handed_out_at if work.handed_out_at and not stalled_s else 0.0
-            work.handed_out_at = None
+            work.spent_s += (now - work.handed_out_at.pop(member, now)) * (not stalled_s)
             work.runner = member if self._stays(attempt) else None
             if not work.runner:
                 self._roster.take(member, [span])
@@ -402,7 +401,7 @@ class Attempts:
             record.stand_in = min(live or self._roster.live, key=rank)
         work.lost_tries += bool(work.runner and not work.runner.live)
         work.runner, work.was_confirmed = record.stand_in, any(attempt.is_confirmed for attempt in work.attempts)
-        work.handed_out_at = now
+        work.handed_out_at[record.stand_in] = now
         self._roster.give(record.stand_in, work.span)
 
     def _may_retry_in_vain(self, now: float) -> bool:

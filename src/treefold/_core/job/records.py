@@ -77,7 +77,7 @@ class WorkRecord:
     reopened_for: list[Member] = field(default_factory=list)
     was_confirmed: bool = False
     """Whether a failure was, when it was last handed out."""
-    handed_out_at: float | None = None
+    handed_out_at: dict[Member, float] = field(default_factory=dict)
     spent_s: float = 0.0
     """On its retries that have failed."""
     lost_tries: int = 0

@@ -57,6 +57,8 @@ class SlowLinks:
         self._guessed: dict[Member, bool] = {}
         """Those that sit out on a guess, and whether the driver's own flows crawled then."""
         self._guess_times = GUESS_TIMES
+        self._delivered = roster.goals.delivered
+        """Before this round."""
 
     def check(self, link_rate: float | None, now: float) -> None:
         reduction = self._reduction
@@ -67,7 +69,8 @@ class SlowLinks:
             self._earlier |= {_Ends(node, DRIVER): _Moved(it.nbytes, it.seconds) for node, it in flows.items()}
         if reduction.current != self._round:
             self._round, self._looked_at, self._moved, self._suspects = reduction.current, now, {}, []
-            self._held_up = {}
+            self._confirm_guesses()
+            self._held_up, self._delivered = {}, self._roster.goals.delivered
         if not (self._round and reduction.is_tiled) or (window_s := now - self._looked_at) < CRAWL_S:
             return
         before, self._moved, self._looked_at = self._moved, self._all_moved(), now
@@ -192,6 +195,12 @@ class SlowLinks:
                     price_s += redo_s
                     guessed.append(member)
         return guessed
+
+    def _confirm_guesses(self) -> None:
+        """They were right if the round that has just ended was quick without those nodes."""
+        was_quick = all(moved.seconds < MOST_PATIENCE_S for moved in self._held_up.values())
+        if self._guessed and was_quick and self._roster.goals.delivered != self._delivered:
+            self._guessed, self._guess_times = {}, GUESS_TIMES
 
     def _take_back(self, members: list[Member], now: float) -> None:
         for member in members:
