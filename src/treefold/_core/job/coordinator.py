@@ -458,6 +458,8 @@ class Coordinator:
         elif awake_now - self._answered_at >= UNREACHED_S:
             silent = ", ".join([each.address for each in self.members.values() if Cause.SILENT in each.causes][-10:])
             others = [f". {m.address} sits out: {m.reason}" for m in self.members.values() if m.outcome == "sat out"]
+            gray = [f". On {m.address}, {m.reason}" for m in self.members.values() if m.causes.get(Cause.SILENT)]
+            others = gray[:1] + others
             return errors.NoNodesLeft(
                 f"no node that can run the job has answered for {UNREACHED_S:.0f} s: {silent}. They have gone, or this"
                 f" process is cut off from them{''.join(others[:3])}"
