@@ -69,3 +69,6 @@ The stream lost to the plain call. Its job was not cut into sections, and its on
 
 So a job on over 128 nodes gets no waves, and costs about what the plain call does. The limit lies between two measured sizes. The run with destroyed machines was not repeated without waves.
 Both aims are missed. Of the plain call's 28.5 s, 13 are the broadcast, 9 the round, 3 idle workers and 2 shots that overslept.
+
+4. With the link's rate mended, a section for the waves, and spans that are dealt to a timetable, does `stream` win on 300 machines? What do its rounds take there?
+The simulator now charges for strips, but not for processors or connections.

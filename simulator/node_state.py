@@ -6,6 +6,7 @@ from collections.abc import Callable, Generator, Hashable
 
 import msgspec
 
+from treefold._core import ranges
 from treefold._core.form import Form, Joinable
 from treefold._core.messages import DRIVER, Admit, DriverId, JobId, NodeId, Peer, Traffic
 from treefold._core.node.commands import Task, ValueId, WorkerId
@@ -82,6 +83,10 @@ class NodeState(Host, ABC):
         form = Form(size) if spec.kind == "whole" else Form(size, b"array", spec.partial_bytes, spec.kind == "sparse")
         if spec.kind != "whole" and task.kind == "map" and size >= LEAST_ARRAY_BYTES:
             form = msgspec.structs.replace(form, leaf_bytes=size)
+        if spec.line_items:
+            strip, share = spec.strip_of(task.span)
+            blank = tuple(ranges.subtract([(0, spec.partial_bytes)], [strip]))
+            form = msgspec.structs.replace(form, nbytes=int(share * spec.partial_bytes), blank=blank)
         if task.is_sampled and form.sparse:
             sample = spec.boxes_of(task.span) if spec.boxes else range(*(256 * at // spec.count for at in task.span))
             form = msgspec.structs.replace(form, sample=frozenset(sample))

@@ -118,6 +118,8 @@ class JobSpec:
     had_waves: bool = False
     """Whether the last call of its code was one that waves suit."""
     has_windows: bool = False
+    line_items: int = 0
+    """If not 0, its items lie in lines of so many, and each writes its aperture of both sides of the image."""
     boxes: int = 0
     """If not 0, its result goes to storage."""
     box_s: float = 0.0
@@ -138,6 +140,15 @@ class JobSpec:
     def stored_bytes(self) -> int:
         """Of one partial. Windows take less than their image, though a round here carries all of that."""
         return self.partial_bytes // 8 if self.has_windows else self.partial_bytes
+
+    def strip_of(self, items: Span) -> tuple[Span, float]:
+        """The bytes of the image that their Windows lie within, and the share of the image that they cover."""
+        if not self.line_items:
+            return (0, self.partial_bytes), 1.0
+        side, count = self.aperture or 0.2, items[1] - items[0]
+        first, last = (1 - side) * items[0] / self.count, (1 - side) * items[1] / self.count + side
+        width = side + (1 - side) * min(count / self.line_items, 1)
+        return (int(first * self.partial_bytes), int(last * self.partial_bytes)), (last - first) * width
 
     @property
     def streamed(self) -> list[int]:

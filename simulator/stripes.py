@@ -77,7 +77,6 @@ def pull_stripes(
             if theirs.stripes is not stripes:
                 raise ConnectionResetError
             values[phase] = value
-        yield from route.carry(
-            min(len(chunks) * plan.chunk_bytes, dense_bytes) * len(its_phases) / plan.period, theirs.traffic
-        )
+        share = len(its_phases) / plan.period * theirs.spec.strip_of(flow.span)[1]
+        yield from route.carry(min(len(chunks) * plan.chunk_bytes, dense_bytes) * share, theirs.traffic)
         deliver(flow, chunks, values)

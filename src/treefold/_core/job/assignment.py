@@ -20,7 +20,6 @@ from .attempts import Attempts
 from .balancing import Balancer
 from .costs import Costs
 from .dealing import Dealer
-from .last_section import cut_a_short_last_section
 from .layout import one_span_each, spread
 from .member import Member
 from .outlook import PIECE_S, Outlook, piece_s
@@ -29,6 +28,8 @@ from .roster import Roster
 from .sections import Sections
 from .standing import Cause
 from .stealing import Move
+from .sweep import cut_a_short_last_section, cut_in_two, cut_off_the_waves
+from .timetable import Timetable
 from .waves import Waves
 
 OVERDUE_TIMES = 4  # the longest task that has finished
@@ -72,12 +73,15 @@ class Assignment:
         self._homes = {**policy.homes}
         self._sections, self._costs = sections, sections.costs
         self._waves = waves = Waves(admit, policy.stream_use, is_allowed=policy.rebalance)
-        self._admit, self._goals, self._dealer = admit, roster.goals, Dealer(roster, sections, waves, admit.beat_s)
+        self._admit, self._goals = admit, roster.goals
         self._balancer = Balancer(admit, self._costs)
         self._forecast = self._balancer.forecast
+        self._timetable = Timetable(admit, roster, self._forecast)
+        self._dealer = Dealer(roster, sections, waves, self._timetable, admit.beat_s)
         self._long: Ranges = []
         """Items that go before all others, wherever they are."""
-        self.link_rate = link_rate
+        self.link_rate, self.knows_link_rate = link_rate, False
+        self._may_cut_in_two = not (policy.homes or admit.box_bytes or admit.streamed)
         self._laid_out = self._has_spares = self._has_left_items = self._had_dealt_all = False
         self._has_taken_over = False
         """Some node has had to take another's items."""
@@ -104,21 +108,26 @@ class Assignment:
             self._sections.take_back([])  # so that the shares are of what is left
             self._had_dealt_all = True
             self._lay_out(live)
+            if self._waves.are_over and self._timetable.is_kept:
+                cut_off_the_waves(self._goals, self._sections)
         if self._waves.take_news_of_a_sweep():
-            cut_a_short_last_section(self._goals, self._sections, live, self.link_rate)
+            self._timetable.is_kept = cut_a_short_last_section(self._goals, self._sections, live, self.link_rate)
+        if has_looked := self._waves.are_over and self._timetable.is_due(now):
+            self._ask_for([*self._timetable.overdue(self.link_rate, now)])
         if has_changed := self._roster.changed or self._roster.has_loose_items:
             self.cover_orphans(live, now)
         if self._laid_out:
-            for taker, span in self._dealer.deals(live, now, looks_at_all=has_changed or self._had_dealt_all):
+            looks_at_all = has_changed or has_looked or self._had_dealt_all
+            for taker, span in self._dealer.deals(live, now, looks_at_all=looks_at_all):
                 self._first_spans.setdefault(taker, span)
                 for items in self._give_to_their_homes([span], live):
                     self._give(taker, items)
             self._had_dealt_all = not self._goals.undealt
-            self._ask_for_the_overdue(now)
+            self._ask_for([*self._sections.overdue(now)])
         self._order()
 
-    def _ask_for_the_overdue(self, now: float) -> None:
-        if (overdue := [*self._sections.overdue(now)]) and not any(offer.is_return for offer in self._offers):
+    def _ask_for(self, overdue: list[tuple[Member, Ranges]]) -> None:
+        if overdue and not any(offer.is_return for offer in self._offers):
             answering = (member for member in self._roster.members.values() if member.answers)
             shared = ranges.overlaps(ranges.union(m.may_be_mapping, m.heard.done if m.holds else ()) for m in answering)
             staying = ranges.union(shared, self._attempts.items)
@@ -299,6 +308,10 @@ class Assignment:
                     self._drop(member, needless, live, now)
 
     @property
+    def has_dealt_a_sweep(self) -> bool:
+        return self._timetable.is_kept and bool(self._goals.open) and not self._goals.undealt
+
+    @property
     def is_searching(self) -> bool:
         """If so, `help_the_late` should be called again at once."""
         return self._search is not None
@@ -317,6 +330,11 @@ class Assignment:
         may_move = self._rebalance or any(map(self._has_missed_its_share, idle))
         may_move &= not self._goals.undealt  # until then, the dealer evens things out
         is_looking_ahead = may_move and self._rebalance and len(ready) > 1 and self._balancer.looks_ahead(live, now)
+        if is_looking_ahead and self._may_cut_in_two and self.knows_link_rate and self._is_unbalanced(live):
+            self._timetable.is_kept |= cut_in_two(
+                self._goals, self._sections, self._first_spans, self._forecast.costs, self.link_rate
+            )
+        is_looking_ahead &= not self._timetable.is_kept or self._timetable.is_ending
         if not (idle or is_looking_ahead):
             return
         longest_s = max(member.heard.longest_task_s for member in ready)
@@ -333,7 +351,7 @@ class Assignment:
         if may_move and len(live) > 1 and any(member.unstarted for member in live):
             takers = {m.id for m in self._worth_using(live, []) if self._rebalance or self._has_missed_its_share(m)}
             takers -= {offer.taker.id for offer in self._offers}
-            price_s = piece_s(live, self.link_rate)
+            price_s = self._timetable.piece_s or piece_s(live, self.link_rate)
             self._balancer.move_s = self._admit.held_bytes / self.link_rate
             search = self._balancer.search(live, takers, price_s, 2 * look_s, now, ahead=is_looking_ahead)
             self._search = search, supplied
@@ -346,6 +364,13 @@ class Assignment:
         """Such a node steals even with `rebalance=False`, or a job could stay on one survivor beside idle heirs."""
         was_away = member.is_newcomer or bool(member.past_causes)
         return Cause.WAITING in member.past_causes or (self._has_taken_over and was_away)
+
+    def _is_unbalanced(self, live: list[Member]) -> bool:
+        """Early in the job, some node has over twice its share."""
+        costs, cores = self._forecast.costs, sum(member.cores for member in live)
+        left = {member: costs.total(member.unstarted) for member in live}
+        is_early = sum(left.values()) > 3 / 4 * costs.of(self._goals.whole)
+        return is_early and max(left[member] / member.cores for member in live) > 2 * sum(left.values()) / cores
 
     def _search_on(self, now: float) -> None:
         if self._search:

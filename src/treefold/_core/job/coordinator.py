@@ -401,6 +401,7 @@ class Coordinator:
         self._relays.plan(live, changed=roster.changed)
         self.link_rate = self.reduction.link_rate = self._relays.link_rate or self.link_rate
         self._assignment.link_rate = self.link_rate or self.reduction.root_rate or ASSUMED_LINK_RATE
+        self._assignment.knows_link_rate = bool(self.link_rate)
         self._unattended.plan(now)
         self._assignment.plan(live, now)
         if (goal := self.reduction.goal) and goal not in self.goals.open:  # it has been cut
@@ -415,14 +416,12 @@ class Coordinator:
             self.due_in_s = 0.0 if self._assignment.is_searching else TICK_S
         if not self.in_order:  # its nodes hold only a few waves of work
             self.safekeeping.plan(self._assignment.link_rate, now)
-        if self.reduction.rounds or not self.goals.is_plain:
-            return
-        link_rate = self.link_rate or ASSUMED_LINK_RATE
-        if self.safekeeping.is_on:
+        link_rate, is_plain = self.link_rate or ASSUMED_LINK_RATE, self.goals.is_plain and not self.reduction.rounds
+        if is_plain and self.safekeeping.is_on:
             self._sending_ahead.stop(now)
-        elif self._may_send_ahead:
+        elif is_plain and self._may_send_ahead:
             self._sending_ahead.plan(live, link_rate, now)
-        if dial := self._likely_peers.plan(live, link_rate, now):
+        if (is_plain or self._assignment.has_dealt_a_sweep) and (dial := self._likely_peers.plan(live, link_rate, now)):
             self._commands.append(dial)
 
     def _reduce(self, now: float) -> bool:

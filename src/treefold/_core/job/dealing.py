@@ -15,6 +15,7 @@ from ..tree import Span
 from .member import Member
 from .roster import Roster
 from .sections import Sections
+from .timetable import Timetable
 from .waves import Waves
 
 LEAD_BEATS = 2
@@ -27,8 +28,8 @@ def _takes_waves(member: Member) -> bool:
 
 
 class Dealer:
-    def __init__(self, roster: Roster, sections: Sections, waves: Waves, beat_s: float) -> None:
-        self._goals, self._sections, self._waves = roster.goals, sections, waves
+    def __init__(self, roster: Roster, sections: Sections, waves: Waves, timetable: Timetable, beat_s: float) -> None:
+        self._goals, self._sections, self._waves, self._timetable = roster.goals, sections, waves, timetable
         self._lead_s = LEAD_BEATS * (beat_s + TASK_S)
         self._hungry: dict[Member, None] = {}
         self._now, self._cores, self._counted_at = 0.0, 1.0, -inf
@@ -51,6 +52,9 @@ class Dealer:
         best = next((each for each in map(self._drawbacks, live) if not any(each)), None)
         best = best or min(map(self._drawbacks, live))
         takers = [member for member in hungry if member.live and self._drawbacks(member) == best]
+        if self._timetable.is_kept:
+            yield from self._by_the_timetable(takers, now)
+            return
         queue = sorted((self._queued(m) / m.cores, m.order_key, at) for at, m in enumerate(takers))
         while queue and self._goals.undealt:
             taker = takers[at := heapq.heappop(queue)[2]]
@@ -61,6 +65,13 @@ class Dealer:
                 heapq.heappush(queue, (self._queued(taker) / taker.cores, taker.order_key, at))
             else:
                 self._hungry[taker] = None
+
+    def _by_the_timetable(self, takers: list[Member], now: float) -> Iterator[tuple[Member, Span]]:
+        dealt = None
+        while dealt is not self._goals.dealt and self._sections.has_next():
+            dealt, is_behind = self._goals.dealt, self._timetable.is_behind
+            needy = [member for member in takers if is_behind or self._queued(member) < self._reserve(member)]
+            yield from self._timetable.deals(needy, now)
 
     def _in_waves(self, able: list[Member], hungry: dict[Member, None]) -> Iterator[tuple[Member, Span]]:
         """When one node needs more, all get more. Otherwise it would take several waves' items, far ahead of theirs."""

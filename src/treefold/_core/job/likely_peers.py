@@ -1,4 +1,4 @@
-"""Foresees who will pull from whom in the round, so that they can dial while the map ends."""
+"""Foresees who will pull from whom in the last round, so that they can dial while the map ends."""
 
 import functools
 from typing import NamedTuple
@@ -50,12 +50,13 @@ class LikelyPeers:
             spans = (span for items in member.unfinished for span in spans_of(items, self._count))
             held |= {span: (member, _likely_form(span[0] / self._count, nbytes, dense_bytes)) for span in spans}
             held |= {span: (member, form) for span, form in member.heard.pieces.items() if form.signature}
-        if not (tiling := tile(held, self._count)):
+        start, stop = goal = next(reversed(self._roster.goals.open))
+        if not (tiling := tile((span for span in held if span[1] <= stop), stop, start)):
             return {}
         chunk_bytes = stripe_bytes(dense_bytes, len(tiling), min(member.memory for member in live))
         period = stripe_period(len(tiling), dense_bytes // chunk_bytes)
         return plan_round(
-            (0, self._count),
+            goal,
             {span: held[span][0].id for span in tiling},
             functools.partial(Round, 0, chunk_bytes, period, [], 0.0),
             lambda _, source: Peer(source, self._roster.members[source].address),

@@ -20,7 +20,16 @@ from .goals import Goal
 from .member import Member
 from .pieces import Pieces
 from .roster import Roster
-from .rounds import LEAST_CHUNKS, buffer_bytes, plan_gathering, plan_round, stripe_bytes, stripe_period, why_whole
+from .rounds import (
+    LEAST_CHUNKS,
+    buffer_bytes,
+    extent,
+    plan_gathering,
+    plan_round,
+    stripe_bytes,
+    stripe_period,
+    why_whole,
+)
 from .standing import Cause
 from .storing import StoringPlan, lane_bytes, lanes_of
 
@@ -228,7 +237,8 @@ class Reduction:
         chunk_bytes, period, kept = 0, 1, [] if stores else self._still_right(made_of)
         if not (self.why_whole or stores):
             least_memory = min(self._members[node].memory for node in set(holders.values()))
-            chunk_bytes = stripe_bytes(form.dense_bytes, len(holders), least_memory, self.link_rate or self.root_rate)
+            nbytes = int(form.dense_bytes * min(2 * extent(forms), 1))
+            chunk_bytes = stripe_bytes(nbytes, len(holders), least_memory, self.link_rate or self.root_rate)
             period = stripe_period(len(holders), (form.dense_bytes - ranges.size(kept)) // chunk_bytes + 1)
         isolated = {
             member.id for member in self._members.values() if sum(self._members[n].live for n in member.cut_from) > 2

@@ -15,7 +15,6 @@ from .member import Member
 
 LEAST_TRAVEL_S = 0.05  # a shorter broadcast would not pay for the pieces
 MOST_WAVES = 16  # in the time that the streams take, or in the whole job if that is shorter
-MOST_NODES = 128  # on 100 waves gained, but on 300 a round of their pieces cost more than they hid
 LAST_WAVES = 4  # so few are dealt as waves to the end, since a node that got one too many would end that much later
 SMALL_VALUE_SHARE = 1 / 64  # of the streams; even dense values are then cheap to send for each wave
 
@@ -79,8 +78,7 @@ class Waves:
         was_probing, self._is_probing = self._is_probing, self._seen.is_dense is None and not self._use.is_known
         have_come = 2 * sum(member.cores for member in live if member.heard.has_inputs) > self._cores
         have_come &= not (self.have_begun and 0 < sum(map(length, undealt)) <= LAST_WAVES * self._cores)
-        are_useless = self._use.reads_most or self._use.is_dense or self._travel_s < LEAST_TRAVEL_S
-        are_useless = are_useless or len(live) == 1 or len(live) > MOST_NODES
+        are_useless = self._use.reads_most or self._use.is_dense or self._travel_s < LEAST_TRAVEL_S or len(live) == 1
         self.are_over = have_come or are_useless or (self._is_probing and any(map(self._has_half, live)))
         return self.are_over or was_probing != self._is_probing
 
