@@ -1,4 +1,4 @@
-"""The job of `benchmarks.aperture_job` with two workers a node, and what its rounds carry: `python -m simulator.sweeps`.
+"""`benchmarks.aperture_job` with two workers a node, and what its rounds carry: `python -m simulator.sweeps`.
 
 Links are charged for the bytes that Windows cover. Processors and connections cost nothing.
 """
@@ -6,6 +6,7 @@ Links are charged for the bytes that Windows cover. Processors and connections c
 import argparse
 from collections.abc import Sequence
 from dataclasses import replace
+from random import Random
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +15,8 @@ from treefold._core.job.coordinator import Coordinator
 from treefold._core.job.reduction import CollectRoot
 from treefold._core.tree import Span
 
-from .scenario import KB, Scenario
+from .scale import MEMORY
+from .scenario import KB, Scenario, draw
 from .streams import streamed_job
 from .world import World
 
@@ -39,6 +41,20 @@ def sweep(nodes: int, each: int, item_s: float, costly_at: Sequence[float] = (),
     changes = {"elapsed_s": [0.0, *costs.cumsum().tolist()], "buffer_sizes": [KB, PACKED_MODEL_BYTES]} | changes
     image = {"partial_bytes": IMAGE_BYTES, "kind": "sparse", "has_windows": True, "line_items": count // LINES or 1}
     return replace(streamed_job(nodes, 2, each, **image | changes), link_rate=LINK_RATE)
+
+
+def draw_sweep(seed: int) -> Scenario:
+    """The nodes and faults of that seed, spread over a sweep that outlasts its waves. Few other jobs do."""
+    drawn, random = draw(seed), Random(f"{seed} sweep")
+    nodes = [replace(node, workers=min(node.workers, 3), memory=MEMORY) for node in drawn.nodes[:12]]
+    costly_at = [random.uniform(0, 0.95) for _ in range(random.randrange(3))]
+    scenario = sweep(len(nodes), random.randint(20, 40), random.uniform(1, 2), costly_at)
+    faults = [
+        replace(fault, delay_s=fault.delay_s + random.uniform(0, 40))
+        for fault in drawn.faults
+        if fault.job == 0 and max(fault.nodes) < len(nodes)
+    ]
+    return replace(scenario, seed=seed, nodes=nodes, faults=faults, heal_at=random.uniform(30, 80))
 
 
 def play(scenario: Scenario) -> tuple[float, list[Delivery]]:

@@ -56,11 +56,6 @@ def test_waves_double_in_a_job_that_is_far_longer_than_its_broadcast():
     assert overhead < 0.5 and len(coordinator_of(world).reduction.holders) <= 8 * 12
 
 
-def test_a_large_cluster_gets_no_waves(monkeypatch):
-    monkeypatch.setattr("treefold._core.job.waves.MOST_NODES", 7)
-    assert len(coordinator_of(play(streamed_job(item_s=2.0, waves=2, had_waves=False))[1]).reduction.holders) == 8
-
-
 def test_a_sweeps_short_tail_is_delivered_before_the_end():
     _, world = play(streamed_job(waves=17, kind="sparse", has_windows=True, partial_bytes=40 * MB))
     assert max(coordinator_of(world).reduction.holders)[1] == 256

@@ -382,8 +382,6 @@ class Work(Struct, array_like=True):
     """How long its workers have waited for blocks. That is no part of any task's time."""
     spilled_bytes: int = 0
     """What it has put on disk for want of memory."""
-    window_at: int = 0
-    """How far into the result its first Window began, in bytes, or 0 if its values are not mere Windows."""
 
 
 class Running(Struct, frozen=True, array_like=True, gc=False):

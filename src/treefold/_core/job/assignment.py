@@ -28,7 +28,7 @@ from .roster import Roster
 from .sections import Sections
 from .standing import Cause
 from .stealing import Move
-from .sweep import cut_a_short_last_section, cut_in_two, cut_off_the_waves
+from .sweep import cut_a_short_last_section, cut_off_the_waves
 from .timetable import Timetable
 from .waves import Waves
 
@@ -80,9 +80,8 @@ class Assignment:
         self._dealer = Dealer(roster, sections, waves, self._timetable, admit.beat_s)
         self._long: Ranges = []
         """Items that go before all others, wherever they are."""
-        self.link_rate, self.knows_link_rate = link_rate, False
-        self._may_cut_in_two = not (policy.homes or admit.box_bytes or admit.streamed)
-        self._laid_out = self._has_spares = self._has_left_items = self._had_dealt_all = False
+        self.link_rate = link_rate
+        self._laid_out = self._has_spares = self._has_left_items = self._had_dealt_all = self._is_a_sweep = False
         self._has_taken_over = False
         """Some node has had to take another's items."""
         self._next_look_at = self._drop_at = -inf
@@ -108,23 +107,27 @@ class Assignment:
             self._sections.take_back([])  # so that the shares are of what is left
             self._had_dealt_all = True
             self._lay_out(live)
-            if self._waves.are_over and self._timetable.is_kept:
-                cut_off_the_waves(self._goals, self._sections)
-        if self._waves.take_news_of_a_sweep():
-            self._timetable.is_kept = cut_a_short_last_section(self._goals, self._sections, live, self.link_rate)
-        if has_looked := self._waves.are_over and self._timetable.is_due(now):
-            self._ask_for([*self._timetable.overdue(self.link_rate, now)])
+        self._plan_a_sweep(live, now)
         if has_changed := self._roster.changed or self._roster.has_loose_items:
             self.cover_orphans(live, now)
         if self._laid_out:
-            looks_at_all = has_changed or has_looked or self._had_dealt_all
-            for taker, span in self._dealer.deals(live, now, looks_at_all=looks_at_all):
+            for taker, span in self._dealer.deals(live, now, looks_at_all=has_changed or self._had_dealt_all):
                 self._first_spans.setdefault(taker, span)
                 for items in self._give_to_their_homes([span], live):
                     self._give(taker, items)
             self._had_dealt_all = not self._goals.undealt
             self._ask_for([*self._sections.overdue(now)])
         self._order()
+
+    def _plan_a_sweep(self, live: list[Member], now: float) -> None:
+        if self._waves.take_news_of_a_sweep():
+            self._is_a_sweep = cut_a_short_last_section(self._goals, self._sections, live, self.link_rate)
+        timetable, was_kept = self._timetable, self._timetable.is_kept
+        timetable.is_kept = self._is_a_sweep and self._waves.are_over and not self._sections.cadence
+        if timetable.is_kept:
+            if not was_kept:
+                cut_off_the_waves(self._goals, self._sections)
+            self._ask_for([*timetable.overdue(self.link_rate, now)])
 
     def _ask_for(self, overdue: list[tuple[Member, Ranges]]) -> None:
         if overdue and not any(offer.is_return for offer in self._offers):
@@ -309,7 +312,7 @@ class Assignment:
 
     @property
     def has_dealt_a_sweep(self) -> bool:
-        return self._timetable.is_kept and bool(self._goals.open) and not self._goals.undealt
+        return self._is_a_sweep and bool(self._goals.open) and not self._goals.undealt
 
     @property
     def is_searching(self) -> bool:
@@ -330,11 +333,6 @@ class Assignment:
         may_move = self._rebalance or any(map(self._has_missed_its_share, idle))
         may_move &= not self._goals.undealt  # until then, the dealer evens things out
         is_looking_ahead = may_move and self._rebalance and len(ready) > 1 and self._balancer.looks_ahead(live, now)
-        if is_looking_ahead and self._may_cut_in_two and self.knows_link_rate and self._is_unbalanced(live):
-            self._timetable.is_kept |= cut_in_two(
-                self._goals, self._sections, self._first_spans, self._forecast.costs, self.link_rate
-            )
-        is_looking_ahead &= not self._timetable.is_kept or self._timetable.is_ending
         if not (idle or is_looking_ahead):
             return
         longest_s = max(member.heard.longest_task_s for member in ready)
@@ -364,13 +362,6 @@ class Assignment:
         """Such a node steals even with `rebalance=False`, or a job could stay on one survivor beside idle heirs."""
         was_away = member.is_newcomer or bool(member.past_causes)
         return Cause.WAITING in member.past_causes or (self._has_taken_over and was_away)
-
-    def _is_unbalanced(self, live: list[Member]) -> bool:
-        """Early in the job, some node has over twice its share."""
-        costs, cores = self._forecast.costs, sum(member.cores for member in live)
-        left = {member: costs.total(member.unstarted) for member in live}
-        is_early = sum(left.values()) > 3 / 4 * costs.of(self._goals.whole)
-        return is_early and max(left[member] / member.cores for member in live) > 2 * sum(left.values()) / cores
 
     def _search_on(self, now: float) -> None:
         if self._search:

@@ -69,9 +69,9 @@ class Dealer:
     def _by_the_timetable(self, takers: list[Member], now: float) -> Iterator[tuple[Member, Span]]:
         dealt = None
         while dealt is not self._goals.dealt and self._sections.has_next():
-            dealt, is_behind = self._goals.dealt, self._timetable.is_behind
-            needy = [member for member in takers if is_behind or self._queued(member) < self._reserve(member)]
-            yield from self._timetable.deals(needy, now)
+            dealt = self._goals.dealt
+            needy = [member for member in takers if self._queued(member) < self._reserve(member)]
+            yield from self._timetable.deals(needy, self._sections.least_items, now)
 
     def _in_waves(self, able: list[Member], hungry: dict[Member, None]) -> Iterator[tuple[Member, Span]]:
         """When one node needs more, all get more. Otherwise it would take several waves' items, far ahead of theirs."""

@@ -23,9 +23,9 @@ from .roster import Roster
 from .rounds import (
     LEAST_CHUNKS,
     buffer_bytes,
-    extent,
     plan_gathering,
     plan_round,
+    scale,
     stripe_bytes,
     stripe_period,
     why_whole,
@@ -237,7 +237,7 @@ class Reduction:
         chunk_bytes, period, kept = 0, 1, [] if stores else self._still_right(made_of)
         if not (self.why_whole or stores):
             least_memory = min(self._members[node].memory for node in set(holders.values()))
-            nbytes = int(form.dense_bytes * min(2 * extent(forms), 1))
+            nbytes = int(form.dense_bytes * scale(forms))
             chunk_bytes = stripe_bytes(nbytes, len(holders), least_memory, self.link_rate or self.root_rate)
             period = stripe_period(len(holders), (form.dense_bytes - ranges.size(kept)) // chunk_bytes + 1)
         isolated = {

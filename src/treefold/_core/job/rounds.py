@@ -18,7 +18,7 @@ LARGE_CHUNK_BYTES, LEAST_PERIODS_OF_LARGE = 4 << 20, 16  # for a shallow tree, w
 SLOW_LINK_RATE = 500e6  # the usual chunks fill such a link, and large ones only start late
 BUFFER_CHUNKS, BUFFER_SHARE = 64, 1 / 32  # of a node's memory
 LEAST_WEIGHT = 1 / 64  # each chunk costs something, however few of its bytes travel
-LEAST_EXTENT = 1 / 8  # the driver gets the blank chunks too
+LEAST_SCALE = 1 / 2  # the driver gets the blank chunks too
 MANY_LIGHT, CHUNK_BYTES_FOR_MANY = 128, 256 << 10  # a round of so many light pieces waits for processors, not links
 LIGHT_OPERAND, LIGHT_LOAD = 1 / 16, 1 / 2
 """In results. A merge is shared out only beyond either, since that doubles the peers of every merge above it."""
@@ -57,11 +57,11 @@ def weight(form: Form) -> float:
     return min(max(form.nbytes / form.dense_bytes, LEAST_WEIGHT), 1.0) if form.sparse else 1.0
 
 
-def extent(forms: Collection[Form]) -> float:
-    """The share of the result that these pieces lie within. A section's may be small."""
+def scale(forms: Collection[Form]) -> float:
+    """A round of these pieces is planned as for so much of the result: twice what they lie within."""
     whole = [(0, max(form.dense_bytes for form in forms) or 1)]
     within = ranges.union(*(ranges.subtract(whole, ranges.union(blank)) for blank in {form.blank for form in forms}))
-    return max(ranges.size(within) / ranges.size(whole), LEAST_EXTENT)
+    return min(max(2 * ranges.size(within) / ranges.size(whole), LEAST_SCALE), 1.0)
 
 
 def buffer_bytes(part: Round, dense_bytes: int, memory: int) -> int:
@@ -133,8 +133,8 @@ class _Planner:
         for span, each in self._weights.items():
             self._to_send[holders[span]] += each
         light = sum(each for each in self._weights.values() if each <= LIGHT_OPERAND)
-        self._extent = extent(forms.values())
-        self._light_load = max(LIGHT_LOAD * self._extent, LIGHT_TIMES_MEAN * light / len(self._to_send))
+        self._scale = scale(forms.values())
+        self._light_load = max(LIGHT_LOAD * self._scale, LIGHT_TIMES_MEAN * light / len(self._to_send))
 
     def place(self, span: Span, next_holder: NodeId | None) -> _Value:
         """`next_holder` has the piece that this span's value is merged with next, if that is a piece."""
@@ -182,7 +182,7 @@ class _Planner:
         """Each chunk of each flow costs processor time. Where a link has several results to carry, the pipeline need
         not fill as soon: that link is the bottleneck, and it is busy from the start."""
         chunk_bytes = self.parts[DRIVER].chunk_bytes
-        results = max(*self._received.values(), *self._to_send.values()) / min(2 * self._extent, 1)
+        results = max(*self._received.values(), *self._to_send.values()) / self._scale
         most = min(self._dense_bytes / max(self._period, LEAST_CHUNKS), MOST_CHUNK_BYTES)
         are_many = sum(each <= LIGHT_OPERAND for each in self._weights.values()) >= MANY_LIGHT
         wanted = max(chunk_bytes * results**2, CHUNK_BYTES_FOR_MANY * are_many)

@@ -3,11 +3,9 @@
 A section's Windows cover only a part of the image. So the last round is short. See `journal/timetable.md`.
 """
 
-from collections.abc import Mapping
-from statistics import correlation, median
+from statistics import median
 
-from ..tree import Span, children, length
-from .costs import Costs
+from ..tree import Span, length
 from .goals import Goals
 from .member import Member
 from .sections import Sections
@@ -18,8 +16,6 @@ LEAST_MAP, MOST_MAP = 3, 200
 MERGE_RATE = 1e10  # bytes of the image a second, for each section that the caller adds after the last round
 LEAST_SHARE = 1 / 8  # of the items; the Windows of a shorter section would cover little less
 WAVES_SHARE = 1 / 4  # of the items, at most, in the section that has the waves
-PLAIN_LEAST_TRANSFER_S, PLAIN_LEAST_NODES = 3.0, 8
-LEAST_CORRELATION = 0.9  # of the nodes' first items with their Windows' places
 
 
 def cut_a_short_last_section(goals: Goals, sections: Sections, live: list[Member], link_rate: float) -> bool:
@@ -51,29 +47,3 @@ def cut_off_the_waves(goals: Goals, sections: Sections) -> None:
     """Their many pieces make a long round, which should not wait for many other items."""
     while goals.undealt and goals.front[0] == 0 and length(goals.front) > max(WAVES_SHARE * goals.count, 1):
         sections.cut(goals.front)
-
-
-def cut_in_two(
-    goals: Goals, sections: Sections, first_spans: Mapping[Member, Span], costs: Costs, link_rate: float
-) -> bool:
-    """For a job that began with one span a node, and whose items have to move anyway. False if it would not pay.
-
-    With more sections, the caller of a plain call would hold more than two results.
-    """
-    seen = [member for member in first_spans if member.live and member.heard.work.window_at]
-    if goals.has_sections or sections.cadence or not costs.are_seconds:
-        return False
-    if len(seen) < max(PLAIN_LEAST_NODES, len(first_spans) / 2):
-        return False
-    places, works = [member.heard.work.window_at for member in seen], [member.heard.work for member in seen]
-    if max(places) - min(places) <= 2 * max(work.partial_bytes for work in works):
-        return False
-    if abs(correlation([first_spans[member][0] for member in seen], places)) < LEAST_CORRELATION:
-        return False
-    cores, last = sum(member.cores for member in first_spans), children(goals.whole)[1]
-    transfer_s = max(work.dense_bytes for work in works) / link_rate
-    last_s, map_s = costs.of(last) / cores, costs.of(goals.whole) / cores
-    has_long_items = costs.over(transfer_s / 2, [last]) or costs.over(map_s / 4, [goals.whole])
-    if max(PLAIN_LEAST_TRANSFER_S, map_s / MOST_MAP) < transfer_s < last_s and not has_long_items:
-        sections.cut(goals.whole)
-    return goals.has_sections

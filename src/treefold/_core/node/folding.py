@@ -146,8 +146,6 @@ class Folding:
         self.work.longest_task_s = max(self.work.longest_task_s, seconds)
         self.work.partial_bytes = max(self.work.partial_bytes, form.nbytes)
         self.work.dense_bytes = max(self.work.dense_bytes, form.dense_bytes)
-        if form.blank and not (self.work.window_at or form.side_bytes):
-            self.work.window_at = max(ranges.subtract([(1, form.dense_bytes)], [*form.blank]), key=length)[0]
         if step.kind == "map":
             if not step.is_remainder:
                 self.sizing.measure(step.span, form, seconds, checking)
