@@ -357,8 +357,8 @@ class Storage:
         if segment.extent is None:
             return segment
         copy = self.disk.allocate(len(segment.view))
-        np.copyto(np.asarray(copy.view), np.asarray(segment.view))
-        copy.seal()
+        assert copy.on_disk
+        copy.on_disk.write(segment.view)
         return copy
 
     def copy_to_memory(self, segment: Segment) -> Segment:

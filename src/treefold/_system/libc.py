@@ -18,7 +18,7 @@ if IS_SUPPORTED:  # Elsewhere only `return_freed_memory` is called.
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _MFD_CLOEXEC = 1
-_PUNCH_HOLE_KEEP_SIZE = 3
+_PUNCH_HOLE_KEEP_SIZE, _SYNC_FILE_RANGE_WRITE = 3, 2
 _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
@@ -47,6 +47,11 @@ def memfd_create(name: str) -> int:
 def punch_hole(fd: int, offset: int, nbytes: int) -> None:
     """Give back a range of a file, whoever has it mapped."""
     _libc.fallocate(fd, _PUNCH_HOLE_KEEP_SIZE, ctypes.c_int64(offset), ctypes.c_int64(nbytes))
+
+
+def start_write_back(fd: int, offset: int, nbytes: int) -> None:
+    """It waits for nothing, so a sync has to follow."""
+    _libc.sync_file_range(fd, ctypes.c_int64(offset), ctypes.c_int64(nbytes), _SYNC_FILE_RANGE_WRITE)
 
 
 def prefault(*views: memoryview, is_seeded: bool = False) -> None:
