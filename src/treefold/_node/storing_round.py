@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import weakref
 from collections.abc import Callable
 
 import numpy as np
@@ -13,6 +12,7 @@ from .._core.node.commands import ValueId
 from .._core.tree import Span
 from .._partials.boxes import BoxSum, compacted, runs_within, shaped, touched_boxes
 from .._partials.fused import Flat, stored_flat
+from .._partials.layout import ArrayLeaf
 from .._partials.runs import Runs
 from .._storage.staging import stage_box
 from .._values.arrays import Array
@@ -22,6 +22,7 @@ from .._wire.pool import Cancelled, Pool, Scope, in_background
 from .._wire.protocol import BoxRequest, Later, PullRuns, SumBox, Summed, Survey, Surveyed, Working
 from .._wire.streams import keeping_alive, saying_later
 from .arena import Segment
+from .checked_parts import CheckedParts
 from .disk import OnDisk
 
 ROOM_AGAIN_S = 0.02
@@ -44,34 +45,39 @@ class StoringRound:
         self._job, self.plan, self._values, self._pool, self._scope = job, plan, values, pool, scope
         self._traffic, self._on_broken = traffic, on_broken
         self._pieces, self._has_room = pieces, has_room
-        self._checked = weakref.WeakSet[OnDisk]()
+        self._checked: dict[OnDisk, CheckedParts] = {}
 
     def serve(self, channel: Channel, request: BoxRequest) -> None:
         with self._scope.using(channel):
             if isinstance(request, Survey):
                 self._survey(channel, request)
             elif isinstance(request, PullRuns):
-                leaf = (flat := self._flat(request.span, keeping_alive(channel))).layout.arrays[request.array]
-                runs = compacted(runs_within(flat.arrays[request.array], leaf, request.box), leaf)
+                runs = compacted(*self._runs(request.span, request.array, request.box, keeping_alive(channel)))
                 self._traffic.partials_sent += send_bytes(channel, runs.table) + send_bytes(channel, runs.elements)
             else:
                 self._sum(channel, request)
 
-    def _flat(self, span: Span, on_headway: Callable[[], object] = lambda: None) -> Flat:
-        """From wherever it is now. What is on disk is checked once, as in a striped round."""
+    def _piece(self, span: Span, on_headway: Callable[[], object]) -> tuple[Flat, CheckedParts | None]:
+        """From wherever it is now. Only `_runs` may read its elements."""
         if span not in self._pieces or not (segment := self._values.get(self._pieces[span])):  # just released
             raise Cancelled
-        if segment.on_disk and segment.on_disk not in self._checked:
-            segment.on_disk.check(on_headway)
-            self._checked.add(segment.on_disk)
-        return stored_flat(segment.view)
+        if (on_disk := segment.on_disk) and on_disk not in self._checked:
+            self._checked.setdefault(on_disk, CheckedParts(on_disk, segment.view, on_headway))
+        return stored_flat(segment.view), self._checked[on_disk] if on_disk else None
+
+    def _runs(self, span: Span, array: int, box: Box, on_headway: Callable[[], object]) -> tuple[Runs, ArrayLeaf]:
+        flat, checked = self._piece(span, on_headway)
+        runs = runs_within(flat.arrays[array], leaf := flat.layout.arrays[array], box)
+        if checked:
+            checked.check_runs(array, runs, on_headway)
+        return runs, leaf
 
     def _survey(self, channel: Channel, request: Survey) -> None:
         with saying_later(channel, Working):
             while not self._has_room():
                 self._scope.cancelled.wait(ROOM_AGAIN_S)
                 self._scope.check()
-        flat = self._flat(request.span, keeping_alive(channel, Working))
+        flat, _ = self._piece(request.span, keeping_alive(channel, Working))
         with saying_later(channel, Working):
             arrays = zip(flat.arrays, flat.layout.arrays, request.grids, strict=False)
             touched = [touched_boxes(runs, leaf, grid) for runs, leaf, grid in arrays]
@@ -81,12 +87,9 @@ class StoringRound:
         send_bytes(channel, np.array(rows, np.int64))
 
     def _sum(self, channel: Channel, request: SumBox) -> None:
-        peers, leaf = (
-            dict(request.pieces),
-            self._flat(request.like, keeping_alive(channel)).layout.arrays[request.array],
-        )
-
-        has_moved = False
+        like, _ = self._piece(request.like, keeping_alive(channel))
+        peers, leaf, has_moved = dict(request.pieces), like.layout.arrays[request.array], False
+        del like  # or its memory would stay if it were spilled
 
         def word() -> Later | Working:
             """If a disk hangs under a piece, the round is seen to stand still."""
@@ -102,7 +105,7 @@ class StoringRound:
             self._scope.check()
             note_headway()
             if span in self._pieces:
-                return runs_within(self._flat(span, note_headway).arrays[request.array], leaf, slab)
+                return self._runs(span, request.array, slab, note_headway)[0]
             pull = PullRuns(self._job, self.plan.id, span, request.array, slab)
             try:
                 table, elements = pull_runs(self._pool, peers[span], pull, self.plan.patience_s, self._scope)

@@ -104,9 +104,14 @@ def prefix_of(index: Pickled | Joined | Layout) -> bytes:
     return (_LENGTH.pack(len(packed)) + packed).ljust(aligned(_LENGTH.size + len(packed)), b"\0")
 
 
+def prefix_bytes(partial: memoryview) -> int:
+    """Without its padding."""
+    return _LENGTH.size + int(_LENGTH.unpack_from(partial)[0])
+
+
 def read_index(partial: memoryview) -> tuple[Pickled | Joined | Layout, int]:
     """The index, and where the body starts."""
-    stop = _LENGTH.size + _LENGTH.unpack_from(partial)[0]
+    stop = prefix_bytes(partial)
     return _INDEX_DECODER.decode(partial[_LENGTH.size : stop]), aligned(stop)
 
 
