@@ -122,7 +122,8 @@ class FusedValue:
         for start, leaf, table in zip(self._dense_places.arrays, self._layout.arrays, self._tables, strict=True):
             if table.size:
                 starts, stops = start + table[:2] * leaf.itemsize
-                numbers = np.arange(starts[0] // SAMPLE_BYTES, stops[-1] // SAMPLE_BYTES + 1)
+                lows, highs, offsets = union([np.array([starts // SAMPLE_BYTES, stops // SAMPLE_BYTES + 1])])
+                numbers = np.arange((highs - lows).sum()) + np.repeat(lows - offsets, highs - lows)
                 places = (numbers + numbers**2 * _IRRATIONAL % 1) * SAMPLE_BYTES  # in step with no array's rows
                 found += numbers[starts.searchsorted(places, "right") > stops.searchsorted(places, "right")].tolist()
         self.form = msgspec.structs.replace(self.form, sample=frozenset(found))
