@@ -16,7 +16,7 @@ LARGE_STORED_SHARE, LARGE_STORED_BYTES = 1 / 4, 256 << 20
 IN_MEMORY_SHARE = 2 / 5  # operands of up to so much fit beside their sum
 ROOMY_SHARE = 2 / 3  # the rest is for workers and their results
 MOST_IN_LARGE = 4  # smaller ones are added in any case, since each piece is in every status
-LEAST_SAVING, LEAST_SAVING_ON_DISK = 1 / 4, 2 / 3  # of the operands' bytes
+LEAST_SAVING, LEAST_SAVING_ON_DISK = 1 / 8, 2 / 3  # of the operands' bytes
 
 
 class Apart:
