@@ -149,13 +149,14 @@ class MemoryBudget:
         """Large sums of Windows wait until the job's end. So they go before its workers do, and while those go on.
 
         A result that is to be returned may yet fit, so its sums go only once that lets a task start.
+        True if a spill or an add of them is about to give memory back.
         """
         folding, short = job.folding, nbytes - self.free_bytes() - self._ledger.cached_bytes
         if (wanted := short + folding.peak.ahead_bytes() * bool(job.admit.stores and folding.backlog.queue)) > 0:
             sums = folding.peak.waiting_sums(also_growing=short > 0 and not folding.running)
             if job.admit.stores or sum(map(self._ledger.in_memory, sums)) >= wanted:
                 self._begin_spill(wanted, sums, set(), job)
-        return self.spill is not None
+        return self.spill is not None or (short > 0 and folding.peak.is_adding_sums())
 
     def is_taken_by_lower_tasks(self, nbytes: int, job: NodeJob) -> bool:
         """Whether it will have `nbytes` once the running tasks of lower priority have ended."""

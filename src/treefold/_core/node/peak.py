@@ -97,6 +97,10 @@ class Peak:
     def may_have_large_sums(self) -> bool:
         return self._apart.is_on(self._work.dense_bytes)
 
+    def is_adding_sums(self) -> bool:
+        steps = self._unfinished.running.values()
+        return any(step.kind == "add" and self._apart.concerns(step.operands[0].form) for step in steps)
+
     def ahead_bytes(self) -> int:
         """What the maps and adds fill while a spill is under way."""
         return 2 * self._sizing.mapped_bytes * self._slots + self._apart.large_bytes
