@@ -31,6 +31,7 @@ def keeps(*samples, memory=800, stores=True, sparse=True, on_disk=False, dense=1
 
 def test_large_sums_stay_apart_unless_an_add_would_save_much():
     assert keeps(range(100), range(80, 180))
+    assert not keeps(range(100), range(70, 170))
     assert not keeps(range(100), range(10, 110))
     assert not keeps(range(100), ())
     assert not keeps(range(100), range(100, 200), sparse=False)
@@ -118,7 +119,7 @@ def test_a_share_that_fits_in_memory_stays_there(count):
 
 
 @pytest.mark.parametrize("count", [512, 2048])
-@pytest.mark.parametrize(("memory", "workers"), [(1000, 1), (2000, 1), (2000, 4)])
+@pytest.mark.parametrize(("memory", "workers"), [(500, 1), (2000, 1), (2000, 4)])
 def test_sums_that_outgrow_a_node_go_to_its_disk_once(count, memory, workers):
     sweep = Sweep(count, 6, 28, memory=memory, workers=workers, stores=True)
     assert sweep.tally["adds from disk"] == sweep.tally["adds to disk"] == 0
