@@ -11,3 +11,4 @@ A library's own registry gave the same 28 for 140. Now the caller describes each
 (the row "classes that a library hands over"). Only such a difference costs a walk over the libraries' objects.
 Weighed and not built: sending every such class would send models that the job never uses, and descriptors that fetch on first use would show in `vars()`.
 It misses a class of a module that `fn` first imports by a computed name.
+Describing 100 unsent classes of 10 methods each costs a call 10 ms on a busy machine.
