@@ -33,7 +33,7 @@ Those that the simulator found are in [its journal](simulator.md#seeds-that-stil
 | `reset_sends_a_late_global_again` | A node forgets a job without finished items 2 s after a reset. It keeps the job's blocks, but not its answers. | Keep the answers for as long. Not tried. |
 | `bad_item_waits_for_a_busy_restarted_node` | An item is reopened on a node that has been away, and only a spare try is taken back from a busy node. | Not changed: to take it back could give a good item a stand-in, if the nodes on which it failed share a fault. |
 | `item_kills_its_node_again_and_again` | A node that is lost before it has tried an item [is asked again](bugs/second-restart-let-a-sick-node-replace-good-items.md), up to four times. | Tell a node that died during the item from one that died before it. Not tried. |
-| `sound_items_meet_only_sick_nodes` | Until `fn` has returned once, each item is tried on two nodes, and both may be sick. The simulator found it, at seed 91881. Seed 54718 is the same bug: its 5 sound items of 15 meet two of the six nodes that crash, and neither of the two sound ones. | Ask every node. Not tried: a mistyped path would then cost a new worker for each item on each node. |
+| `sound_items_meet_only_sick_nodes` | Until `fn` has returned once, each item is tried on two nodes, and both may be sick. The simulator found it at seeds 91881 and 54718, which now pass, so the script builds its own case. | Ask every node. Not tried: a mistyped path would then cost a new worker for each item on each node. |
 | `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
 | `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
@@ -63,3 +63,8 @@ In the simulator, with one lasting node of four, a crashing item's error came on
 ## A job of only bad items beside a slow link
 
 `python -m simulator --seed 475012203` passes its limit, and ends with the right error after 1,622 s. Its one item is bad, under `on_error`, and one link of seven is 637 times slower. Not traced.
+
+## Nodes were taken for silent in a first call
+
+On [200 local nodes](closing-timings.md#the-harder-target) at least 37 were. On four shared cores, a like call on 25, 30, 50 and 56 nodes of 4 workers had no silent node. In two of those the caller had a core apart from the nodes.
+So the cause is not known. The guess is that on a machine that was idle, no process has yet measured the lag that would excuse a silence. The lead is to let nodes on one machine vouch for each other's lag.
