@@ -7,6 +7,7 @@ from treefold._core import ranges
 from treefold._core.blocks import DIGEST_BYTES, all_block_sizes, chunk_size
 from treefold._core.job.coordinator import ASSUMED_LINK_RATE, TICK_S, Fail, Reraise, Send, StartAgain
 from treefold._core.job.crews import Candidate
+from treefold._core.job.direct_runs import OVERDUE_S, PullRun, StopPull
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import CollectRoot
 from treefold._core.job.remote_merge import CollectMerge
@@ -14,7 +15,7 @@ from treefold._core.job.standing import Cause
 from treefold._core.job.waves import StreamUse
 from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Status
 from treefold._core.node.ledger import fit_chunks
-from treefold._core.stand_ins import Makers
+from treefold._core.stand_ins import Makers, in_a_row
 from treefold._core.timings import BLOCKED_S, DIAL_S, DRIVER_PATIENCE_S, PATIENCE_S, beat_s, status_s
 from treefold._core.tree import Span, children
 from treefold._driver.run import DECIDE_S_PER_NODE
@@ -68,6 +69,7 @@ class Run:
             link_rate=driver.link_rate or (driver.world.scenario.link_rate if spec.aperture else None),
         )
         self._scope, self._merges = Scope(driver), Scope(driver)
+        self._pulls: dict[PullRun, Scope] = {}
         self.storer = Storer(driver, self.coordinator)
         self._chunks: dict[Span, int] = {}
         """The value that each range of the result's bytes has."""
@@ -132,8 +134,8 @@ class Run:
         if driver.runs.pop(self.id, None):
             self._world.job_ended(self, outcome)
             self.coordinator.end(self._clock.now)
-            self._scope.cancel()
-            self._merges.cancel()
+            for scope in (self._scope, self._merges, *self._pulls.values()):
+                scope.cancel()
             driver.crews.release(self.id)
             driver.link_rate = self.coordinator.link_rate
             for node in self.coordinator.members:
@@ -206,6 +208,12 @@ class Run:
                     self._world.reached("round")
                     self._makers = command.makers
                     self._collect(command)
+                case PullRun():
+                    self._world.reached("round")
+                    self._pulls[command] = scope = Scope(self._driver)
+                    scope.start(self._pull_run(command))
+                case StopPull(pull):
+                    self._pulls.pop(pull).cancel()
                 case CollectMerge():
                     self._merges.start(self._collect_merge(command))
                 case StartAgain():
@@ -290,6 +298,26 @@ class Run:
             if goals.are_met:
                 self.end({tree(self._delivered, goals.whole)})
             self._decide_soon()
+
+    def _pull_run(self, pull: PullRun) -> Steps:
+        pieces, makers = {}, {}
+        try:
+            for span, source in pull.sources.items():
+                route = Route([self._driver, self._world.hosts[source.id]], OVERDUE_S)
+                yield from route.answer()
+                pieces[span], sender, makers[span] = yield from await_piece(route, self.id, span)
+                yield from route.carry(self.spec.partial_bytes, sender)
+        except OSError:
+            self.coordinator.in_order.direct.broke(pull, self._clock.now)
+        else:
+            self._driver.after(0, self._pulled, pull, tree(pieces, pull.run), in_a_row(makers.values()))
+
+    def _pulled(self, pull: PullRun, bits: int, makers: Makers) -> None:
+        if self.coordinator.accepts_run(pull, self._clock.now):
+            self.bad_items.update(self.coordinator.attempts.stand_ins.errors_in(makers))
+            self._world.trace(self.id, "has", pull.run)
+            self.sections.deliver(pull.run, {bits}, self.bad_items, self._clock.now)
+            self._end_if_complete()
 
     def _collect_merge(self, merge: CollectMerge) -> Steps:
         route = Route([self._driver, self._world.hosts[merge.source.id]], DRIVER_PATIENCE_S)

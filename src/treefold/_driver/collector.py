@@ -51,7 +51,7 @@ def _root_bytes(form: Form, side_bytes: int) -> int:
     return aligned(form.dense_bytes) + side_bytes if side_bytes else form.dense_bytes
 
 
-def _into(place: memoryview) -> Callable[[int], memoryview]:
+def into(place: memoryview) -> Callable[[int], memoryview]:
     def allocate(nbytes: int) -> memoryview:
         if nbytes != len(place):  # the node has made it anew
             raise BadFrame("a piece has another size than was planned for")
@@ -148,7 +148,7 @@ class Collector:
 
         def pull(number: int) -> None:
             flow = part.inbound[number]
-            self._pull_piece(part, flow, _into(places[flow.span]), scope)
+            self._pull_piece(part, flow, into(places[flow.span]), scope)
 
         share_out(pull, len(part.inbound), min(len(part.inbound), UNPACED_STREAMS), scope)
         return Pulled(root, plan.makers)
@@ -183,7 +183,7 @@ class Collector:
         """Each piece's come straight from its node, and lie in `room` one after another."""
         pulls, at = [*meanwhile], 0
         for flow, nbytes in plan.sides:
-            place = _into(room[at : (at := at + nbytes)])
+            place = into(room[at : (at := at + nbytes)])
             pulls.append(functools.partial(self._pull_piece, plan.part, flow, place, scope))
         share_out(lambda number: pulls[number](), len(pulls), min(len(pulls), len(meanwhile) + UNPACED_STREAMS), scope)
 

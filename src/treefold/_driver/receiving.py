@@ -10,16 +10,19 @@ from .._call.dense_sections import hold
 from .._call.packed_job import PackedJob
 from .._call.parts import Parts
 from .._core.job.coordinator import Coordinator
+from .._core.job.direct_runs import PullRun
 from .._core.job.reduction import CollectRoot
 from .._core.job.remote_merge import CollectMerge
 from .._core.messages import NodeId
 from .._core.stand_ins import Makers
+from .._core.tree import Span
 from .._wire.pool import Pool, Scope, in_background_for
 from .collector import Collector
 from .job import Job
 from .merger import Merger, Taker
 from .receiver import Receiver
 from .reporting import Tally
+from .run_puller import RunPuller
 from .storer import Storer
 
 
@@ -48,6 +51,7 @@ class Receiving:
         self._storer = Storer(admit.job, pool, packed, out, self._broke, run.refuse) if out else None
         store = self._storer.store if self._storer else None
         self.collector = Collector(admit.job, pool, self._collected, self._broke, run.fail, store)
+        self.runs = RunPuller(admit.job, pool, self._pulled, self._pull_broke, run.fail)
         self.sections: Receiver | None = None
 
     def tell_progress(self, now: float) -> None:
@@ -105,6 +109,7 @@ class Receiving:
 
     def end_rounds(self) -> None:
         self.collector.close()
+        self.runs.close()
         self.collector.received_bytes += self._storer.received_bytes if self._storer else 0
         self._storer = None
 
@@ -116,9 +121,15 @@ class Receiving:
     def _collected(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
         if plan.goal.span == self._coordinator.goals.whole and not self.sections:
             self._take_root(value, makers, self._storer if plan.storing else None)
-        elif packed := self._run.packed:
-            self._run.check_kinds(packed)
-            self._run.post(functools.partial(self._take_section, plan, value, makers))
+        else:
+            self._take_section(plan.goal.span, value, makers, functools.partial(self._coordinator.accepts, plan))
+
+    def _pulled(self, pull: PullRun, value: memoryview, makers: Makers) -> None:
+        def accepts(now: float) -> bool:
+            self._tally.partials_received += sum(pull.sizes.values())
+            return self._coordinator.accepts_run(pull, now)
+
+        self._take_section(pull.run, value, makers, accepts)
 
     def _take_root(self, root: memoryview, makers: Makers, storer: Storer | None = None) -> None:
         def deliver(packed: PackedJob) -> Any:
@@ -130,10 +141,19 @@ class Receiving:
 
         self._run.finish(deliver)
 
-    def _take_section(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
-        if (packed := self._run.packed) and self._coordinator.accepts(plan, time.monotonic()):
-            self._tally.result_bytes = max(self._tally.result_bytes, len(value))
-            self.in_sections(packed).take(plan.goal.span, value, makers)
+    def _take_section(self, span: Span, value: memoryview, makers: Makers, accepts: Callable[[float], bool]) -> None:
+        def take() -> None:
+            if (packed := self._run.packed) and accepts(time.monotonic()):
+                self._tally.result_bytes = max(self._tally.result_bytes, len(value))
+                self.in_sections(packed).take(span, value, makers)
+
+        if packed := self._run.packed:
+            self._run.check_kinds(packed)
+            self._run.post(take)
+
+    def _pull_broke(self, pull: PullRun) -> None:
+        if in_order := self._coordinator.in_order:
+            self._run.post(lambda: in_order.direct.broke(pull, time.monotonic()))
 
     def _broke(self, round_id: int, source: NodeId | None) -> None:
         def tell() -> None:

@@ -76,7 +76,10 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         span: m.id for m in members if m.live for span in m.heard.pieces if ranges.contains(m.ordered.wanted, span)
     }
     partials = Counter(makers.get(span, holder) for span, holder in plan.holders.items())
-    if pieces <= 1:
+    direct = coordinator.in_order.direct.delivered if coordinator.in_order else 0
+    if direct and pieces <= 1:
+        reason = "imap merges nothing"
+    elif pieces <= 1:
         reason = "one node held the whole result" if pieces else "the job ended before the map did"
         reason = f"it came in {sections} sections" if (sections := coordinator.sections_delivered) > 1 else reason
         reason = "the job needed no node" if coordinator.goals.are_met and not pieces else reason
@@ -103,7 +106,7 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         if plan.why_whole
         else "striped",
         reduction_reason=reason,
-        rounds=coordinator.reduction.rounds - max(coordinator.sections_delivered - (not plan.goal), 0),
+        rounds=coordinator.reduction.rounds - max(coordinator.sections_delivered - direct - (not plan.goal), 0),
         nodes=tuple(
             _node_report(coordinator, member, tally, processors[member.id], map_phase, partials[member.id])
             for member in members

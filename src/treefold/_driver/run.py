@@ -13,6 +13,7 @@ from .._call.packed_job import PackedJob
 from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send, StartAgain
 from .._core.job.crews import Candidate, Crews
+from .._core.job.direct_runs import PullRun, StopPull
 from .._core.job.kinds import Kind
 from .._core.job.likely_peers import DialAhead
 from .._core.job.reduction import CollectRoot
@@ -229,7 +230,7 @@ class Run:
         self._timer.cancel()
         self._on_closed(self)
         self.tally.error = error_of(self.job)
-        self.tally.partials_received = self._receiving.collector.received_bytes
+        self.tally.partials_received += self._receiving.collector.received_bytes
         reporter = functools.partial(reporting.report, self.coordinator, self.tally, self._processors)
         self.job._reporter.set_result(functools.cache(reporter))
         del self.job  # which holds the result
@@ -400,6 +401,10 @@ class Run:
                         if self.job.done():  # once the caller is awake, the loop waits long for the GIL
                             self._free_the_nodes()
                         return
+                case PullRun():
+                    self._receiving.runs.start(command)
+                case StopPull(pull):
+                    self._receiving.runs.stop(pull)
                 case CollectMerge():
                     self._receiving.collect_merge(command, self._scope)
                 case StartAgain(processor) if self.packed:

@@ -7,9 +7,11 @@ from .. import ranges
 from ..messages import DRIVER, Admit, Beat, Broken, Failure, Names, NodeId, Status, ToNode
 from ..node.gpus import slots_of
 from ..timings import NO_NODES_S, PATIENCE_S, UNREACHED_S
+from ..tree import Span
 from .assignment import Assignment
 from .attempts import Attempts
 from .costs import Costs
+from .direct_runs import PullRun, StopPull
 from .goals import Agenda, Goals
 from .handover import Handover
 from .health import Health
@@ -69,7 +71,7 @@ class StartAgain:
     processor: str
 
 
-Command = Send | CollectRoot | CollectMerge | DialAhead | Fail | Reraise | StartAgain
+Command = Send | CollectRoot | CollectMerge | DialAhead | Fail | Reraise | StartAgain | PullRun | StopPull
 
 
 class Coordinator:
@@ -256,12 +258,21 @@ class Coordinator:
             return False
         if collect.part.id == self.reduction.rounds and not collect.part.kept:
             self.sections.note_round(now - self._round_began_at)
+        self._deliver(goal, now)
+        return True
+
+    def accepts_run(self, pull: PullRun, now: float) -> bool:
+        """Likewise for one that has come without a round."""
+        if counts := not self._over and self.in_order is not None and self.in_order.direct.accepts(pull, now):
+            self._deliver(pull.run, now)
+        return counts
+
+    def _deliver(self, goal: Span, now: float) -> None:
         self.sections_delivered += 1
         self.reduction.close(goal)
         self.pieces.release(goal, now)
         self._roster.release(goal)
         self.reduction.advanced(now)
-        return True
 
     def start_again(self, agenda: Agenda, now: float) -> None:
         """What it does not call done is mapped, even if it has been delivered. Nodes keep what they have of that."""
@@ -339,6 +350,7 @@ class Coordinator:
                 return attempt
             in_order.end_at(attempt, now)
         in_order.plan()
+        self._commands += in_order.direct.review(now)
         return in_order.failure if in_order.taken == in_order.end else None
 
     def _keep_to_one_kind(self, now: float) -> None:
@@ -431,6 +443,8 @@ class Coordinator:
                 self.collection_broke(self.reduction.rounds, member.id, now)
             return False
         self._roster.changed = self._pieces_changed = False
+        if self.in_order:
+            self._commands += self.in_order.pull(now)
         if collect := self.reduction.plan(self._roster.holding, now, changed=changed):
             self._commands.append(collect)
             self._sending_ahead.stop(now)

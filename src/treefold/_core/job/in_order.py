@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from .. import ranges
 from ..tree import Span, children, cover, first_span, floor_power_of_two, length
+from .direct_runs import DirectRuns, PullRun
 from .goals import Goal
 from .pieces import Pieces
 from .records import Attempt
@@ -18,7 +19,7 @@ from .sections import Sections
 from .stalls import FEWEST_DONE
 
 RUN_S, RUN_BYTES, RUN_ITEMS = 0.1, 16 << 20, 1 << 16
-"""A run ends at the first of these. Each hides the few milliseconds between two rounds."""
+"""A run ends at the first of these. Each hides the millisecond or so that a run costs."""
 MOST_RUN_BYTES = 4 * RUN_BYTES  # one that turns out larger is cut, even if it then has to be mapped again
 RUNS_A_WAVE = 16  # at most, or a large cluster would wait for its rounds
 MOST_RUNS = 1024  # each decision looks at them all
@@ -38,6 +39,7 @@ class InOrder:
     def __init__(self, roster: Roster, pieces: Pieces, sections: Sections, reduction: Reduction) -> None:
         self._roster, self._goals = roster, roster.goals
         self._pieces, self._sections, self._reduction = pieces, sections, reduction
+        self.direct = DirectRuns(roster, pieces)
         self.taken = 0
         """How many values the loop is done with. The driver keeps it up to date."""
         self.end = self._goals.count
@@ -75,11 +77,22 @@ class InOrder:
             self._item_bytes = sum(size.nbytes for size in self._sizes.values()) / items
         self._sizes = {run: size for run, size in self._sizes.items() if run[1] > self.taken}
         self._add_runs()
-        held = [run for run in self._sizes if run not in goals.open]
-        if sum(self._sizes[run].nbytes for run in held) < CALLERS_BYTES:
-            goals.horizon = inf
-        else:  # only the run that the loop needs, and the one after it
-            goals.horizon = 1 + next((stop for start, stop in held if start == self.taken), self.taken)
+
+    def pull(self, now: float) -> list[PullRun]:
+        """Once the tilings are up to date. A round may begin only if that leaves no pull under way."""
+        direct, started = self.direct, []
+        held = [run for run in self._sizes if run not in self._goals.open]
+        held_bytes = sum(self._sizes[run].nbytes for run in held)
+        # Beyond its limit, the caller gets only the run that the loop needs and the one after it.
+        needed = 1 + next((stop for start, stop in held if start == self.taken), self.taken)
+        for run in () if self._reduction.is_tiled else sorted(self._pieces.tiled()):
+            is_full = held_bytes + direct.nbytes >= CALLERS_BYTES and run[0] >= needed
+            if is_full or not direct.has_room(now) or sum(self._pieces.sizes(run).values()) > MOST_RUN_BYTES:
+                break
+            if run not in direct.pulls:
+                started.append(direct.start(run, now))
+        self._goals.horizon = 0 if direct.pulls else inf if held_bytes < CALLERS_BYTES else needed
+        return started
 
     def _measure(self, run: Span, pieces: dict[Span, int], most_bytes: int) -> None:
         shares = {span: ranges.size(ranges.intersect([span], [run])) for span in pieces}

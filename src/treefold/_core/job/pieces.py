@@ -117,6 +117,9 @@ class Pieces:
         """The fewest pieces that count and hold each of its items once, in order, or none if an item is missing."""
         return self._tilings.get(goal, [])
 
+    def tiled(self) -> Collection[Span]:
+        return self._tilings
+
     def oldest_tiled(self) -> Span | None:
         goals = self._goals
         due = (goal for goal in self._tilings if goals.may_deliver and goal[0] < goals.horizon)

@@ -1,0 +1,88 @@
+"""Pulls the runs of `imap` that need no round. `_core/job/direct_runs` decides."""
+
+import functools
+import threading
+from collections.abc import Callable
+
+from .._core.job.direct_runs import OVERDUE_S, PullRun
+from .._core.joining import HEAD_BYTES, padded
+from .._core.messages import JobId
+from .._core.stand_ins import Makers, in_a_row
+from .._core.tree import Span
+from .._partials.joined import lay_out
+from .._system.threads import Threads
+from .._wire.pool import Pool, Scope
+from .._wire.protocol import PullPiece
+from .._wire.streams import pull_value
+from .collector import into, new_root
+
+MOST_THREADS = 4
+
+
+class _Arriving:
+    def __init__(self) -> None:
+        self.scope, self.lock, self.value = Scope(), threading.Lock(), memoryview(b"")
+        self.places: dict[Span, memoryview] = {}
+        self.makers: dict[Span, Makers] = {}
+        """Of the pieces that have come."""
+
+
+class RunPuller:
+    """Its methods are for the session's event loop. The callbacks come on other threads."""
+
+    def __init__(
+        self,
+        job: JobId,
+        pool: Pool,
+        on_run: Callable[[PullRun, memoryview, Makers], None],
+        on_broken: Callable[[PullRun], None],
+        on_error: Callable[[BaseException], None],
+    ) -> None:
+        self._job, self._pool, self._on_run, self._on_broken, self._on_error = job, pool, on_run, on_broken, on_error
+        self._scopes: dict[PullRun, Scope] = {}
+
+    def start(self, pull: PullRun) -> None:
+        self._scopes[pull] = (run := _Arriving()).scope
+        for span in pull.sizes:
+            self._threads.submit(self._take_part, pull, run, span)
+
+    def stop(self, pull: PullRun) -> None:
+        if scope := self._scopes.pop(pull, None):
+            scope.cancel()
+
+    def close(self) -> None:
+        for pull in self._scopes.copy():
+            self.stop(pull)
+        if "_threads" in vars(self):
+            self._threads.shutdown()
+
+    @functools.cached_property
+    def _threads(self) -> Threads:
+        return Threads(MOST_THREADS, "treefold-pull")
+
+    def _take_part(self, pull: PullRun, run: _Arriving, span: Span) -> None:
+        try:
+            try:
+                makers = self._pull_piece(pull, run, span)
+            except OSError:
+                self.stop(pull)
+                self._on_broken(pull)
+                return
+            with run.lock:
+                run.makers[span] = makers
+                is_complete = len(run.makers) == len(pull.sizes)
+            if is_complete and self._scopes.pop(pull, None) is not None:
+                self._on_run(pull, run.value, in_a_row(run.makers[each] for each in pull.sizes))
+        except BaseException as error:
+            self._on_error(error)
+
+    def _pull_piece(self, pull: PullRun, run: _Arriving, span: Span) -> Makers:
+        run.scope.check()
+        with run.lock:
+            if not run.places:
+                sizes = pull.sizes.values()
+                joined_bytes = sum(map(padded, sizes)) + HEAD_BYTES * (len(sizes) - 1)
+                run.value = new_root(pull.sizes.get(pull.run, joined_bytes))
+                lay_out(run.value, pull.run, pull.sizes, run.places)
+        request, place = PullPiece(self._job, span), into(run.places[span])
+        return pull_value(self._pool, pull.sources[span], request, OVERDUE_S, run.scope, place).makers
