@@ -85,6 +85,7 @@ class Collector:
         self._chunk_count = self._flags = self._whole_bytes = 0
         self._is_delivered = False
         self.received_bytes = 0
+        self.may_borrow = False
 
     def collect(self, plan: CollectRoot, root: bytes) -> None:
         """`root` is the whole value, if that has come already."""
@@ -157,7 +158,10 @@ class Collector:
         begun = self._begun.get((flow.span, flow.peer.id)) or Begun()
         had = begun.offset
         try:
-            request = PullPiece(self._job, flow.span, only_sides=bool(part.chunk_bytes or part.stores))
+            only_sides = bool(part.chunk_bytes or part.stores)
+            request = PullPiece(
+                self._job, flow.span, only_sides=only_sides, may_borrow=self.may_borrow and not only_sides
+            )
             return pull_value(self._pool, flow.peer, request, part.patience_s, scope, allocate, operator.call, begun)
         except OSError:
             self._on_broken(part.id, flow.peer.id)

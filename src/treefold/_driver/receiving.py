@@ -51,6 +51,7 @@ class Receiving:
         self._storer = Storer(admit.job, pool, packed, out, self._broke, run.refuse) if out else None
         store = self._storer.store if self._storer else None
         self.collector = Collector(admit.job, pool, self._collected, self._broke, run.fail, store)
+        self.collector.may_borrow = admit.in_order
         self.runs = RunPuller(admit.job, pool, self._pulled, self._pull_broke, run.fail)
         self.sections: Receiver | None = None
 

@@ -84,5 +84,5 @@ class RunPuller:
                 joined_bytes = sum(map(padded, sizes)) + HEAD_BYTES * (len(sizes) - 1)
                 run.value = new_root(pull.sizes.get(pull.run, joined_bytes))
                 lay_out(run.value, pull.run, pull.sizes, run.places)
-        request, place = PullPiece(self._job, span), into(run.places[span])
+        request, place = PullPiece(self._job, span, may_borrow=True), into(run.places[span])
         return pull_value(self._pool, pull.sources[span], request, OVERDUE_S, run.scope, place).makers

@@ -7,6 +7,7 @@ import itertools
 import mmap
 import os
 import resource
+import secrets
 import threading
 import time
 import weakref
@@ -168,12 +169,12 @@ def most_shared_bytes(memory: int) -> int:
     return min(_file_count(memory) * _file_bytes(), free_address_space() - SPARE_ADDRESS_BYTES)
 
 
-def _new_file(on_disk: bool) -> IO[bytes]:
+def _new_file(on_disk: bool, name: str) -> IO[bytes]:
     file: IO[bytes]
     if on_disk:
         file = temporary_file()
     else:
-        file = open(memfd_create("treefold"), "r+b")  # noqa: SIM115
+        file = open(memfd_create(name), "r+b")  # noqa: SIM115
         file.truncate(_file_bytes())
     fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)  # so that a stray write() of fn's lands beyond every value
     return file
@@ -188,13 +189,14 @@ class Arena:
         An `exact` pool has only whole huge pages, and gives a range only for its own size. So the next owner, who
         may be another caller, overwrites every byte.
         """
-        self._first, self._chores, self._on_disk, self._pooled, self._exact = first, chores, on_disk, pooled, exact
+        self.first, self._chores, self._on_disk, self._pooled, self._exact = first, chores, on_disk, pooled, exact
+        self.name = f"treefold-{secrets.token_hex(16)}"
         self.files: list[IO[bytes]] = []
         weakref.finalize(self, lambda files: [file.close() for file in files], self.files)
         self._file_bytes, self._gaps = _file_bytes(), Gaps()
         self._stride = (self._file_bytes // SLAB_BYTES + 1) * SLAB_BYTES  # so that no gap or slab lies in two files
         for number in range(count):
-            self.files.append(_new_file(on_disk))
+            self.files.append(_new_file(on_disk, self.name))
             self._gaps.give(number * self._stride, number * self._stride + self._file_bytes)
         self._spill_files = [SpillFile(file) for file in self.files if on_disk]
         self._lock, self._punching = threading.Lock(), threading.Lock()
@@ -221,7 +223,7 @@ class Arena:
         owner = np.frombuffer(place.view, np.uint8, nbytes)
         weakref.finalize(owner, self._release, place).atexit = False
         file, offset = divmod(place.start, self._stride)
-        extent = self._first + file, offset, nbytes
+        extent = self.first + file, offset, nbytes
         on_disk = OnDisk(self._spill_files[file], offset, nbytes) if self._on_disk else None
         return Segment(owner.data, extent, place.serial, place.nbytes, not reused, on_disk=on_disk)
 

@@ -26,7 +26,7 @@ from .._supervision.protocol import LoadJob
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope, dial_ahead
-from .._wire.protocol import BoxRequest, Later, PeersRequest, PullAnswer, PullChunks, PullPage, PullPiece
+from .._wire.protocol import BoxRequest, Done, Later, PeersRequest, PullAnswer, PullChunks, PullPage, PullPiece
 from .._wire.streams import PASSING_ERRORS, keeping_alive, pull_value, send_value
 from .arena import Segment, Storage, check_on_disk, parts_of
 from .arrivals import Arrivals
@@ -36,6 +36,7 @@ from .client import Client
 from .disputes import Disputes
 from .fills import FillRelay
 from .incoming import Incoming
+from .loans import lend_piece
 from .parcels import Parcels
 from .storing_round import StoringRound
 from .striped_round import StripedRound
@@ -235,7 +236,11 @@ class JobTransfers:
                     raise Cancelled from None
                 check_on_disk(parts, keeping_alive(channel))
                 views = [stored_sides(parts[0].view)] if request.only_sides else _in_a_row(parts)
-                send_value(channel, views, request, self._count_sent, piece, makers)
+                if lent_bytes := lend_piece(channel, request, parts, piece, self._storage.memory):
+                    self._count_sent(lent_bytes)
+                    channel.send(Done(makers))
+                else:
+                    send_value(channel, views, request, self._count_sent, piece, makers)
             elif isinstance(request, BoxRequest):
                 self._await(lambda: self._round(self._storing, request.round), channel).serve(channel, request)
             else:

@@ -9,6 +9,7 @@ import time
 import msgspec
 
 from .._core.messages import Arrived, Message
+from .addresses import is_loopback
 from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, decode, read_header
 from .handshake import Connection
 from .in_flight import InFlightLimit
@@ -41,6 +42,9 @@ class Channel:
         """How long `receive` bears complete silence. A kernel timeout lets one call wait for a whole chunk."""
         timeval = struct.pack("ll", *divmod(int(seconds / PATIENCE_SLICES * 1e6), 1_000_000))
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
+
+    def is_on_loopback(self) -> bool:
+        return is_loopback(self._socket.getpeername()[0])
 
     def round_trips(self) -> RoundTrips:
         """As TCP has measured them. They are 0 where the kernel does not say."""

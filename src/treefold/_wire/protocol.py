@@ -329,6 +329,8 @@ class PullPiece(Message):
     span: Span
     offset: int = 0
     only_sides: bool = False
+    may_borrow: bool = False
+    """Whether `Lent` may come in the place of the chunks."""
 
 
 class Locate(Message):
@@ -494,6 +496,27 @@ class Ready(Message):
     nbytes: int
 
 
+class SharedFile(Struct, frozen=True, array_like=True):
+    pid: int
+    fd: int
+    name: str
+
+
+class Lent(Message):
+    """Where a piece's bytes are. Each part begins with its place in the piece. It is answered by `Borrowed`."""
+
+    total: int
+    number: int
+    files: list[SharedFile]
+    extents: list[tuple[int, int, int, int]]
+    """Then come its file among those, its offset there and its size."""
+    inline: list[tuple[int, bytes]]
+
+
+class Borrowed(Message):
+    has_read: bool
+
+
 class Done(Message):
     makers: Makers = ()
     """Those of a piece."""
@@ -503,4 +526,19 @@ BoxRequest = Survey | PullRuns | SumBox
 PeersRequest = PullChunks | PullAnswer | PullPiece | PullStripes | BoxRequest
 """What a node serves for a job."""
 Request = PeersRequest | PullPage | PullParcel | Locate | Relay | Register | Offer
-Reply = Chunk | StripeFrame | Elsewhere | Later | Ready | Done | Members | Held | Located | Working | Surveyed | Summed
+Reply = (
+    Chunk
+    | StripeFrame
+    | Elsewhere
+    | Later
+    | Ready
+    | Done
+    | Members
+    | Held
+    | Located
+    | Working
+    | Surveyed
+    | Summed
+    | Lent
+    | Borrowed
+)

@@ -18,8 +18,9 @@ from .._core.stand_ins import Makers
 from .._core.timings import KEEPALIVE_S, PATIENCE_S
 from .channel import Channel
 from .frames import BadFrame
+from .lending import borrow
 from .pool import Pool, Scope
-from .protocol import Chunk, Done, Elsewhere, Later, PullAnswer, PullPage, PullParcel, PullPiece, Request, Working
+from .protocol import Chunk, Done, Elsewhere, Later, Lent, PullAnswer, PullPage, PullParcel, PullPiece, Request, Working
 
 CHUNK_BYTES = 512 << 10
 RESUME_S = 0.02
@@ -152,6 +153,11 @@ def pull_value(
                     break
                 offset += len(channel.read_body(value[offset : offset + channel.body_bytes]))
                 yield
+            elif isinstance(chunk, Lent):
+                value, serial = value if len(value) == chunk.total else allocate(chunk.total), chunk.number
+                if done := borrow(channel, chunk, value):
+                    offset, makers = len(value), done.makers
+                    return
             elif isinstance(chunk, Elsewhere) and isinstance(request, PullAnswer) and request.asker:
                 relay = chunk.source
                 return
