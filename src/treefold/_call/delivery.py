@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Callable, Iterator
+from math import inf
 from typing import Any, NoReturn
 
 from treefold._call.copies import InputCopies
@@ -66,9 +67,9 @@ class Delivery:
             show_item(error, self._inputs.items[error.item_index])
         raise error
 
-    def load(self, root: memoryview, span: Span, op: Op) -> Any:
+    def load(self, root: memoryview, span: Span, op: Op, copied_below_bytes: float = inf) -> Any:
         """A large value keeps using the memory of `root` if that is writable, since a copy might not fit beside it."""
-        with copying_arrays(len(root)):
+        with copying_arrays(len(root), copied_below_bytes):
             return joins.load([copy_memory(root) if root.readonly else root], span, self._inputs.originals(), op)
 
     def finish(self, load: Callable[[Op], Any], bad_items: dict[int, str]) -> Any:

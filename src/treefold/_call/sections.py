@@ -2,6 +2,7 @@
 
 import copy
 import functools
+from math import inf
 from typing import Any
 
 import numpy as np
@@ -30,8 +31,8 @@ class SectionValues:
         self._first_values: dict[int, FirstValue] = {}
         """Those of sections that are shorter than a trial of `op`, until a worker has merged its whole run."""
 
-    def decode(self, stored: memoryview, span: Span) -> Any:
-        load = functools.partial(self._delivery.load, stored, span, self._delivery.frozen_op())
+    def decode(self, stored: memoryview, span: Span, copied_below_bytes: float = inf) -> Any:
+        load = functools.partial(self._delivery.load, stored, span, self._delivery.frozen_op(), copied_below_bytes)
         value = self._delivery.as_at_the_call(load, applies_op=False)
         for run in runs_within(span, self._awaiting_a_trial(span)):
             for index in run:

@@ -14,6 +14,9 @@ from .job import Job
 from .loop import CLOSED
 from .merger import Delivered, RunningJob, Taker
 
+LEAST_UNCOPIED_SHARE = 1 / 5
+"""Of its run. A smaller array gets memory of its own, or a loop that kept it would keep all the others."""
+
 
 class Yielder(Taker):
     def __init__(self, job: Job[Any]) -> None:
@@ -48,7 +51,8 @@ class Yielder(Taker):
     def _pass_on(self, run: Delivered, packed: PackedJob, job: RunningJob) -> int:
         packed.check()  # not sooner, since an earlier item may have written to what these read
         packed.delivery.note_bad_items(run.span, run.bad_items)
-        self._runs.put((packed.sections.decode(run.stored, run.span)[::-1], job.note_yielded))
+        values = packed.sections.decode(run.stored, run.span, LEAST_UNCOPIED_SHARE * len(run.stored))
+        self._runs.put((values[::-1], job.note_yielded))
         return run.span[1]
 
     def values(self) -> Generator[Any, None, None]:

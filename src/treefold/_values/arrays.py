@@ -3,6 +3,7 @@
 import contextlib
 import contextvars
 from collections.abc import Iterator, Sequence
+from math import inf
 from typing import Any
 
 import numpy as np
@@ -19,7 +20,7 @@ PLAIN_CODES = "?bBhHiIlLqQefdFD"
 _TINY_BYTES = 1024
 ALIGNMENT = 64
 _LARGEST_COPIED_BYTES = 32 << 20
-_are_copied = contextvars.ContextVar("are_copied", default=False)
+_copied_below = contextvars.ContextVar[float]("copied_below", default=0)
 
 
 def is_plain(dtype: np.dtype[Any]) -> bool:
@@ -87,17 +88,20 @@ def array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index = ()) 
 def usable_array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index = ()) -> Array:
     """As `array_over`, but aligned and writable. Only a buffer that is neither costs a copy, or `copying_arrays`."""
     array = array_over(buffer, dtype, shape, order)
-    return array if array.flags.behaved and not _are_copied.get() else array.copy(order="K")
+    return array if array.flags.behaved and array.nbytes >= _copied_below.get() else array.copy(order="K")
 
 
 @contextlib.contextmanager
-def copying_arrays(nbytes: int) -> Iterator[None]:
-    """Arrays that are loaded meanwhile own their memory, as `resize` requires, unless they have very many bytes."""
-    token = _are_copied.set(nbytes <= _LARGEST_COPIED_BYTES)
+def copying_arrays(nbytes: int, below_bytes: float = inf) -> Iterator[None]:
+    """Arrays that are loaded meanwhile own their memory, as `resize` requires, unless they have very many bytes.
+
+    With `below_bytes`, only the smaller ones do.
+    """
+    token = _copied_below.set(below_bytes if nbytes <= _LARGEST_COPIED_BYTES else 0)
     try:
         yield
     finally:
-        _are_copied.reset(token)
+        _copied_below.reset(token)
 
 
 def write_array(out: memoryview, array: Array, order: Index = ()) -> None:
