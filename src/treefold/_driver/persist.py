@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import operator
+import secrets
 import sys
 import time
 from collections.abc import Callable, Iterable
@@ -19,6 +20,7 @@ from .._core.series import Series
 from .._core.tree import floor_power_of_two
 from .._options import CallOptions, for_persist, name_of_job
 from .._pack.persistence import HeldInputs, Persistence
+from .._partials.value_digests import KEY_BYTES
 from .._wire.pool import in_background
 from .call import Call
 from .links import Link
@@ -66,7 +68,9 @@ class Persisting(Purpose):
             page_items = min(PAGE_BYTES // max(self._item_bytes, 1), count // (PAGES_A_WORKER * max(workers, 1)))
         self._page_items = floor_power_of_two(max(min(page_items, MOST_PAGE_ITEMS), 1))
         make = functools.partial(RecordedJob, loop.call(lambda: self._custody.recipes)) if self.name else PackedJob
-        persistence = Persistence(self.series.id if self.series else 0, self._columns)
+        persistence = Persistence(reads=self._columns)
+        if self.series:
+            persistence = persistence._replace(keeps=self.series.id, key=secrets.token_bytes(KEY_BYTES))
         held = HeldInputs(persistence, named, self._page_items if read else sys.maxsize)
         return make(fn, op, self._items, given, held=held, **how)
 

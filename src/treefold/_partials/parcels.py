@@ -36,13 +36,13 @@ class Encoded(NamedTuple):
         return self if isinstance(self.stored, bytes) else self._replace(stored=_as_bytes(self.stored))
 
 
-def encode_value(value: Any, codec: Codec) -> Encoded:
+def encode_value(value: Any, codec: Codec, key: bytes) -> Encoded:
     if type(value) in _BARE and value == value:
         stored = pickle.dumps(value)
         return Encoded(blake3(stored).digest(DIGEST_BYTES), stored, True, len(stored))
     pickled = PickledValue(value, "", codec)
     try:
-        name = digest_of_value(value)
+        name = digest_of_value(value, key)
     except TypeError:  # Only our own pickler knows some part of it.
         name = digest(memoryview(_as_bytes(pickled)))
     return Encoded(name, pickled, False, pickled.form.nbytes)

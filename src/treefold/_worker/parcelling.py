@@ -38,7 +38,7 @@ class Parcelling:
     def _add(self, value: Any) -> bytes:
         """It is encoded at once, since `fn` may fill the same buffer again."""
         self._codec = self._codec or ValueCodec(self._job)
-        encoded, index = encode_value(value, self._codec), self._position[0] - 1
+        encoded, index = encode_value(value, self._codec, self._job.manifest.persistence.key), self._position[0] - 1
         if (is_large := encoded.nbytes >= LARGE_VALUE_BYTES) or index != self._start + len(self._values):
             self._flush()
             self._start = index
