@@ -10,6 +10,7 @@ from .._core.node.commands import FetchParcels, ValueId
 from .._core.node.scheduler import Scheduler
 from .._core.parcels import Parcel, Source
 from .._core.timings import DRIVER_PATIENCE_S, HEIRS_PATIENCE_S
+from .._system.libc import prefault
 from .._wire.channel import Channel
 from .._wire.frames import BadFrame
 from .._wire.pool import Cancelled, Scope, in_background
@@ -122,6 +123,8 @@ class Parcels:
         value, on_disk = self._owners.ask(None, lambda: self._scheduler.place_parcel(client.id, parcel.nbytes))
         segment = self.allocate(client, parcel, value, on_disk)
         try:
+            if segment.is_fresh and not on_disk:  # or the range would have small pages for all its later values too
+                prefault(segment.view)
             request = PullParcel(client.id, parcel)
             if not pull_value(client.pool, source, request, HEIRS_PATIENCE_S, scope, lambda _: segment.view).value:
                 raise FileNotFoundError
