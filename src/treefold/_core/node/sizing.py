@@ -14,6 +14,7 @@ LONG_TASK_S = 2.0  # hides the rest of that cost, and is still little to lose in
 LONG_TASKS_LEFT = 16  # for each worker, so that nobody could want the items of a long task before it ends
 TURN_S = 0.05  # instead, while others wait for a core or for items
 NODE_S = 0.003  # about what a map and its merge take of the node's one thread, while workers have all the cores
+LEAST_RUN_TASK_S = 0.02  # each task of `imap` costs a piece and a status too
 LOOK_SHARE = 0.02  # of a task, for the look at what fn has changed
 OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the items that it has not begun
 LONG_PAGE_ITEMS = 4096
@@ -121,11 +122,14 @@ class Sizing:
         long_s = min(left_s / self._slots / LONG_TASKS_LEFT, LONG_TASK_S)
         if task_s == TASK_S and long_s > TASK_S:
             return long_s / self.item_s
-        if not 0 < self.item_s < TURN_S:  # such an item hides the cost of a task by itself
+        # Such an item hides the cost of a task by itself. Persisted values add to that cost.
+        if not 0 < self.item_s < (task_s if self._admit.keeps or self._admit.reads else TURN_S):
             return 1
         # The rest in n tasks takes left_s / n of a worker and n * NODE_S of the node, so shorter ones would not help.
         seconds = min(max(left_s / self._slots, sqrt(left_s * NODE_S)), task_s)
         if self._admit.page_items >= LONG_PAGE_ITEMS:  # each worker that gets a part of a page unpickles all of it
             seconds = max(seconds, LEAST_LONG_PAGE_TASK_S)
+        if self._admit.in_order:  # it is dealt only a few at a time, and more are to come
+            seconds = max(seconds, LEAST_RUN_TASK_S)
         # A few items tell little of the others.
         return min(seconds / self.item_s, self._admit.count / self.lightness.workers)
