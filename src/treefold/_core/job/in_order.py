@@ -8,6 +8,7 @@ from math import inf
 from typing import NamedTuple
 
 from .. import ranges
+from ..node.sizing import WAITING_VALUES_BYTES
 from ..tree import Span, children, cover, first_span, floor_power_of_two, length
 from .direct_runs import DirectRuns, PullRun
 from .goals import Goal
@@ -24,7 +25,7 @@ MOST_RUN_BYTES = 4 * RUN_BYTES  # one that turns out larger is cut, even if it t
 RUNS_A_WAVE = 16  # at most, or a large cluster would wait for its rounds
 MOST_RUNS = 1024  # each decision looks at them all
 CALLERS_BYTES = 48 << 20
-NODES_BYTES, NODES_SHARE = 256 << 20, 1 / 8  # of each one's memory
+NODES_BYTES, NODES_SHARE = WAITING_VALUES_BYTES, 1 / 8  # of each one's memory
 AHEAD_S, AHEAD_WAVES, LEAST_WAVES = 4.0, 8, 2
 GROWTH = 8  # times the items that have been mapped, since a few say little of the others' sizes
 LEAST_ITEM_BYTES = 64  # an object takes more than its pickle

@@ -20,6 +20,7 @@ OVERRUN = 3  # a map that takes so many times as long as foreseen hands back the
 LONG_PAGE_ITEMS = 4096
 LEAST_LONG_PAGE_TASK_S = 0.125  # several times what it takes to unpickle such a page
 PRIVATE_PARTIAL_BYTES = 256 << 20  # what a worker may hold in partials in order to fold a longer span
+WAITING_VALUES_BYTES = 256 << 20
 SMALL_PARTIAL_BYTES = 64_000_000  # a worker holds at most two larger ones
 IN_PLACE_BYTES = 4 << 20  # from here on a worker tries to have fn make a leaf in its place
 MOST_HELD_LEAVES = 64
@@ -94,6 +95,10 @@ class Sizing:
         return max(int(waves * self._slots * partial_bytes) - own_bytes, min(PRIVATE_PARTIAL_BYTES, self._spare_bytes))
 
     def most_stored_bytes(self) -> int:
+        """The values that wait for the loop of an `imap` come on top. Its driver limits them."""
+        return self._peak_bytes() + WAITING_VALUES_BYTES * self._admit.in_order
+
+    def _peak_bytes(self) -> int:
         """The manual's peak, less what the processes take of it. Workers hold small partials on top of it."""
         peak = int((3 * self._slots + log2(self._admit.count)) * self.partial_bytes)
         if self.partial_bytes < SMALL_PARTIAL_BYTES:
