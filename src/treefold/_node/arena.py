@@ -13,7 +13,7 @@ import time
 import weakref
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from typing import IO
 
@@ -24,7 +24,7 @@ from .._core.tree import floor_power_of_two
 from .._sizes import format_size
 from .._supervision.protocol import INLINE_BYTES, MOST_FILES, Extent
 from .._system.disk_files import temporary_file
-from .._system.libc import HUGE_PAGE_BYTES, map_file, memfd_create, punch_hole, whole_pages
+from .._system.libc import HUGE_PAGE_BYTES, map_file, memfd_create, prefault, punch_hole, whole_pages
 from .._system.machine import free_address_space, limit
 from .._system.threads import Threads
 from .._values.arrays import Array
@@ -209,6 +209,7 @@ class Arena:
         self._oversized: dict[_Range, int] = {}
         """Ranges of which only so many bytes are in use. The rest counts as pooled."""
         self._unused_bytes = self._most_pooled_bytes = 0
+        self._making: Future[None] | None = None
 
     def allocate(self, nbytes: int) -> Segment:
         step = max(floor_power_of_two(nbytes) // 32, mmap.PAGESIZE)
@@ -226,6 +227,15 @@ class Arena:
         extent = self.first + file, offset, nbytes
         on_disk = OnDisk(self._spill_files[file], offset, nbytes) if self._on_disk else None
         return Segment(owner.data, extent, place.serial, place.nbytes, not reused, on_disk=on_disk)
+
+    def make_ahead(self, nbytes: int) -> None:
+        """Another thread makes the pages for the next such value, if the pool has none and has room for them."""
+        with self._lock:
+            self._collect_freed()
+            room = self._most_pooled_bytes - self._pool.nbytes - self._unused_bytes
+            if self._pool.smallest(nbytes) or 2 * nbytes > room or not (self._making is None or self._making.done()):
+                return
+        self._making = self._chores.submit(lambda: prefault(self.allocate(nbytes).view))
 
     def trim(self, most_bytes: int) -> int:
         """Give back pooled ranges beyond `most_bytes`, and old ones. Returns the bytes that stay pooled."""

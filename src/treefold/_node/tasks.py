@@ -271,6 +271,7 @@ class Tasks:
                 self._owners.start(task.job, seal, *written)
             else:
                 parcels.keep(process.client, *written)
+                process.client.storage.memory.make_ahead(written[1].nbytes)
 
     def _refuse_result(self, process: WorkerProcess, task: Task, error: NoRoom) -> None:
         failure = Failure("memory", f"there is no room for the value of {task.describe()}: {error}")
