@@ -103,15 +103,20 @@ class World(Cluster):
         pools = [machine.host.workers for machine in self.machines if machine.host]
         due_at: dict[JobId, float] = {}
         for worker in (worker for pool in pools for worker in pool.processes.values()):
-            may_wait = worker.task and not worker.killed and not self.specs[job := worker.task.job].speculate
+            may_wait = worker.task and not worker.killed and not self._a_race_could_end(worker)
             if may_wait and (end_at := self._allowed_until(worker)) > self.clock.now:
-                due_at[job] = max(due_at.get(job, 0), end_at + AFTER_A_STOP_S)
+                due_at[worker.task.job] = max(due_at.get(worker.task.job, 0), end_at + AFTER_A_STOP_S)
         if hung := self._running() - due_at.keys():
             raise Violation(f"hang: {sorted(hung)} did not end")
         if any(hangs > 1 for (job, _), hangs in self.hangs.items() if job in due_at):
             for pool in pools:
                 pool.hanging.clear()  # an item that hangs on every node may hang the job, with ever longer waits
         self.clock.run(max(due_at.values()) - self.clock.now, until=self.all_ended)
+
+    def _a_race_could_end(self, worker: Worker) -> bool:
+        """No copy of a bad item succeeds, and its verdict waits for the try that is running."""
+        spec = self.specs[worker.task.job]
+        return spec.speculate and worker.item not in spec.bad_items
 
     def _allowed_until(self, worker: Worker) -> float:
         """A hung task has its allowance, and one item on a slow node has the time that it takes there.

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from simulator import churn
+from simulator import churn, stripes
 from simulator.churn import Trial
 from simulator.scale import healthy_job
 from simulator.scenario import FIRST_WITH_CHURN, MB, Churn, Fault
@@ -115,6 +115,12 @@ def test_the_only_sound_link_does_not_wait_for_slow_relays(victims, rebalance):
 def test_a_slow_link_is_waited_for_if_its_items_would_take_longer():
     _, members, again = play(Fault("slow_link", "map", 2, None, (1,), 0, slowdown=50), items=512)
     assert not again and [member.role == "slow" for member in members] == [False, True, False, False]
+
+
+def test_no_guess_is_made_if_every_node_crawls_to_the_driver(monkeypatch):
+    monkeypatch.setattr(stripes, "BATCHES", 40)  # so that chunks reach the driver early in the round
+    _, members, again = play(Fault("slow_link", "map", 0.5, None, (0, 1, 2), 0, slowdown=500), nodes=3, items=6)
+    assert not again and not any(member.past_causes for member in members)
 
 
 def test_no_node_is_blamed_if_all_links_are_slow():

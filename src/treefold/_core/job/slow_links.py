@@ -54,6 +54,8 @@ class SlowLinks:
         self._set_aside_at: dict[Member, float] = {}
         self._held_up: dict[NodeId, _Moved] = {}
         """For how long each node has seemed to hold up this round, and what it has moved meanwhile."""
+        self._slow_to_the_driver: set[NodeId] = set()
+        """In this round. If all are, no node could send the result any sooner."""
         self._guessed: dict[Member, bool] = {}
         """Those that sit out on a guess, and whether the driver's own flows crawled then."""
         self._guess_times = GUESS_TIMES
@@ -70,7 +72,7 @@ class SlowLinks:
         if reduction.current != self._round:
             self._round, self._looked_at, self._moved, self._suspects = reduction.current, now, {}, []
             self._confirm_guesses()
-            self._held_up, self._delivered = {}, self._roster.goals.delivered
+            self._held_up, self._slow_to_the_driver, self._delivered = {}, set(), self._roster.goals.delivered
         if not (self._round and reduction.is_tiled) or (window_s := now - self._looked_at) < CRAWL_S:
             return
         before, self._moved, self._looked_at = self._moved, self._all_moved(), now
@@ -88,7 +90,9 @@ class SlowLinks:
         for node in (slower := self._slower_ends(busy, carried, window_s)):
             nbytes, seconds = self._held_up.get(node, _Moved())
             self._held_up[node] = _Moved(nbytes + carried[node], seconds + window_s)
-        if any(self._held_up[node].seconds > MOST_PATIENCE_S for node in slower):
+        self._slow_to_the_driver.update(source for source, target in busy if target == DRIVER)
+        has_hope = self._guessed or any(member.id not in self._slow_to_the_driver for member in self._roster.live)
+        if has_hope and any(self._held_up[node].seconds > MOST_PATIENCE_S for node in slower):
             self._guess(slower, now, is_driver_waiting=any(DRIVER in ends for ends in busy))
         self._traffic = {m.id: m.heard.status.traffic for m in self._roster.holding if m.heard.status}
 
