@@ -167,6 +167,7 @@ def test_a_lone_flow_that_crawls_is_tried_from_one_other_node(slow, most_s):
         25000437,
         125004162,
         150000383,
+        200002646,
         300004414,
         400001312,
         408060370,

@@ -396,13 +396,20 @@ class Attempts:
 
         live, record = [m for m in self._census.available if m.live], self._records[work.attempts[-1].member]
         if not (record.stand_in in live and not any(rank(record.stand_in)[:7])):
-            if not (live or (self._roster.live and self._may_retry_in_vain(now))):
+            failing = [] if live else [member for member in self._roster.live if not self._owes_a_probe(member)]
+            if not (live or (failing and self._may_retry_in_vain(now))):
                 return
-            record.stand_in = min(live or self._roster.live, key=rank)
+            record.stand_in = min(live or failing, key=rank)
         work.lost_tries += bool(work.runner and not work.runner.live)
         work.runner, work.was_confirmed = record.stand_in, any(attempt.is_confirmed for attempt in work.attempts)
         work.handed_out_at[record.stand_in] = now
         self._roster.give(record.stand_in, work.span)
+
+    def _owes_a_probe(self, member: Member) -> bool:
+        """Retries go before a probe, so a run of bad items could keep it out until that passed for an outage."""
+        recent = self._records[member].recent
+        may_be_an_outage = self._replaces and self._sound and self._has_hope and not self._census.available
+        return bool(may_be_an_outage and recent and recent[-1].failure.work != "probe")
 
     def _may_retry_in_vain(self, now: float) -> bool:
         """A failing node may recover. With no hope left, one try at a time soon brings the verdict."""

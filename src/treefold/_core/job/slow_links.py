@@ -55,7 +55,7 @@ class SlowLinks:
         self._held_up: dict[NodeId, _Moved] = {}
         """For how long each node has seemed to hold up this round, and what it has moved meanwhile."""
         self._slow_to_the_driver: set[NodeId] = set()
-        """In this round. If all are, no node could send the result any sooner."""
+        """In this round."""
         self._guessed: dict[Member, bool] = {}
         """Those that sit out on a guess, and whether the driver's own flows crawled then."""
         self._guess_times = GUESS_TIMES
@@ -91,8 +91,7 @@ class SlowLinks:
             nbytes, seconds = self._held_up.get(node, _Moved())
             self._held_up[node] = _Moved(nbytes + carried[node], seconds + window_s)
         self._slow_to_the_driver.update(source for source, target in busy if target == DRIVER)
-        has_hope = self._guessed or any(member.id not in self._slow_to_the_driver for member in self._roster.live)
-        if has_hope and any(self._held_up[node].seconds > MOST_PATIENCE_S for node in slower):
+        if any(self._held_up[node].seconds > MOST_PATIENCE_S for node in slower) and self._has_another_way():
             self._guess(slower, now, is_driver_waiting=any(DRIVER in ends for ends in busy))
         self._traffic = {m.id: m.heard.status.traffic for m in self._roster.holding if m.heard.status}
 
@@ -172,6 +171,10 @@ class SlowLinks:
             return node not in quick, counts[node], node != DRIVER, len(self._busy_rounds[node])
 
         return sorted({max(ends, key=doubt) for ends in busy})
+
+    def _has_another_way(self) -> bool:
+        """Not if every node crawls to the driver, since one of them has to send the result."""
+        return any(m.id not in self._slow_to_the_driver for m in (*self._roster.live, *self._roster.set_aside()))
 
     def _guess(self, nodes: list[NodeId], now: float, *, is_driver_waiting: bool) -> None:
         """Whatever the evidence, no round waits several times as long as one without these nodes would take to begin.
