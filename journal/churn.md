@@ -127,3 +127,17 @@ Seconds for that job, by the time between losses:
 | Before | 172 | 125 | 141 | 142 | 112 | 98 | 132 |
 | Chunks sized by the last round's rate too | 153 | 131 | 137 | 142 | 112 | 95 | 128 |
 | And guarded from the first loss | 124 | 124 | 140 | 128 | 128 | 95 | 123 |
+
+## Who gets lost items
+
+Where nodes have a time limit, the oldest is the next to go, and among equal nodes it was the one that got lost items.
+These are `python -m simulator.churn --nodes 4 --items 4 --shape even`, with a small model and result.
+
+| Rule | Items of 30 s, lives of 100 s | 4 s and 9 s | 130 s and 20 s, and one node lasts |
+|---|---|---|---|
+| The oldest | 156 s | `NoProgress` | It ends |
+| The youngest, from an item's second loss | 107 s | 12 s | No end: the node that lasts is the oldest |
+| Also, ties go to a node that has lived twice as long as any that came and went | 107 s | 12 s | No end: a node without pieces always wins, so there is no tie |
+| **From the third loss, only such nodes, a wave at a time** | | Under 20 s | It ends |
+
+A retry had the same fault, and goes by the same order. With a node going every 20 s and items of 30 s, a job with one crash takes 92 s, where it had not ended until the losses stopped.

@@ -1,7 +1,6 @@
 # Open bugs: causes and leads
 
 Independent model testers found most of these. Each has a script in `tests/known_bugs`. The causes come from reading, and the cures are untried.
-Those that the simulator found are in [its journal](simulator.md#seeds-that-still-fail).
 
 | Scripts | Cause | Lead |
 |---|---|---|
@@ -49,20 +48,10 @@ Those that the simulator found are in [its journal](simulator.md#seeds-that-stil
 
 With no item that has succeeded, there is [none to probe with](bugs/crashing-item-visited-every-idle-node.md). In the simulator one item that crashes after 1.5 s gives its error after 145 s on 32 nodes, and under churn only when that stops.
 
-## Lost work goes to the node that is next to go
-
-Where nodes have a time limit, the oldest is the next to go, and among equal nodes it is the one that gets lost items. `cover_orphans` prefers the youngest only once `least_items` is above 1.
-`python -m simulator.churn --nodes 4 --items 4 --item-s 30 --life 100 --shape even --model-mb 0.01 --partial-mb 0.01` takes 156 s. With `--item-s 4 --life 9` it ends in `NoProgress`. The lead is to prefer the youngest after any repeated loss.
-A retry had the same fault, and now goes to the youngest node from its second loss on. With a node going every 20 s and items of 30 s, a job with one crash takes 92 s, where it had not ended until the losses stopped.
-
 ## An error waits while nodes keep losing power
 
 A verdict waits for a node that has only just gone silent, and the item is not tried again meanwhile. If nodes lose power every 1.5 s there is always one.
 In the simulator, with one lasting node of four, a crashing item's error came only when that stopped. The lead is to bound the wait, as that for a restart is.
-
-## A job of only bad items beside a slow link
-
-`python -m simulator --seed 475012203` passes its limit, and ends with the right error after 1,622 s. Its one item is bad, under `on_error`, and one link of seven is 637 times slower. Not traced.
 
 ## Nodes were taken for silent in a first call
 

@@ -41,7 +41,7 @@ A node's copies and inputs now count towards its rate, the usual rate is at most
 - Seed 400001312: one node held all sections of a checkpoint, so each round was one flow to the driver, with nothing to compare it with. See below.
 - Seed 408060370: every flow of a whole round on three nodes had an end on the slow one. It gets the same guess.
 - Seeds 450070043, 400100067, 450109702 and 425070031: a link crawled, and the model was too small for the broadcast to measure. That node, and those behind it, kept their items or a bad item's last try for a quarter of an hour or more.
-  A node that lacks the inputs two minutes after others have run out of work now sits out until it has them. That holds only while there are as many idle nodes, or one that had a large model cached would get all the work.
+  A node that lacks the inputs two minutes after others have run out of work now sits out until it has them. If there are fewer idle nodes, the job first waits for as long as they would take, or one that had a large model cached would get all the work.
   To turn every node that lags to a source that has the inputs was not built: where half the nodes have a large model cached, that would undo the trees.
 
 ## A lone flow
@@ -53,7 +53,36 @@ Nothing shows which end of a lone flow is slow, and a caller on a slow link is t
 | Compare with the assumed 1 Gbit/s | Not built. It would blame a node in every job of a caller at home. |
 | Copy the piece to another node, as a probe | Not built. Copies do not report their frames' times, and if all links are slow it shows nothing. |
 | Compare with the flows of earlier rounds | Built, as `imap` had it. It does not help if one node has sent them all. |
-| **Set the node aside on a guess** | Built. Once in a job, after 30 s, and only if the wait is ten times what the guess costs. If the next node's flow crawls too, the first is cleared. |
+| **Set the node aside on a guess** | Built, at first once in a job and only if the wait was ten times what the guess costs. It is now a case of [one rule](#one-rule-for-any-crawling-round). |
 
 A simulated result that takes 420 s on the slow link now arrives within 60 s if that link is the node's, and within a tenth more if it is the caller's.
 A node's pieces of later sections count towards the wait, and nodes that sit out for other troubles are recalled if none could take over.
+
+## One rule for any crawling round
+
+Seeds kept finding rounds that the evidence did not explain: two slow links among five nodes, a rate that copies had inflated, or a usual rate that was itself a crawl.
+So behind the quick verdict there is now a rule in which evidence only chooses whom to try without. Each busy flow has a slower end. Once such nodes have held a round up for 30 s,
+they sit out if the rest would take three times as long as that wait and mapping their items again. Links that carry over an eighth of 1 Gbit/s are exempt, so that a huge image on a sound network is never gathered on few nodes.
+
+These are simulated, one run each, with 8 items of 1 s, a result of 40 MiB, and flows in 40 batches.
+
+| Slow links | One result takes | Before | Now |
+|---|---|---|---|
+| 2 of 4 | 1,700 s | Over 700 s | 35 s |
+| 3 of 4 | 1,700 s | Over 700 s | 100 s |
+| All 4 | 335 s | 337 s | 337 s |
+| Both of 2, merged whole | 335 s | 673 s | 403 s |
+
+What failed on the way:
+
+- To multiply the bar by five after each wrong guess ran out of guesses with 3 of 4 slow. It now grows by 12 if the driver's own flow crawled, and otherwise by 2, which also keeps the waste to a share of the wait.
+- A right guess left the bar high for a second slow node, so seed 450002470 took 704 s. A quick delivery now resets it: 42 s.
+- With all 4 slow, guesses made 337 s into 513 s. None is made once every node crawls to the driver. That needs some chunk to reach the driver within 30 s, and the seeds' three batches do not, so there the price stays.
+
+## Slow relays
+
+In seed 800000284 two of three links crawl, and the sound node fetches the inputs from those two. Every flow is slow, so the broadcast blamed the sound one.
+Now a node that has fetched for two minutes, and would need as long again, gets both trees from the driver for 4 s. It keeps them if that is eight times as quick. Only one does so at a time, and after eight vain tries none.
+The seed ends after 265 s, where it had passed 900 s. The other nodes keep their sources, since to stop them would slow every caller whose own link is the slow one.
+
+Items' pages have no such rule. With `rebalance=False`, a node whose 32 pages took 13 s each held a job for 431 s.
