@@ -2,7 +2,11 @@
 
 import functools
 import threading
+import weakref
+from collections import deque
 from collections.abc import Callable
+
+import numpy as np
 
 from .._core.job.direct_runs import OVERDUE_S, PullRun
 from .._core.joining import HEAD_BYTES, padded
@@ -17,6 +21,33 @@ from .._wire.streams import pull_value
 from .collector import into, new_root
 
 MOST_THREADS = 4
+KEPT_BUFFERS, MOST_OVERSIZE = 2, 1.25
+
+
+class _Buffers:
+    """Uses again the memory of runs that nothing refers to any more. New pages take longer than the copy."""
+
+    def __init__(self) -> None:
+        self._free = deque[memoryview](maxlen=KEPT_BUFFERS)
+
+    def take(self, nbytes: int) -> memoryview:
+        memory = memoryview(b"")
+        try:
+            while not nbytes <= len(memory) <= MOST_OVERSIZE * nbytes:
+                memory = self._free.pop()
+        except IndexError:
+            memory = new_root(nbytes)
+        owner = np.frombuffer(memory, np.uint8, nbytes)
+        weakref.finalize(owner, _give_back, weakref.ref(self._free), memory).atexit = False
+        return owner.data
+
+    def close(self) -> None:
+        self._free = deque(maxlen=0)
+
+
+def _give_back(free: weakref.ref[deque[memoryview]], memory: memoryview) -> None:
+    if (kept := free()) is not None:
+        kept.append(memory)
 
 
 class _Arriving:
@@ -39,6 +70,7 @@ class RunPuller:
         on_error: Callable[[BaseException], None],
     ) -> None:
         self._job, self._pool, self._on_run, self._on_broken, self._on_error = job, pool, on_run, on_broken, on_error
+        self._buffers = _Buffers()
         self._scopes: dict[PullRun, Scope] = {}
 
     def start(self, pull: PullRun) -> None:
@@ -53,6 +85,7 @@ class RunPuller:
     def close(self) -> None:
         for pull in self._scopes.copy():
             self.stop(pull)
+        self._buffers.close()
         if "_threads" in vars(self):
             self._threads.shutdown()
 
@@ -82,7 +115,7 @@ class RunPuller:
             if not run.places:
                 sizes = pull.sizes.values()
                 joined_bytes = sum(map(padded, sizes)) + HEAD_BYTES * (len(sizes) - 1)
-                run.value = new_root(pull.sizes.get(pull.run, joined_bytes))
+                run.value = self._buffers.take(pull.sizes.get(pull.run, joined_bytes))
                 lay_out(run.value, pull.run, pull.sizes, run.places)
         request, place = PullPiece(self._job, span, may_borrow=True), into(run.places[span])
         return pull_value(self._pool, pull.sources[span], request, OVERDUE_S, run.scope, place).makers
