@@ -19,6 +19,7 @@ PLAIN_CODES = "?bBhHiIlLqQefdFD"
 
 _TINY_BYTES = 1024
 ALIGNMENT = 64
+_BRIEF_COPY_BYTES = 256 << 10
 _LARGEST_COPIED_BYTES = 32 << 20
 _copied_below = contextvars.ContextVar[float]("copied_below", default=0)
 
@@ -88,7 +89,13 @@ def array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index = ()) 
 def usable_array_over(buffer: memoryview, dtype: Any, shape: Index, order: Index = ()) -> Array:
     """As `array_over`, but aligned and writable. Only a buffer that is neither costs a copy, or `copying_arrays`."""
     array = array_over(buffer, dtype, shape, order)
-    return array if array.flags.behaved and array.nbytes >= _copied_below.get() else array.copy(order="K")
+    if array.flags.behaved and array.nbytes >= _copied_below.get():
+        return array
+    if order or not _TINY_BYTES < array.nbytes <= _BRIEF_COPY_BYTES:
+        return array.copy(order="K")
+    copy = np.empty_like(array)  # numpy's own copy would give up the GIL, and wait longer for it than this takes
+    np.ndarray(array.nbytes, np.uint8, copy).data[:] = np.ndarray(array.nbytes, np.uint8, buffer).data
+    return copy
 
 
 @contextlib.contextmanager
