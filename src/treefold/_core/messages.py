@@ -464,8 +464,8 @@ class Status(Message):
     traffic: Traffic
     work: Work
     awaits_items: bool = False
-    root: bytes = b""
-    """The value of all the items, if it has that and it is tiny. It saves the driver a round trip."""
+    tiny: list[tuple[Span, bytes]] = field(default_factory=list)
+    """The bytes of tiny pieces that are bound for the driver, which saves it a round trip: the root, or `imap`'s."""
     most_jobs: int = 0
     """How many of this driver's jobs it would have at once."""
     padding: bytes = b""

@@ -64,7 +64,8 @@ class Receiving:
         """True if that has finished the job: the root came in a status, and a caller that waits does the rest."""
         part, packed = plan.part, self._run.packed
         holder = self._coordinator.members[part.inbound[0].peer.id].heard.status
-        root = holder.root if holder and not (part.chunk_bytes or part.goal or part.stores) else b""
+        tiny = holder.tiny if holder and not (part.chunk_bytes or part.goal or part.stores) else []
+        root = dict(tiny).get(self._coordinator.goals.whole, b"")
         if holder and root:
             plan = replace(plan, makers=dict(holder.pieces)[self._coordinator.goals.whole].makers)
         if root and packed and not (packed.is_submitted or self.sections):
@@ -73,6 +74,14 @@ class Receiving:
             return True
         self.collector.collect(plan, root)
         return False
+
+    def pull(self, pull: PullRun) -> None:
+        source = pull.sources.get(pull.run)
+        status = self._coordinator.members[source.id].heard.status if source else None
+        if status and (value := dict(status.tiny).get(pull.run)):
+            self._pulled(pull, memoryview(value), dict(status.pieces)[pull.run].makers)
+        else:
+            self.runs.start(pull)
 
     def collect_merge(self, merge: CollectMerge, scope: Scope) -> None:
         def collect(sections: Receiver) -> None:

@@ -402,7 +402,7 @@ class Run:
                             self._free_the_nodes()
                         return
                 case PullRun():
-                    self._receiving.runs.start(command)
+                    self._receiving.pull(command)
                 case StopPull(pull):
                     self._receiving.runs.stop(pull)
                 case CollectMerge():

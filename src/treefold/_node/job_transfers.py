@@ -42,7 +42,7 @@ from .storing_round import StoringRound
 from .striped_round import StripedRound
 
 MOST_DAMAGE = 3  # broken rounds, before a link counts as cut
-TINY_BYTES = 512
+TINY_BYTES, MOST_TINY = 512, 32
 Found = TypeVar("Found")
 Joined = TypeVar("Joined", StripedRound, StoringRound)
 
@@ -140,9 +140,10 @@ class JobTransfers:
             for span in spans:
                 del self._pieces[span]
 
-    def tiny_root(self) -> bytes:
-        root = self._values.get(piece[0]) if (piece := self._pieces.get((0, self.admit.count))) else None
-        return bytes(root.view) if root and len(root.view) <= TINY_BYTES and not root.joins else b""
+    def tiny_pieces(self) -> list[tuple[Span, bytes]]:
+        spans = itertools.islice(self._pieces, MOST_TINY) if self.admit.in_order else [(0, self.admit.count)]
+        found = ((span, self._values.get(self._pieces[span][0])) for span in spans if span in self._pieces)
+        return [(span, bytes(it.view)) for span, it in found if it and len(it.view) <= TINY_BYTES and not it.joins]
 
     def expect(self, peers: list[Peer]) -> None:
         if peers != self._likely_peers:

@@ -285,7 +285,7 @@ class Runtime:
         match command:
             case do.SendStatus(driver, status):
                 if job_here := self._jobs.get(status.job):
-                    status.root, status.joined_round = job_here.tiny_root(), job_here.joined_round
+                    status.tiny, status.joined_round = job_here.tiny_pieces(), job_here.joined_round
                     job_here.fills.send(job_here.client.control)
                 if client := self.clients.get(driver):
                     client.send(status)
