@@ -101,6 +101,10 @@ class Holdings:
     def homes(self, read: Iterable[Series], block: int) -> dict[NodeId, Ranges]:
         return homes(read, {*self._staying()}, block)
 
+    def companions_bytes(self, count: int) -> int:
+        """Of a value that a new series may be zipped with. An item that moves would part them."""
+        return max((it.nbytes // count for it in self.kept.values() if it.has_handle and it.count == count), default=0)
+
     def of_a_page(self, admit: Admit, page: int) -> tuple[list[Series], Ranges] | None:
         """The values that it needs, or None if its job is over. A repair maps only some of a page's items."""
         if not all(series in self.kept for series in admit.reads):

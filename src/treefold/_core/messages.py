@@ -94,7 +94,7 @@ class Admit(Message):
     """The series whose values are its items. It then has pages, which take no bytes unless the caller adds items."""
     values_an_item: int = 1
     held_bytes: int = 0
-    """What those take for an item, on average."""
+    """What those take for an item, on average, or else those that its own are likely to be zipped with."""
     box_bytes: int = 0
     """The most that a box takes, if the result goes to storage. Otherwise 0."""
 

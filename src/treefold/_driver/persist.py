@@ -84,6 +84,8 @@ class Persisting(Purpose):
             admit.page_items, admit.held_bytes = admit.page_items or self._page_items, self._item_bytes
         if self.series and isinstance(packed, RecordedJob):
             admit.keeps, self.series.count, job = self.series.id, packed.count, self._call.job
+            if not self._read:
+                admit.held_bytes = self._cluster._loop.call(self._custody.holdings.companions_bytes, packed.count)
             saved = Outcome[None]()
             in_background(saved.settle, packed.save_blocks, lambda: job.done() and _has_failed(job))
             self._launched = packed, admit, dataclasses.replace(policy, costs=None), saved
