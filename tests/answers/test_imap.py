@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._wire import lending
 
 
 @pytest.fixture(scope="module")
@@ -40,6 +41,27 @@ def until_it_raises(values, kind, match=None):
 @pytest.mark.parametrize("count", [0, 1, 2, 13, 1000, 200_001])
 def test_it_yields_what_map_does(cluster, count):
     assert [*cluster.imap(str, range(count))] == [*map(str, range(count))]
+
+
+@pytest.mark.parametrize("may_read", [True, False])
+def test_large_values_that_the_loop_keeps_are_not_overwritten_by_later_ones(cluster, may_read, monkeypatch):
+    def read(lent, out, real=lending._read):
+        offered.append(lent.total)
+        if not may_read:
+            raise PermissionError
+        real(lent, out)
+
+    offered, kept = [], {}
+    monkeypatch.setattr(lending, "_read", read)
+    values = cluster.imap(lambda item: (np.full(300_000, item), np.full(2000, item, "M8[s]")), range(48))
+    for item, (large, small) in enumerate(values):
+        assert small.flags.owndata
+        if item % 5 == 0:
+            kept[item] = large[::2], small.view(np.int64)
+    assert offered
+    assert [[np.unique(part).tolist() for part in parts] for parts in kept.values()] == [
+        [[i], [i]] for i in range(0, 48, 5)
+    ]
 
 
 def test_values_of_any_kind_stay_as_they_are(cluster):

@@ -14,12 +14,12 @@ from treefold._core.job import in_order
 NODES, WORKERS, ITEMS = 3, 2, 200
 
 
-def play(sleep_s=0.0, faults=(), **changes):
+def play(sleep_s=0.0, faults=(), link_rate=1e10, **changes):
     scenario, body_s = healthy_job(NODES, WORKERS, ITEMS, 0.1, "even"), [0.001] * ITEMS
     body_s[20] += sleep_s
     changes = {"buffer_sizes": [KB], "partial_bytes": 32 * MB, "kind": "whole"} | changes
     job = replace(scenario.jobs[0], sections=SectionsSpec(body_s=body_s), **changes)
-    (world := World(replace(scenario, jobs=[job], link_rate=1e10, faults=[*faults], heal_at=1e3))).run_jobs()
+    (world := World(replace(scenario, jobs=[job], link_rate=link_rate, faults=[*faults], heal_at=1e3))).run_jobs()
     return world.sections["job0"], world.ended["job0"].coordinator
 
 
@@ -47,3 +47,20 @@ def test_a_caller_that_takes_every_run_is_found(monkeypatch):
     monkeypatch.setattr(in_order, "CALLERS_BYTES", 1 << 60)
     with pytest.raises(Violation, match="unbounded"):
         play(sleep_s=5)
+
+
+def test_runs_need_no_round_on_quick_links():
+    loop, coordinator = play()
+    assert loop.is_complete
+    assert not coordinator.reduction.rounds
+
+
+def test_rounds_bring_the_runs_that_take_long():
+    loop, coordinator = play(link_rate=10 * MB)
+    assert loop.is_complete
+    assert coordinator.reduction.rounds == ITEMS
+
+
+def test_the_values_that_wait_for_the_loop_stay_off_the_disk():
+    _, coordinator = play(sleep_s=60, partial_bytes=8 * MB)
+    assert not any(member.heard.work.spilled_bytes for member in coordinator.members.values())

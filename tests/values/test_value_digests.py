@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._partials import value_digests
 from treefold._partials.value_digests import digest_of_value
 
 
@@ -51,3 +52,15 @@ def test_a_shared_part_is_read_once(kind):
 
 def test_the_identity_of_strings_and_the_order_of_sets_do_not_count():
     assert digest_of_value(["ab", "ab", {0, 8}]) == digest_of_value(["ab", "".join("ab"), {8, 0}])
+
+
+def test_any_bit_of_a_large_array_counts_and_so_does_the_order_of_its_parts(monkeypatch):
+    monkeypatch.setattr(value_digests, "_TAGGED_BYTES", part := 1 << 16)
+    random = np.random.default_rng(0)
+    array, key = random.integers(256, size=3 * part + 5, dtype="u1"), random.bytes(16)
+    others = [np.concatenate([array[part : 2 * part], array[:part], array[2 * part :]]), array.view("i1")]
+    for at in (0, part - 1, part, -1):
+        others.append(array.copy())
+        others[-1][at] ^= 1
+    assert digest_of_value([array], key) == digest_of_value([array.copy()], key) != digest_of_value([array])
+    assert len({digest_of_value(each, key) for each in [array, *others]}) == 1 + len(others)
