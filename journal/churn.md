@@ -138,6 +138,6 @@ These are `python -m simulator.churn --nodes 4 --items 4 --shape even`, with a s
 | The oldest | 156 s | `NoProgress` | It ends |
 | The youngest, from an item's second loss | 107 s | 12 s | No end: the node that lasts is the oldest |
 | Also, ties go to a node that has lived twice as long as any that came and went | 107 s | 12 s | No end: a node without pieces always wins, so there is no tie |
-| **From the third loss, only such nodes, a wave at a time** | | Under 20 s | It ends |
+| **From the third loss, only such nodes, a wave at a time** | 107 s | 12 s | 271 s |
 
 A retry had the same fault, and goes by the same order. With a node going every 20 s and items of 30 s, a job with one crash takes 92 s, where it had not ended until the losses stopped.

@@ -193,7 +193,7 @@ None gave wrong bits or lost a save. The limit is about 900 s after the faults s
 |---|---|---|
 | 408000205, 450000650, 400000781 | Rounds crawled, and the evidence named no node | [One rule](slow-links.md#one-rule-for-any-crawling-round): 388, 57 and 117 s |
 | 800000284 | The only sound node fetched the inputs from slow ones | [It tries the driver](slow-links.md#slow-relays) |
-| 475012203, 700000272 | Every item was bad. We blamed the slow links, wrongly. A try took over a minute, so each node's last chance left all the others stale, and due another. | Once an item's retries have taken a minute, no node gets a last chance at it that has tried it: 470 and 220 s |
+| 475012203, 700000272 | Every item was bad. A try took over a minute: in the second for its slow links, and in the first, where we had blamed those too, for its long item. So each node's last chance left all the others stale, and due another. | Once an item's retries have taken a minute, no node gets a last chance at it that has tried it: 470 and 220 s |
 | 450002936 | A true hang. The open sections had only bad items, and no more were opened since `fn` had returned. But that was for a witness, which leaves no item to probe with. | Sections open until a sound item counts: 207 s |
 | 200002646 | A needless `WorkerCrashed` under `on_error`. The only node had a turn every 1.5 s, and got a retry every second. Retries go before the probe, so a run of bad items passed for an outage. | They take turns: 11 s |
 | 425000500 | A piece that was fetched for an abandoned round lay across a later cut, and was kept | It goes once any of its items is delivered |
