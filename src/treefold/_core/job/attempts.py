@@ -386,16 +386,19 @@ class Attempts:
     def _retry(self, work: WorkRecord, now: float) -> None:
         lasting = {*self._roster.lasting()} if work.lost_tries else set()
 
-        def rank(member: Member) -> tuple[float, ...]:
+        def doubts(member: Member) -> tuple[float, ...]:
             failures = self._records[member].failures if member in self._records else 0
             standing = (member.is_failing, work.tries_on_its_like(member), member.is_flapping, not member.heard.may_map)
-            load = (len(member.ordered.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
             # Where nodes have a time limit, the oldest is always the next to go.
             age = -inf if member in lasting else -member.joined_at if work.lost_tries else 0
-            return (*standing, age, not member.heard.work.returned, failures, *load)
+            return (*standing, age, not member.heard.work.returned, failures)
+
+        def rank(member: Member) -> tuple[float, ...]:
+            load = (len(member.ordered.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
+            return (*doubts(member), *load)
 
         live, record = [m for m in self._census.available if m.live], self._records[work.attempts[-1].member]
-        if not (record.stand_in in live and not any(rank(record.stand_in)[:7])):
+        if not (record.stand_in in live and not any(doubts(record.stand_in))):
             failing = [] if live else [member for member in self._roster.live if not self._owes_a_probe(member)]
             if not (live or (failing and self._may_retry_in_vain(now))):
                 return
