@@ -20,9 +20,9 @@ def padded(nbytes: int) -> int:
     return nbytes + -nbytes % HEAD_BYTES
 
 
-def join_siblings(left: Form, right: Form, *, however_small: bool = False) -> Form | None:
+def join_siblings(left: Form, right: Form) -> Form | None:
     """The joined value's form, or None if these are better merged."""
-    return _if_lean(_join(left, right)) if however_small or max(left.nbytes, right.nbytes) >= LEAST_BYTES else None
+    return _if_lean(_join(left, right)) if max(left.nbytes, right.nbytes) >= LEAST_BYTES else None
 
 
 def join_pieces(pieces: dict[Span, Form], goal: Span, *, however_small: bool = False) -> Form | None:

@@ -411,11 +411,7 @@ class Folding:
                     self._merges.append(combining(child, side))
         elif (are_alike and side_bytes(left + right) <= most_side_bytes) or are_numbers(left[0], right[0]):
             self._settle(above, left + right)
-        elif (
-            len(left) == len(right) == 1
-            and not are_alike
-            and (form := join_siblings(left[0].form, right[0].form, however_small=self._admit.in_order))
-        ):
+        elif len(left) == len(right) == 1 and not are_alike and (form := join_siblings(left[0].form, right[0].form)):
             value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
             form = with_makers_of(left + right, form)
             self._settle(above, (Partial(above, value, form, max(left[0].made_at, right[0].made_at)),))
