@@ -23,7 +23,7 @@ Only the first row's alternative was measured. The others lost by argument.
 A loop may wait for any other call, so these jobs pass the driver's queues, `last_report` has one only once it has ended,
 and a cluster's `with` block cancels them. Nodes already moved an idle job to disk for one that waits.
 
-## Figures
+## The first figures
 
 `python -m benchmarks.imap`, on four cores of a 32-core machine whose load average was 29 to 139. No quiet machine was tried.
 
@@ -33,15 +33,55 @@ and a cluster's `with` block cancels them. Nodes already moved an idle job to di
 | The first | 0.3 s | 0.20, 0.22, 0.30 | 0.42, 0.60 | Yes, but not under load |
 | The caller's peak | 200 MB | 118 (one run) | 125, 129 | Yes |
 
-A job has one round at a time, so the link rests between two: the 1.3 s over the link are 13 ms for each of about 100 rounds.
+A job had one round at a time, so the link rested between two: the 1.3 s over the link are 13 ms for each of about 100 rounds.
 Runs of 32 MiB should have halved that. In turn with 16 MiB they took 14.4, 16.0 and 16.2 s against 13.8, 17.9 and 16.4, and 35 MB more.
-No gain showed through the noise, so runs stay at 16 MiB. Planning the next round while one runs was not tried.
+No gain showed through the noise, so runs stay at 16 MiB.
 
 A million tiny values take 1.22 s on four workers, against 0.94 s for one list by `map_reduce`, and 0.17 s for `Pool.imap` in chunks of 10,000.
 So most of the gap is the cost of gathering lists, which a worker makes private and merges item by item. Numbers have a loop by blocks in `_ops/fold`, and lists have none.
 
+## Large values on local nodes
+
+400 arrays of 8 MB took 4.7 s on two local nodes of 8 workers, against 0.26 s for `map_reduce`. 16 numbers took 71 ms against 24.
+
+**The roofline.** On one core, 8 MiB take 0.54 ms to copy, 0.58 to `pread` from shared memory of huge pages (1.8 from small ones, and 0.75 by `mmap` into new pages), and 0.52 to encrypt.
+The loop's own sum takes about 0.5 ms, and cannot be shared out. So a local node allows 0.2 s if other cores copy, and 0.45 s if one does all. A remote one is bound by its link long before the cipher's 16 GB/s.
+
+**The profile.** No step dominated. On busy cores a value took 10 ms of the caller's processor time, 7.6 of the node's and 4.3 of the worker's. It was encrypted, sent, received, decrypted into new pages and copied again.
+Each run of two values had a round of its own, with orders, a status and new threads, and the next began only after that. 16 numbers were 16 rounds.
+
+These are processor seconds of the caller + the nodes + the workers, as the means of three calls on two nodes of two workers. They had three cores of a machine at a load of 40 to 120,
+where wall times varied twofold and these by about a fifth. Each row is one change: against the code just before it or, with a star, against the final code without it.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| Runs are pulled without rounds, several at a time | 400 of 8 MB | 4.0 + 3.1 + 1.7 | 3.7 + 2.7 + 1.5 |
+| | 16 numbers, ms | 70 + 59 + 36 | 39 + 34 + 22 |
+| The caller reads a local node's memory | 400 of 8 MB | 3.7 + 2.7 + 1.5 | 2.9 + 1.1 + 1.7 |
+| | 10,000 of 80 kB | 1.6 + 1.1 + 0.9 | 1.1 + 0.6 + 0.7 |
+| Large arrays are not copied out of their run | 400 of 8 MB | 2.9 + 1.1 + 1.7 | 2.5 + 1.2 + 1.8 |
+| Tasks take 20 ms, or their whole run | 400 of 8 MB, workers only | 1.8 | 1.3 |
+| Waiting values do not count against a job's peak * | 400 of 8 MB | 1.9 + 2.6 + 1.3 | 1.6 + 0.8 + 1.5 |
+| The memory of finished runs is used again | 400 of 8 MB | 2.8 + 0.9 + 1.2 | 1.6 + 0.8 + 1.2 |
+| | The same * | 1.9 + 0.8 + 1.3 | 1.6 + 0.8 + 1.5 |
+| Small arrays are copied with the GIL held | 10,000 of 80 kB | 1.3 + 0.7 + 0.6 | 1.1 + 0.6 + 0.7 |
+| Values up to 512 bytes come in statuses | 16 numbers, ms | 40 + 38 + 24 | 28 + 27 + 21 |
+| Nodes join small lists, and no worker merges them (ebc26cf1) * | A million numbers | 0.6 + 0.4 + 2.1 | 0.5 + 0.3 + 2.4 |
+
+The last gained nothing, and was taken out. Taking the longer tasks out of the final code showed no change for 8 MB, and 0.9 s of the workers against 0.6 to 0.8 for 80 kB. So their gain is within the noise, as is that of holding the GIL.
+
+| Question | Choice | Not taken, and why |
+|---|---|---|
+| How do several runs travel at once? | Pulls that judge nobody. One that breaks or takes 2 s is dropped, and rounds take over for 10 s, then 20, up to 160. | Several rounds at once. The search for slow links, the judging of nodes and each node's orders all assume one. |
+| How many at once? | One at first, and one more for each that ends in 0.5 s | All that fit in 48 MiB. On a slow link they would all be overdue, and delay the first value. |
+| One copy or none? | One, by `pread` of the node's file, which the node then confirms | Yielding the node's pages. A node that gives up on a paused caller frees them, and a kept value would turn to zeros. |
+| How is a local node known? | The connection is on loopback, and `/proc` shows the file's random name | The boot id, which clones of a virtual machine share. Or any node whose file opens, which would pass by the test bed's throttled links. |
+
+Those alternatives lost by argument.
+
 ## What went wrong
 
+- Once the map outran the loop, values went through the disk. A node may hold 256 MiB of them, which was also the job's whole peak.
 - The simulator found that runs which had come from beyond a failed item no longer counted against the caller's bound.
 - It found three hangs behind a link that crawls. The search for slow links compared the flows of one round, and a run's
   round often has one flow. It now also remembers each node's last flow, and counts the later runs that the node holds.

@@ -61,6 +61,34 @@ Three runs at 965ef0d8, all at once on ten cores each of an otherwise idle machi
 So the gain on two nodes does not show here. Both systems are slower than in the first run, and `persist` takes 1.19 times Dask's time, where it took 1.14.
 The three copies ran in step and shared the memory bus, which may cost us more, since we copy more. That is a guess: no run alone was made. One kill of three missed the aim of 2.
 
+## Where the rest went
+
+`python -m benchmarks.persist.phases` puts clocks around `fn`. These are ms a call, from one run of each commit on a 32-core machine. The host kept its cores waiting for 53 s in the first and 9 s in the second, which flatters the change.
+
+| Call | The math | Commit | The call | Before the first item | In `fn` | Between items | Waiting for the last node | After |
+|---|---|---|---|---|---|---|---|---|
+| Model | 831 | 05ff9fd5 | 1333 | 79 | 905 | 255 | 37 | 57 |
+| | 836 | e80f0cc9 | 1050 | 59 | 834 | 101 | 20 | 36 |
+| Norm | 9 | 05ff9fd5 | 148 | 48 | 14 | 42 | 12 | 32 |
+| | 11 | e80f0cc9 | 110 | 38 | 11 | 29 | 6 | 26 |
+| Subtract | 41 | 05ff9fd5 | 393 | 65 | 56 | 175 | 36 | 61 |
+| | 42 | e80f0cc9 | 315 | 47 | 48 | 132 | 49 | 38 |
+| Migrate | 810 | 05ff9fd5 | 1174 | 67 | 873 | 126 | 48 | 60 |
+| | 815 | e80f0cc9 | 986 | 52 | 825 | 43 | 23 | 43 |
+
+Ten iterations took 30.5 and 24.6 s, for 17 s of math. The runs were made just before those commits were rebased.
+
+| Change | What it gains alone |
+|---|---|
+| A large array is digested by GMAC, under a random key for each call, and BLAKE3 takes the tags | 0.33 to 0.38 ms for 8 MiB, against 1.1 to 1.3. A worker stores 32 records an iteration. Values that do not depend on the key collide with a chance of 2 ** -105. |
+| The node makes the next parcel's pages while `fn` runs | Between the items of the model, 64 ms against 128; of the subtraction, 73 against 90. One run each, on two nodes of a busy machine. |
+| Items of up to 0.25 s share a task, and not only those under 50 ms | Not timed alone. It is the only change that bears on a call that stores nothing, but for the next: 43 ms between the migration's items against 126. |
+| A fetched parcel gets huge pages | Not timed alone. Its range is used again for later values, and small pages take three times as long to read. |
+| A call that reads nothing prices its moves by the values of that length that the caller holds | Nodes fetched 1.1 GB in both runs above, where one set of second copies is 0.49. The guess was that the model's items moved for free, and the subtraction then fetched their records. |
+
+Sending a worker its next task ahead was not built, since longer tasks leave few such waits. Nor was making the value in its place, which would save a copy of 0.5 ms.
+Reading is as it was: a value is mapped copy-on-write, and the page table is checked after each task.
+
 ## The example
 
 `examples/least_squares.py` on Marmousi, with 18 shots and 6 iterations: the misfit fell to a quarter, and the image's correlation with the true reflectivity rose from 0.45 to 0.54.
