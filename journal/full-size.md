@@ -72,3 +72,7 @@ Both aims are missed. Of the plain call's 28.5 s, 13 are the broadcast, 9 the ro
 
 4. With the link's rate mended, a section for the waves, and spans that are dealt to a timetable, does `stream` win on 300 machines? What do its rounds take there?
 The simulator now charges for strips, but not for processors or connections.
+
+5. Does the timetable hold there when a tenth of the machines are destroyed, and would smaller chunks shorten the plain round?
+
+6. The first 20 s lose 10 of them, with both cores busy making pages. Does that go with more cores? 16 machines of 8 cores, with the same work a node, answer that.

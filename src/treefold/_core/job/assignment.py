@@ -127,7 +127,7 @@ class Assignment:
         if timetable.is_kept:
             if not was_kept:
                 cut_off_the_waves(self._goals, self._sections)
-            self._ask_for([*timetable.overdue(self.link_rate, now)])
+            self._ask_for([*timetable.overdue(self.link_rate, self._sections.least_items, now)])
 
     def _ask_for(self, overdue: list[tuple[Member, Ranges]]) -> None:
         if overdue and not any(offer.is_return for offer in self._offers):

@@ -19,7 +19,6 @@ from .outlook import PIECE_S, Outlook
 from .roster import Roster
 
 SLACK_SHARE = 1 / 5  # of the time that the later sections take
-PIECE_TRANSFERS = 1.5  # what a further piece adds to a round, with the sums that it goes into
 NOISE = 1.25  # items may seem so much longer by chance, and would then be passed round and round
 KEPT_WAVES = 2  # no other node could begin those sooner
 LEAST_LOOK_S, LOOK_S_PER_NODE = 0.1, 2e-3
@@ -50,15 +49,15 @@ class Timetable:
                 goals.count_as_dealt([span])
                 yield member, span
 
-    def overdue(self, link_rate: float, now: float) -> Iterator[tuple[Member, Ranges]]:
-        """Items that their nodes should give back. The last section is for stealing to even out."""
-        if now < self._look_at or not self._goals.undealt:
+    def overdue(self, link_rate: float, least_items: int, now: float) -> Iterator[tuple[Member, Ranges]]:
+        """Items that their nodes should give back. Stealing cuts them finer, and so often finds it too dear."""
+        if now < self._look_at or not self._goals.open:
             return
         self._measure(link_rate, now)
         for member in self._roster.live:
             busy_s = 0.0
-            for items in self._goals.by_age(ranges.subtract(member.unstarted, [*self._goals.open][-1:])):
-                if late := self._too_many(member, items, busy_s, now):
+            for items in self._goals.by_age(member.unstarted):
+                if late := self._too_many(member, items, busy_s, now) if ranges.size(items) > least_items else []:
                     yield member, late
                 busy_s += self._seconds(member, ranges.subtract(items, late))
 
@@ -76,9 +75,7 @@ class Timetable:
         self._forecast.update((member.heard for member in live), sum(member.slots for member in live), now)
         self._costs, self._cores = self._forecast.costs, sum(member.cores for member in live)
         self._unit_s = Outlook(self._admit, self._costs).usual_unit_s(live)
-        self.piece_s = (
-            PIECE_S + PIECE_TRANSFERS * median(member.heard.work.partial_bytes for member in live) / link_rate
-        )
+        self.piece_s = PIECE_S + median(member.heard.work.partial_bytes for member in live) / link_rate
         left = ranges.union(self._goals.undealt, *(member.unstarted for member in live))
         self._end_at = now + sum(self._running_s(member, now) * member.cores for member in live) / self._cores
         self._even_at = {}
