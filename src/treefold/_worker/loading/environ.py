@@ -7,7 +7,7 @@ import functools
 import itertools
 import os
 import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any
 
 from treefold._pack import caches
@@ -84,6 +84,7 @@ def install() -> None:
 
     kind.__getitem__, kind.__iter__ = __getitem__, __iter__
     kind.__setitem__, kind.__delitem__ = noting(kind.__setitem__), noting(kind.__delitem__)
+    kind.clear = MutableMapping.clear  # That of Python 3.15 bypasses `__delitem__`.
 
 
 def is_a_set_up() -> bool:
