@@ -53,3 +53,16 @@ A task that leaves no file open does no new work. The second row is within that 
 | A holder that hides from the collector | It shows in the reference count of the file, or of its bound method. |
 
 A library's object with none of `close`, `flush` and `__del__` is still taken to hold nothing back.
+
+## A program that is fed by its descriptor
+
+A `Popen`'s program counted as fed only after a `write` of its `stdin`. One that got its input by `os.write`, or from another program, was killed once it had rested for 1 s, and its output was lost with no error.
+Such a writer needs the descriptor, so a call of `fileno` now counts as a write. At worst, that refuses a job whose program has no output.
+
+| Other option | Why not |
+|---|---|
+| Count every program on a pipe | A server that is never fed, and ignores the end of its input, would fail its job after 15 s. |
+| The pipe's time of change | A write left it as it was, on Linux 7.3. |
+| inotify on the pipe | It saw the write, but each worker would need an instance, and a user has 128 by default. |
+
+A writer that finds the pipe under `/proc` is still not seen.

@@ -498,6 +498,28 @@ def test_a_job_fails_if_such_a_program_has_to_be_ended_at_work(warm, folder):
         warm.map_reduce(lambda item: own_pipe(folder, endless).write(f"{item}\n"), max, range(1), scratch=True)
 
 
+@functools.cache
+def own_uploader(folder):
+    """It rests for longer than a program that was never fed is waited for."""
+    command = f"text=$(cat); sleep 2; echo $text >{folder}/{os.getpid()}"
+    return subprocess.Popen(command, shell=True, stdin=subprocess.PIPE, text=True).stdin
+
+
+PAST_THE_FILE = {
+    "os.write": lambda pipe, item: os.write(pipe.fileno(), b"%d\n" % item),
+    "another program": lambda pipe, item: subprocess.call(["echo", str(item)], stdout=pipe),
+}
+
+
+@pytest.mark.parametrize("feed", PAST_THE_FILE.values(), ids=PAST_THE_FILE)
+def test_a_program_that_is_fed_by_its_descriptor_gets_to_finish(warm, folder, tmp_path, feed):
+    call = functools.partial(warm.map_reduce, lambda item: feed(own_uploader(folder), item), max, range(6))
+    call(scratch=[own_uploader])
+    assert written(folder) == [*range(6)]
+    with pytest.raises(treefold.JobError, match="the checkpoint could save nothing"):
+        call(scratch=[own_uploader], checkpoint=tmp_path / "saved")
+
+
 ANSWERS_AND_KEEPS = """
 while read shot; do kept="$kept $shot"; echo $shot; done
 head -c 200000 /dev/zero; head -c 200000 /dev/zero >&2; echo $kept >$0

@@ -16,6 +16,7 @@ from typing import Any
 from treefold._core.timings import CLOSING_S
 from treefold._pack.ignored_files import IgnoredFiles
 from treefold._python import collector
+from treefold._python.frames import callers
 from treefold._system.descriptors import is_open_as, open_paths
 
 _UNFED_S = 1.0  # Nothing shows that such a one has any output, and it may be a server that will never end.
@@ -23,7 +24,7 @@ _fed: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 def watch_pipe(opened: Any) -> None:
-    """Until its first byte."""
+    """Until its first byte, or until it gives away its descriptor, to which anything can write unseen."""
     held = weakref.ref(raw := _raw_of(opened))
 
     def write(data: Any) -> int | None:
@@ -32,7 +33,13 @@ def watch_pipe(opened: Any) -> None:
         _fed.add(file)
         return io.FileIO.write(file, data)
 
-    vars(raw)["write"] = write
+    def fileno() -> int:
+        file: Any = held()
+        if not next(callers())[0].startswith("treefold."):
+            _fed.add(file)
+        return io.FileIO.fileno(file)
+
+    vars(raw).update(write=write, fileno=fileno)
 
 
 def _raw_of(file: Any) -> Any:
