@@ -126,6 +126,24 @@ def test_nodes_of_another_kind_do_not_finish_what_is_partly_delivered(monkeypatc
     assert others == [0 if returns else 64]
 
 
+@pytest.mark.parametrize("pause_s", [20, 40, 60])
+def test_a_job_with_saves_goes_back_to_the_kind_that_it_lost_if_the_other_only_fails(monkeypatch, pause_s):
+    connected = Coordinator.node_connected
+
+    def connect(self, node, address, *facts, **options):
+        connected(self, node, address, *facts, **options, kind=Kind(has_folder=address == "host0"))
+
+    def take_up_the_saves(self, now):
+        """As a kind with the same processor does."""
+        self.goals.sound = [(0, 1)] if self.goals.delivered else []
+
+    monkeypatch.setattr(Coordinator, "node_connected", connect)
+    monkeypatch.setattr(Coordinator, "_keep_to_one_kind", take_up_the_saves)
+    faults = Fault("raise_always", "start", 0, 800, (1,), 0), Fault("pause", "map", 8, pause_s, (0,), 0)
+    run, seconds = play(in_sections(healthy_job(2, 1, 40, 0.3, "even"), 8), *faults, partial_bytes=8)
+    assert run.coordinator.goals.are_met and seconds < pause_s + 20
+
+
 @pytest.mark.parametrize("has_an_heir", [True, False])
 def test_a_drained_node_waits_for_an_heir_of_its_kind_as_long_as_its_work_took(monkeypatch, has_an_heir):
     connected = Coordinator.node_connected

@@ -313,7 +313,8 @@ class Coordinator:
             self.attempts.decide(now)
             self.pieces.review(now)
             self._places.tell(self.link_rate or ASSUMED_LINK_RATE, now)
-            fatal = self.attempts.fatal
+            if not (fatal := self.attempts.fatal):
+                self._go_back_if_it_only_fails(now)
             fatal = None if fatal and self._may_suit_other_nodes(fatal, now) else fatal
             if fatal := self._keep_order(self.in_order, fatal, now) if self.in_order else fatal:
                 self._blame(fatal)
@@ -368,16 +369,25 @@ class Coordinator:
 
     def _may_suit_other_nodes(self, fatal: Attempt, now: float) -> bool:
         """If `fn` has returned on no node of this kind, the job starts again on another, once for each."""
-        kinds, members = self.kinds, self.members.values()
-        has_returned = any(member.heard.work.returned for member in members if Cause.UNLIKE not in member.causes)
-        if has_returned or not self._retries or fatal.failure.work != "item":
+        kinds = self.kinds
+        if not self._may_leave_the_kind() or fatal.failure.work != "item":
             return False
-        if self.goals.delivered and not kinds.may_return(now):  # another kind would void the saved work
+        if self.goals.delivered and not (kinds.may_return(now) or kinds.is_back()):  # a new kind would void the saves
             return False
         if kinds.try_another(now):
             self.attempts.fatal = None
             return True
         return kinds.may_return(now)
+
+    def _may_leave_the_kind(self) -> bool:
+        alike = (member for member in self.members.values() if Cause.UNLIKE not in member.causes)
+        return bool(self._retries) and not any(member.heard.work.returned for member in alike)
+
+    def _go_back_if_it_only_fails(self, now: float) -> None:
+        """With saved work, a verdict would first wait out an outage."""
+        live = self._roster.live
+        if self.kinds.is_back() and live and all(member.is_failing for member in live) and self._may_leave_the_kind():
+            self.kinds.try_another(now)
 
     @property
     def needs_no_node(self) -> bool:

@@ -81,17 +81,23 @@ class Kinds:
 
     def try_another(self, now: float) -> bool:
         """For when `fn` has returned on no node of the chosen kind. False if that is to end the job."""
-        chosen, members = self._chosen, self._roster.members.values()
-        self._failed.add(chosen)
-        others = [
-            member
-            for member in members
-            if (kind := self._of[member.id]) and kind not in self._failed and chosen
-            if kind.has_folder >= chosen.has_folder and member.answers and _FOR_GOOD.isdisjoint(member.causes)
-        ]
-        self._choose(others, now)
+        self._failed.add(self._chosen)
+        self._choose(others := self._could_take_over(), now)
         self._is_mixed |= bool(others)
         return bool(others)
+
+    def _could_take_over(self) -> list[Member]:
+        return [
+            member
+            for member in self._roster.members.values()
+            if (kind := self._of[member.id]) and kind not in self._failed and (chosen := self._chosen)
+            if kind.has_folder >= chosen.has_folder and member.answers and _FOR_GOOD.isdisjoint(member.causes)
+        ]
+
+    def is_back(self) -> bool:
+        """Whether the kind that the job lost could take over again."""
+        lost = self._lost and self._lost[0]
+        return lost not in (None, self._chosen) and any(self._of[m.id] == lost for m in self._could_take_over())
 
     def may_return(self, now: float) -> bool:
         """Whether the job has just lost the nodes of an earlier kind, on which it has not failed."""
