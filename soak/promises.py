@@ -410,6 +410,8 @@ def only_changes_travel(history: History) -> Findings:
                 for node in before.nodes
                 if node["model_bytes_received"] + node["model_bytes_cached"] >= before.report["model_bytes"]
             } - small
+            between = history.faults_during(before.stop, call.start)  # a chain's links may lie there
+            had_it -= {node for fault in between if fault["restarts"] for node in fault["nodes"]}
             own_bytes = call.report["model_bytes"] - new["bytes"]  # fn, op and a work array
             for node in (node for node in call.nodes if node["address"] in had_it and before.stop < call.start):
                 received, limit = node["model_bytes_received"], own_bytes + 0.05 * edits * new["bytes"]

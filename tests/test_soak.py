@@ -389,6 +389,17 @@ def test_a_link_that_began_before_a_loss_counts_only_if_it_did_work_again(starts
     assert ("goes_on_without_the_lost" not in record.verdict().broken) == counts
 
 
+@pytest.mark.parametrize(("node", "restarts"), [(NODE, 1), (NODE, 0), ("another", 1)])
+def test_only_its_restart_between_two_calls_excuses_a_node_that_gets_the_model_again(node, restarts):
+    record = SoundRecord()
+    record.now += 20
+    record.call()
+    record.add("fault", at=record.now + 2, kind="killed", start=record.now + 1, nodes=[node], restarts=restarts)
+    record.now += 20
+    record.call(received=MODEL_BYTES)
+    assert ("only_changes_travel" not in record.verdict().broken) == (node == NODE and restarts == 1)
+
+
 def test_an_attempt_that_is_killed_is_recorded_up_to_its_death(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     spec = SPEC | {"straggler": 3}
