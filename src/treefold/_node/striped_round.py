@@ -301,7 +301,10 @@ class StripedRound:
                 return None
             used.append((span, number))
             return self._arrived[span, number][0]
-        operands = [self._value(child, number, None, used) for child in children(span) if child not in self._absent]
+        operands: list[memoryview | None] = []
+        for child in children(span):
+            if child not in self._absent:  # A chain of merges works in one place, since new pages cost more than adds.
+                operands.append(self._value(child, number, None if any(operands) else out, used))
         if len(operands) == 1 or not any(operands):
             return operands[0]
         (left, right), stripes = operands, self._stripes_of(self.plan.pieces[0])
