@@ -108,6 +108,8 @@ class StripedRound:
         self._lock = threading.Lock()
         self._making = threading.Lock()
         """Threads that made frames at once would hand the GIL to and fro at every call of numpy."""
+        self._with_zeros: memoryview | None = None
+        """The last merge's result, if an operand was zeros. Adding further zeros would change no bit of it."""
         self._arrived: dict[tuple[Span, int], tuple[memoryview | None, _Inbox]] = {}
         self._outboxes = {
             (stream.peer.id, stream.lane): _Outbox(stream, numbers, self._lock, most_bytes)
@@ -308,7 +310,10 @@ class StripedRound:
         if len(operands) == 1 or not any(operands):
             return operands[0]
         (left, right), stripes = operands, self._stripes_of(self.plan.pieces[0])
+        if stripes.only_adds and not (left and right) and (left or right) is self._with_zeros:
+            return self._with_zeros
         merged = stripes.combine(self._chunks[number], left, right, out or new_buffer(len(left or right or b"")))
+        self._with_zeros = None if left and right else merged
         with self._lock:
             self._flags |= stripes.flags
         return merged

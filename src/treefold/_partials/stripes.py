@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from treefold._core import ranges
 from treefold._native.kernels import TILE_ELEMENTS
 from treefold._partials.fused import stored_flat
 from treefold._partials.layout import Layout, combine_headers, places_of, read_index
@@ -86,6 +87,8 @@ class Stripes:
         self._layout = self._flat.layout
         self._is_sparse = read_index(partial)[0] != self._layout
         self.bounds = _cut(self._layout, chunk_bytes)
+        self.only_adds = all(leaf.operation.name == "add" for leaf in self._layout.arrays)
+        self._extents = self.extents()
         self.flags = 0
         """The floating-point flags that `combine` has raised in arrays."""
 
@@ -96,6 +99,8 @@ class Stripes:
             return self._partial[start:stop]
         if i == 0:
             return self._flat.header
+        if not ranges.touching(self._extents, (start, stop)):
+            return None
         parts = [(run, part) for run in self.bounds.runs(i) if (part := self._part(run)) is not None]
         if not parts:
             return None
