@@ -34,7 +34,7 @@ The uncounted first calls took 0.53 floors with apertures of 0.2, and 0.38 with 
 - **30 GB.** The broadcast was all but a second of each call. A node's peak was 30.1 GB, or 36.1 while the model was replaced.
 - **45 GB.** The first run timed out at 210 s with every item mapped, and we feared a hang. The second, with 310 s, gave the right image: 149 s of map and 70 s of round.
   Nodes moved 104 GB to one shared disk, which filled. One node sat out, the report counts 900 items mapped again, and nodes sent 26 partials each. Workers were 5% busy.
-  A node of 20 GB has a share of 11 GB, yet for most of the map over 95 GB of the machine was free. Even a share of 5 GB spilled half of its size. So nodes seem to spill too early, or to count Windows as too large. We have not traced it.
+  A node of 20 GB has a share of 11 GB, yet for most of the map over 95 GB of the machine was free. Even a share of 5 GB spilled half of its size. So nodes seem to spill too early, or to count Windows as too large. [We traced it later](large-sums.md).
 
 The script takes the job, its megabytes, the layout and a node's memory: `procs 0 200x4 600MB`, `model 30000 2x8 38GB` or `image 45000 4x4 20GB`.
 It defines `P`, `S`, `N` and `W` from those, `c` as `Cluster.local`, `T` as `ThreadPoolExecutor`, and `call(f, n)` as a timed `c.map_reduce(f, tf.add, range(n))`. Then:

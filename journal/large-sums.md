@@ -54,7 +54,28 @@ Each MiB on disk now has its own digest, which a storing round checks as it come
 - **Staging a box during the map,** in place of its spill, if one piece covers it. Not built. By the benchmark's geometry about 70% of the result would then be written once.
   But every reader of a piece would have to decode staged files, through a codec that may be lossy. And with apertures of 0.2 on 300 nodes every box has a dozen nodes' pieces, so it would gain nothing there.
 
-FIGURES
+## At full size
+
+On idle machines of 32 cores (AMD EPYC).
+
+| `benchmarks.large_image` | Version | Seconds | Of which the map | Spilled |
+|---|---|---|---|---|
+| 20 GB, three runs in turn | 3fcf5d64 | 28.1, 23.9 and 23.0 | 10.4, 8.8 and 8.8 | 9.9 GB |
+| | ee1b2b1c | 26.2, 26.4 and 26.6 | 2.8, 2.8 and 3.1 | None |
+
+So the spills were gone, and the job no quicker: its round took 23 s for 14. The profile above, on busy cores, had hidden that. Two runs of 45 GB were cut off after about 55 s, by a limit that we had set too low.
+A node makes one frame at a time, asked each of its pieces for every chunk, and added zeros into a new buffer at each level. It now skips the pieces that a chunk misses, merges in one buffer, and adds zeros once.
+
+| `benchmarks.storage`, one run each | 5 GB | 10 GB | 20 GB |
+|---|---|---|---|
+| Before: seconds, and GB spilled | 7.2; 2.9 | 21; 15 | 75; 46 |
+| A first version of these changes | 6.3; 2.3 | 19; 8.1 | 41; 19 |
+| The disk alone, in that run | 1.3 | 2.6 | 21 |
+
+**The roofline.** That disk takes 10 GB at 3.9 GB/s, and 20 GB at under 1 GB/s, so part of the growth was never ours. At 20 GB the job wrote 39 GB in 41 s, which is the disk's own rate.
+The result is only 51% of those bytes, so **the aim of 70% is missed**. Where nodes spill to the store's disk, a result far beyond their memory cannot pass 1 / (1 + 1.19), or 46%, in this design.
+Only staging during the map could. Nodes with disks of their own have not been timed.
+
 ## Towards 1.5 TB
 
 No disk here holds it. What we could check:

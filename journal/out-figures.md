@@ -4,6 +4,8 @@ The method and today's figures are in [the manual](../docs/out.md#speed). This h
 
 ## Beside the aims
 
+These are from before [the work on large sums](large-sums.md), which has the later figures.
+
 | Aim | Measured | |
 |---|---|---|
 | The forty gathers in 7 s, on large nodes | 7.2 s, and once 10.1 | Narrowly missed. The round takes 1.6 s, and begins only when the map has ended. The shots alone, each with a new patch and no sum, take 6.1 s. |

@@ -66,7 +66,7 @@ There the cause was the rule for fetched values, which keeps room for two more p
 Nodes of 1 GB still spill 2.4 times, since four lines and their sum do not fit beside the worker.
 
 **The aim of 70% of the disk is missed**, and the 40 GB have not run for want of disk. Scaled to 10 GB on eight nodes of 1 GB, a quiet machine gave 8%. What does not fit on the nodes is written twice and read twice, once for its digest, and sums that overlap by a third are kept so. Where the nodes' own disk is the store's, that alone bounds it near 40%.
-Only writing during the map would do, and that needs each item's box before it has run.
+Only writing during the map would do. [Later work](large-sums.md) found why nodes spilled so much, and changed these thresholds.
 
 ## Not built
 
