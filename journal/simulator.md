@@ -191,7 +191,7 @@ None gave wrong bits or lost a save. The limit is about 900 s after the faults s
 
 | Seed | What happened | Fix |
 |---|---|---|
-| 408000205, 450000650, 400000781 | Rounds crawled, and the evidence named no node | [One rule](slow-links.md#one-rule-for-any-crawling-round): 388, 57 and 117 s |
+| 408000205, 450000650, 400000781 | Rounds crawled, and the evidence named no node | [One rule](slow-links.md#one-rule-for-any-crawling-round): 209, 57 and 117 s |
 | 800000284 | The only sound node fetched the inputs from slow ones | [It tries the driver](slow-links.md#slow-relays) |
 | 475012203, 700000272 | Every item was bad. A try took over a minute: in the second for its slow links, and in the first, where we had blamed those too, for its long item. So each node's last chance left all the others stale, and due another. | Once an item's retries have taken a minute, no node gets a last chance at it that has tried it: 470 and 220 s |
 | 450002936 | A true hang. The open sections had only bad items, and no more were opened since `fn` had returned. But that was for a witness, which leaves no item to probe with. | Sections open until a sound item counts: 207 s |
@@ -235,6 +235,10 @@ The profile is flat. Nodes' decisions are half of it and the driver's a quarter,
 | e96d64a4 | 9,997 | 3 |
 | 965ef0d8 | 30,000 | 8 |
 | 5aeebbe5, with the three mends above | 2,706 | 0 |
+| Numbers 30,000 to 47,999 of the mix, on eight commits from 77138599 to 9ab9bd18 | 18,000 | 1, which was known |
+| Those of all 100,000 with a crawling link or a long bad item, on a draft of c7561de4 | 1,289 | 6 |
+| Those from number 42,000 on with bad items or lasting hangs, on adb1b2d2 | 9,858 | 5, of which 3 were a slip in a new check |
+| A random part of the riskiest of those two sets, on 4dd49551, where all those are mended | 3,117 | 0 |
 
 None gave wrong bits. Two of the 12 were faults of the new checks of saves and of rounds.
-The later 11 [are mended](#the-last-failures) too. At 965ef0d8 a range was added, so some 300 seeds ran on both it and the commit before.
+The later ones [are mended](#the-last-failures) too. At 965ef0d8 a range was added, so some 300 seeds ran on both it and the commit before.
