@@ -71,7 +71,7 @@ def time_call(cluster, nodes: int) -> tuple[float, float]:
     seen = cluster.map_reduce(functools.partial(model.check, 0.1), operator.add, range(nodes), rebalance=False)
     if {digest for _, digest in seen} != {model.digest()}:
         raise AssertionError("a node's model differs from the driver's")
-    return max(seen)[0] - began, sum(cluster.last_report.phases_s[phase] for phase in ("prepare", "broadcast", "map"))
+    return max(seen)[0] - began, sum(cluster.last_report.phases_s[phase] for phase in ("prepare", "broadcast"))
 
 
 def touch_free_memory(nbytes: int) -> None:
@@ -96,17 +96,21 @@ def run(args: argparse.Namespace, mbit: int, logs: Path) -> None:
             bed.lose(None, None, args.loss)
         for kind, form in itertools.product(args.kind, args.form):
             nbytes, rows = nodes.driver.run(prepare, kind, form, args.model_mb * MB), []
-            from treefold._x import set_switches
-            by = {}
-            for x in ["w=1", "w=1"] + args.x * args.runs:
-                set_switches(x)
-                nodes.driver.run(change)
-                cpu_s = cpu_seconds(nodes)
+            for _ in range(1 + args.runs):
+                if not args.unchanged:
+                    nodes.driver.run(change)
+                touch_free_memory(args.nodes * nbytes)
+                sent, cpu_s = bed.bytes(0)[1], cpu_seconds(nodes)
                 seconds = nodes.run(time_call, args.nodes)
-                by.setdefault(x, []).append((*seconds, max(cpu_seconds(nodes) - cpu_s)))
-            for x, rows in by.items():
-                seconds, wall, cpu_s = zip(*rows)
-                print(mbit, x, "/".join(f"{s:.2f}" for s in seconds), f"wall {statistics.median(wall):.2f} cpu {statistics.median(cpu_s):.1f}")
+                rows.append((*seconds, bed.bytes(0)[1] - sent, max(cpu_seconds(nodes) - cpu_s)))
+            seconds, ready_s, sent, cpu_s = zip(*rows[1:], strict=True)
+            floors = statistics.median(seconds) * mbit * 125_000 / nbytes
+            print(
+                f"{mbit} Mbit/s, {kind}, {form}: {spread(seconds, 3)} s, {floors:.2f} floors;"
+                f" reported {statistics.median(ready_s):.3f} s; sent {statistics.median(sent) / nbytes:.1%};"
+                f" busiest node {statistics.median(cpu_s):.2f} CPU s",
+                flush=True,
+            )
 
 
 def cpu_seconds(nodes: BedCluster) -> np.ndarray:
@@ -130,7 +134,6 @@ def main() -> None:
     option("--zones-ms", type=float, help="the round trip between the two halves of the nodes")
     option("--loss", type=float, help="the share of packets that are lost")
     option("--runs", type=positive, default=5, help="timed runs (5)")
-    option("--x", nargs="+")
     args = parser.parse_args()
     for mbit in args.mbit:
         with tempfile.TemporaryDirectory() as logs:

@@ -39,7 +39,7 @@ def _time_job(job: Job) -> float:
 
 def _check_result(job: Job) -> Row:
     model, result, report = kept()["model"], kept().pop("result"), kept().pop("report", None)
-    if not report and not job.is_close(model, result):
+    if not job.is_close(model, result):
         raise AssertionError("the result is wrong")
     if report and not job.has_tree_bits(model, result):
         raise AssertionError("the result does not have the tree's bits")

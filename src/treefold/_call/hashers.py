@@ -4,7 +4,6 @@ import queue
 from collections.abc import Callable, Generator, Sequence
 from typing import TypeVar
 
-from treefold._x import X
 from treefold._pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
 from treefold._system.cores import use_own_cores
 from treefold._system.threads import Threads
@@ -34,8 +33,6 @@ class Hashers:
             yield from map(work, map(memory_of, blocks))
             return
         threads = self._many if sum(map(len, blocks)) > _SMALL_BLOCK_BYTES * len(blocks) else self._few
-        if count := X("ht"):
-            threads = vars(self).get(f"_{count}") or vars(self).setdefault(f"_{count}", Threads(count, "treefold-hash"))
         readers = Readers()
         results = [queue.SimpleQueue[list[_Result] | BaseException]() for _ in batches]
 

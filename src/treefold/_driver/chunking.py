@@ -4,7 +4,6 @@ import contextlib
 from collections.abc import Callable
 from concurrent.futures import Executor
 
-from treefold._x import X
 from .._core.blocks import Place, chunk_size
 from .._pack.buffers import Buffer, memory_of
 from .._system.waiting import Readers
@@ -23,7 +22,7 @@ def choose_chunk_bytes(blocks: list[Buffer], nodes: int, link_rate: float) -> in
     total, ratio = sum(map(len, blocks)), 1.0
     if total >= SAMPLED_BYTES:
         ratio = min(expected_ratio(memory_of(max(blocks[len(blocks) // 2 :], key=len)[:SAMPLE_BYTES])), MOST_RATIO)
-    return X("cb") << 10 or chunk_size(total, nodes, link_rate * ratio)
+    return chunk_size(total, nodes, link_rate * ratio)
 
 
 def serve_chunks(

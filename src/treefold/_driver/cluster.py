@@ -11,7 +11,6 @@ from collections.abc import Callable, Generator, Iterable
 from concurrent.futures import InvalidStateError
 from typing import Any, NoReturn, Self, TypeVar, Unpack
 
-from treefold._x import X
 from .. import _worker
 from .._call.copies import InputCopies
 from .._call.hashers import Hashers
@@ -470,15 +469,6 @@ class Cluster:
         job.add_done_callback(end)  # first, since Ctrl-C may come between any two steps
         jobs.add(job)
         self._check_open()  # from here on, closing cancels it
-        if X("en") and not packed.digests:
-            instalments = name_blocks(admit.job, blocks, self._hashers, job.done)
-            first = next(instalments)
-            loop.post(lambda: (start(), session.named(first)))
-            if X("en") > 1:
-                time.sleep(X("en") / 1e3)
-            for names in instalments:
-                loop.post(session.named, names)
-            return
         loop.post(start)
         if packed.digests:
             loop.post(session.named, Names(admit.job, 0, packed.digests))

@@ -8,7 +8,6 @@ from collections.abc import Callable
 
 import numpy as np
 
-from treefold._x import X
 from .._core import ranges
 from .._core.form import Form
 from .._core.job.reduction import CollectRoot
@@ -97,16 +96,6 @@ class Collector:
             self._in_background(self._on_root, plan, memoryview(root), plan.makers)
         else:
             self._thread = self._in_background(self._collect, plan, self._scope, self._thread)
-
-    _early = memoryview(b"")
-
-    def expect(self, nbytes: int) -> None:
-        from .._system.libc import populate
-
-        self._early = root = new_root(nbytes)
-        step = (nbytes // X("rp") >> 21) + 1 << 21
-        for start in range(0, nbytes, step):
-            in_background(lambda part: [populate(part[at : at + (2 << 20)]) for at in range(0, len(part), 2 << 20)], root[start : start + step])
 
     def progress(self) -> tuple[int, list[Span]]:
         """The last striped round, and the bytes of each chunk that it has brought. The list goes on growing."""
@@ -211,8 +200,7 @@ class Collector:
             raise Cancelled
         else:
             self._root, self._flags = memoryview(b""), 0  # so that two never take up memory at once
-            early, self._early = self._early, memoryview(b"")
-            self._root = root = early if len(early) == nbytes else new_root(nbytes)
+            self._root = root = new_root(nbytes)
         with self._lock:
             self._part, self._chunks = part, []
         return root

@@ -9,7 +9,6 @@ from collections.abc import Callable
 from concurrent.futures import Executor, InvalidStateError
 from typing import Any
 
-from treefold._x import X
 from .._call.packed_job import PackedJob
 from .._core.blocks import digest
 from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send, StartAgain
@@ -412,8 +411,6 @@ class Run:
                     self._receiving.in_sections(self.packed).start_again(processor)
                 case DialAhead(peers):
                     dial_ahead(self._pool, peers, self._scope)
-                    if X("rp"):
-                        self._receiving.collector.expect(max(m.heard.work.dense_bytes for m in self.coordinator.members.values()))
                 case Fail(error):
                     in_background(
                         self.settle, functools.partial(self.packed.delivery.fail if self.packed else _raise, error)

@@ -11,7 +11,6 @@ from itertools import accumulate, takewhile
 from math import inf
 from typing import NamedTuple
 
-from treefold._x import X
 from .._core.blocks import MOST_CHUNK_BYTES, TREES, UNIT_BYTES, Place, all_block_sizes, block_sizes, chunks, lane_count
 from .._core.messages import Admit, Peer, Sources, Traffic
 from .._core.timings import MOST_PATIENCE_S, PATIENCE_S
@@ -80,14 +79,8 @@ class Broadcast:
         self._has_children = [False, False]
         self._damaged_frames = [0, 0]
         self._encoder = Encoder()
-        __import__("sys").setswitchinterval(X("si", 5) / 1e3)
         self._serving: set[Channel] = set()
         self._served_at = -inf
-        self._unhashed: deque[Block] = deque()
-        self._deferred: set[Block] = set()
-        self._hashers = 0
-        self.is_proved = False
-        self.on_proved: list[Callable[[], None]] = []
         with store.changed:
             store.listeners.add(self)
 
@@ -258,16 +251,8 @@ class Broadcast:
                 self._lacking[tree].add(place)
 
     def _advance(self) -> None:
-        is_here = len(self.blocks) == len(self._sizes) and self._deferred.issuperset(self._unverified)
-        self.is_proved = is_here and not self._unverified
-        if is_here and (self.is_proved or self._hashers < self._store.spare_cores.count):
+        if len(self.blocks) == len(self._sizes) and not self._unverified:
             self._on_ready()
-        while self.is_proved and self.on_proved:
-            self.on_proved.pop(0)()
-        wanted = self._store.spare_cores.count if is_here else X("hb") - 1
-        while self._hashers < min(wanted, len(self._unhashed)):
-            self._hashers += 1
-            self._store.spare_cores.threads.submit(self._hash_behind)
         for tree in TREES:
             if (source := self._sources[tree]) and self._lacking[tree]:
                 for lane in {_Lane(tree, source, number) for number in range(self._lane_count)} - self._lanes:
@@ -277,28 +262,11 @@ class Broadcast:
                     self._start(self._pull, lane)
         self._store.changed.notify_all()
 
-    def _hash_behind(self) -> None:
-        while True:
-            with self._store.changed:
-                if not self._unhashed:
-                    self._hashers -= 1
-                    return
-                block = self._unhashed.popleft()
-            self._store.check(block)
-            self.was_wrong |= not block.verified
-
-    was_wrong = False
-
-    def when_proved(self, then: Callable[[], None]) -> None:
-        with self._store.changed:
-            then() if self.is_proved else self.on_proved.append(then)
-
     def _choose_lanes(self) -> None:
         store, trees = self._store, self._traffic.trees
         received, on_wire = sum(each.received for each in trees), sum(each.on_wire for each in trees)
         store.link_rate = max(store.link_rate, on_wire / (time.monotonic() - self._pulling_since + SLACK_S))
         count = lane_count(self._chunk_bytes, received, on_wire, store.link_rate, store.spare_cores.count)
-        count = X("ln", 2) if count > 1 else count
         earlier, self._lane_count = self._lane_count, 1 if any(self._damaged_frames) else count
         if self._lane_count > earlier and not self._scope.cancelled.is_set():
             self._advance()
@@ -348,7 +316,7 @@ class Broadcast:
         return min(window.nbytes, max(int(DAMAGE_SHARE * self._traffic.trees[tree].received / damaged), UNIT_BYTES))
 
     def _exchange(self, channel: Channel, lane: _Lane, asked: deque[Place], handed_over: HandedOver) -> None:
-        window = RequestWindow(min(X("ask", LEAST_ASKED) * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
+        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
         tree, asked_bytes, is_starved = lane.tree, 0, True
         while asked or self._is_wanted(lane):
             most_bytes = self._most_asked_bytes(tree, window)
@@ -393,13 +361,7 @@ class Broadcast:
             chunk = channel.read_body((segment := self.blocks[number].writable()).view[start:stop])
             asked.popleft()
             for block in self._arrived(tree, places, [segment], [chunk]):
-                if X("hb") and block.key[1] >= 2 << 20:
-                    with self._store.changed:
-                        self._unhashed.append(block)
-                        self._deferred.add(block)
-                        self._advance()
-                else:
-                    handed_over.run(block.key[1], self._store.check, block)
+                handed_over.run(block.key[1], self._store.check, block)
         else:
             came = read_chunks(channel, reply)
             for _ in places:

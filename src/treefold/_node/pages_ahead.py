@@ -7,7 +7,6 @@ import threading
 from collections import defaultdict, deque
 from concurrent.futures import Executor
 
-from treefold._x import X
 from .._system.libc import HUGE_PAGE_BYTES, prefault
 from .arena import Arena, Segment, Storage
 
@@ -23,18 +22,11 @@ class Stretch:
         self._views: list[memoryview] = []
         self._huge_pages: list[tuple[int, int]] = []
         self._lock = threading.Lock()
-        self.on_use = None
 
     def add(self, view: memoryview, fd: int, offset: int) -> None:
         self._views.append(view)
         starts = range(offset + -offset % HUGE_PAGE_BYTES, offset + len(view), HUGE_PAGE_BYTES)
         self._huge_pages += ((fd, start) for start in starts)
-
-    def use(self) -> None:
-        on_use, self.on_use = self.on_use, None
-        if on_use:
-            on_use()
-        self.make()
 
     def make(self) -> None:
         if self._views:
@@ -51,14 +43,12 @@ class PagesAhead:
     def __init__(self, storage: Storage, chores: Executor) -> None:
         self._storage, self._chores = storage, chores
         self._due: deque[Stretch] = deque()
-        self._ahead = 0
         self._turns = threading.Semaphore(THREADS)
 
     def begin(self, segments: list[Segment]) -> list[list[Stretch]]:
         """For each segment, the stretches to make before writing to it. They end where huge pages do."""
         stretches: dict[tuple[int, int], Stretch] = defaultdict(lambda: Stretch(self._storage.memory))
         needs: list[list[Stretch]] = []
-        STRETCH_BYTES = X("st", 16) << 20
         for segment in segments:
             assert segment.extent
             file, offset, nbytes = segment.extent
@@ -67,25 +57,13 @@ class PagesAhead:
                 needs[-1].append(stretch := stretches[file, offset + start])
                 part = segment.view[max(start, 0) : start + STRETCH_BYTES]
                 stretch.add(part, self._storage.fds[file], offset + max(start, 0))
-        if X("sm") and sum(len(each.view) for each in segments) < 16 << 20:
-            return [[] for _ in segments]
-        if not self._due and sum(len(each.view) for each in segments) < 16 << 20:
-            self._ahead = 0
-        for stretch in stretches.values():
-            stretch.on_use = self._used
         self._due += stretches.values()
         for _ in range(min(len(stretches), THREADS)):
             self._chores.submit(self._make_all)
         return needs
 
-    def _used(self) -> None:
-        self._ahead -= 1
-        if self._due:
-            self._chores.submit(self._make_all)
-
     def _make_all(self) -> None:
-        while self._due and self._ahead < X("pg", 9999) and self._turns.acquire(blocking=False):
-            self._ahead += 1
+        while self._due and self._turns.acquire(blocking=False):
             with contextlib.suppress(IndexError):  # the other thread took the last
                 self._due.popleft().make()
             self._turns.release()

@@ -16,7 +16,6 @@ from math import gcd, inf
 from operator import itemgetter
 from typing import NamedTuple
 
-from treefold._x import X
 from .._core import ranges
 from .._core.messages import Flow, JobId, Peer, Round, Traffic
 from .._core.timings import KEEPALIVE_S
@@ -197,7 +196,7 @@ class StripedRound:
             if outbox.channel is not channel:
                 raise Cancelled
             # A paced frame waits for a round trip, so it takes all that is ready.
-            most_bytes = min(inf if request.paced else self._rate() * X("fs", 5) / 1e3, outbox.most_bytes / 4, MOST_FRAME_BYTES)
+            most_bytes = min(inf if request.paced else self._rate() * FRAME_S, outbox.most_bytes / 4, MOST_FRAME_BYTES)
             with self._making:
                 frame, body, is_view = self._make_frame(outbox, max(int(most_bytes), LEAST_FRAME_BYTES))
             if frame.chunks:

@@ -340,17 +340,6 @@ class Tasks:
             answer.add_done_callback(lambda done: self._owners.post(ask.job, lambda: reply(done.result())))
 
     def _task_ended(self, process: WorkerProcess, task: Task, message: Computed | Raised) -> None:
-        if job := self._jobs.get(task.job):
-            if not job.broadcast.is_proved:  # no value counts before its inputs' hashes have passed
-
-                def again() -> None:
-                    if process.id in self._processes:
-                        self._task_ended(process, task, message)
-
-                job.broadcast.when_proved(lambda: self._owners.post(task.job, again))
-                return
-            if job.broadcast.was_wrong:
-                self._scheduler.job_failed(task.job, Failure("changed", "an input changed after it was hashed"))
         self._note_waits(process)
         process.flush_output()
         process.forget_output()

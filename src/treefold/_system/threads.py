@@ -12,8 +12,6 @@ from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from typing import Any, TypeVar
 
-from treefold._x import X
-
 SPARE_THREAD_S = 1.0
 _Result = TypeVar("_Result")
 
@@ -49,10 +47,6 @@ class Threads(Executor):
         self._queue.put(None)
 
     def _start(self, idle_s: float | None) -> None:
-        if X("nt"):
-            from treefold._x import Bare
-            Bare(self._serve, idle_s)
-            return
         threading.Thread(target=self._serve, args=(idle_s,), name=self._name, daemon=True).start()
 
     def _serve(self, idle_s: float | None) -> None:

@@ -10,7 +10,6 @@ import msgspec
 
 from .._core.messages import Arrived, Message
 from .addresses import is_loopback
-from treefold._x import X
 from .frames import HEADER_BYTES, TAG_BYTES, BadFrame, decode, read_header
 from .handshake import Connection
 from .in_flight import InFlightLimit
@@ -34,7 +33,6 @@ class Channel:
         for option, value in KEEPALIVE.items():
             self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
         self._unseen_s = connection.unseen_round_trip_s
-        self._unsent = UNSENT_BYTES
         self._header = bytearray(HEADER_BYTES)
         self._body = memoryview(b"")
         self.arrived: Arrived | None = None
@@ -58,9 +56,6 @@ class Channel:
         return InFlightLimit(self._socket, chunk_bytes, self.round_trips().least_s)
 
     def send(self, message: Message, body: memoryview | None = None) -> None:
-        if body and (unsent := X("us" if type(message).__name__ == "Chunk" else "rus", 64) << 10) != self._unsent:
-            self._unsent = unsent
-            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, unsent)
         self._socket.sendall(self._sending.seal(msgspec.msgpack.encode(message), body), socket.MSG_NOSIGNAL)
 
     def has_input(self) -> bool:
@@ -80,12 +75,6 @@ class Channel:
             self._fill(sealed[:-WAKE_BYTES], arrived)
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
             last = sealed[-WAKE_BYTES:]
-        if X("lw") and len(last) > 60000:
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, len(last))
-            poll = select.poll()
-            poll.register(self._socket, select.POLLIN)
-            poll.poll(20)
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
         self._fill(last, arrived)
         self._body = sealed[message_bytes:]
         return decode(_DECODER, self._receiving.open(header, sealed[:message_bytes]))

@@ -8,7 +8,6 @@ import socket
 import time
 from typing import Self
 
-from treefold._x import X
 from .window import ASSUMED_RATE
 
 LEAST_SEGMENTS = 4  # a receiver may delay its acknowledgement of a single one
@@ -23,7 +22,7 @@ class InFlightLimit:
     def __init__(self, plain: socket.socket, chunk_bytes: int, round_trip_s: float) -> None:
         self._socket, self._round_trip_s = plain, round_trip_s
         segment_bytes = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
-        self._least_bytes = max(chunk_bytes * X("fl", 1) // 2, LEAST_SEGMENTS * segment_bytes)
+        self._least_bytes = max(chunk_bytes // 2, LEAST_SEGMENTS * segment_bytes)
         self._tuned_bytes = self._buffer_bytes()
         self._began, self._sent_bytes, self._nbytes = time.monotonic(), 0, 0.0
         self._is_on = True

@@ -7,7 +7,6 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from treefold._x import X
 from .._core.messages import Arrivals, Arrived, Peer
 from .._core.timings import HANDSHAKE_S, PEER_UNUSED_S, patience_under
 from .channel import Channel
@@ -24,9 +23,6 @@ class Cancelled(ConnectionError):
 
 
 def in_background(function: Callable[..., object], *args: object) -> threading.Thread:
-    if X("nt"):
-        from treefold._x import Bare
-        return Bare(function, *args)
     thread = threading.Thread(target=function, args=args, daemon=True, name=f"treefold-{function.__name__}")
     thread.start()
     return thread

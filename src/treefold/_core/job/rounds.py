@@ -6,7 +6,6 @@ from collections.abc import Callable, Collection
 from math import ceil
 from typing import NamedTuple
 
-from treefold._x import X
 from .. import ranges
 from ..form import Form
 from ..messages import DRIVER, Flow, NodeId, Peer, Round
@@ -46,7 +45,7 @@ def stripe_bytes(dense_bytes: int, pieces: int, least_memory: int, link_rate: fl
     large = min(dense_bytes / chunks, least_memory * BUFFER_SHARE / BUFFER_CHUNKS, LARGE_CHUNK_BYTES)
     if large >= 2 * MOST_CHUNK_BYTES and not (link_rate and link_rate < SLOW_LINK_RATE):
         return floor_power_of_two(large)
-    return X("rc") << 10 or min(max(floor_power_of_two(dense_bytes / 256), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
+    return min(max(floor_power_of_two(dense_bytes / 256), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
 
 
 def stripe_period(pieces: int, chunks: int) -> int:
