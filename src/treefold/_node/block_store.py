@@ -48,7 +48,7 @@ class Block:
 
     def writable(self) -> Segment:
         for stretch in self._stretches:
-            stretch.make()
+            stretch.use()
         return self.segment
 
     def wake_waiters(self) -> None:

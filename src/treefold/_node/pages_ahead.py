@@ -5,6 +5,7 @@ import mmap
 import os
 import threading
 from collections import defaultdict, deque
+from collections.abc import Callable
 from concurrent.futures import Executor
 
 from .._system.libc import HUGE_PAGE_BYTES, prefault
@@ -12,13 +13,18 @@ from .arena import Arena, Segment, Storage
 
 STRETCH_BYTES = 16 << 20
 THREADS = 2
+PACE = 2
+"""Stretches that are made for each that comes into use. Making all at once slows the first chunks, and a relay's link
+is too full to make up for that (journal/one-calls-timeline.md)."""
+UNUSED_S = 0.1  # then one is made anyway, since it keeps its blocks' ranges until it is
 
 
 class Stretch:
     """Neighbouring memory, whose pages are made by whoever first gets to it."""
 
-    def __init__(self, arena: Arena) -> None:
+    def __init__(self, arena: Arena, on_first_use: Callable[[], None]) -> None:
         self._arena = arena
+        self._on_first_use: Callable[[], None] | None = on_first_use
         self._views: list[memoryview] = []
         self._huge_pages: list[tuple[int, int]] = []
         self._lock = threading.Lock()
@@ -27,6 +33,13 @@ class Stretch:
         self._views.append(view)
         starts = range(offset + -offset % HUGE_PAGE_BYTES, offset + len(view), HUGE_PAGE_BYTES)
         self._huge_pages += ((fd, start) for start in starts)
+
+    def use(self) -> None:
+        """Before a write to it."""
+        if on_first_use := self._on_first_use:
+            self._on_first_use = None
+            on_first_use()
+        self.make()
 
     def make(self) -> None:
         if self._views:
@@ -44,10 +57,11 @@ class PagesAhead:
         self._storage, self._chores = storage, chores
         self._due: deque[Stretch] = deque()
         self._turns = threading.Semaphore(THREADS)
+        self._allowed, self._changed = 0, threading.Condition()
 
     def begin(self, segments: list[Segment]) -> list[list[Stretch]]:
         """For each segment, the stretches to make before writing to it. They end where huge pages do."""
-        stretches: dict[tuple[int, int], Stretch] = defaultdict(lambda: Stretch(self._storage.memory))
+        stretches: dict[tuple[int, int], Stretch] = defaultdict(lambda: Stretch(self._storage.memory, self._allow_more))
         needs: list[list[Stretch]] = []
         for segment in segments:
             assert segment.extent
@@ -57,13 +71,25 @@ class PagesAhead:
                 needs[-1].append(stretch := stretches[file, offset + start])
                 part = segment.view[max(start, 0) : start + STRETCH_BYTES]
                 stretch.add(part, self._storage.fds[file], offset + max(start, 0))
-        self._due += stretches.values()
+        with self._changed:
+            if not self._due:
+                self._allowed = PACE
+            self._due += stretches.values()
+            self._changed.notify_all()
         for _ in range(min(len(stretches), THREADS)):
             self._chores.submit(self._make_all)
         return needs
 
+    def _allow_more(self) -> None:
+        with self._changed:
+            self._allowed += PACE
+            self._changed.notify_all()
+
     def _make_all(self) -> None:
         while self._due and self._turns.acquire(blocking=False):
+            with self._changed:
+                self._changed.wait_for(lambda: self._allowed, UNUSED_S)
+                self._allowed = max(self._allowed - 1, 0)
             with contextlib.suppress(IndexError):  # the other thread took the last
                 self._due.popleft().make()
             self._turns.release()
