@@ -19,6 +19,7 @@ from .._call.packed_job import PackedJob
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import CheckpointFolder
 from .._checkpoint.warm_workers import WarmWorkers
+from .._core.blocks import DIGEST_BYTES
 from .._core.job.coordinator import ASSUMED_LINK_RATE, NEW_NODES, Coordinator
 from .._core.job.costs import ItemTimes
 from .._core.job.policy import Policy
@@ -469,11 +470,16 @@ class Cluster:
         job.add_done_callback(end)  # first, since Ctrl-C may come between any two steps
         jobs.add(job)
         self._check_open()  # from here on, closing cancels it
-        loop.post(start)
         if packed.digests:
+            loop.post(start)
             loop.post(session.named, Names(admit.job, 0, packed.digests))
             return
         with contextlib.closing(name_blocks(admit.job, blocks, self._hashers, job.done)) as instalments:
+            first = next(instalments)
+            loop.post(start)
+            loop.post(session.named, first)
+            if len(first.digests) < DIGEST_BYTES * len(blocks):
+                loop.catch_up()  # beside the hashing threads, it would take three times as long to tell the nodes
             for names in instalments:
                 loop.post(session.named, names)
 

@@ -45,6 +45,13 @@ class LoopThread:
         meanwhile()
         return self._wait_for(outcome, meanwhile)
 
+    def catch_up(self) -> None:
+        """Returns once it has run what was posted, and the timers that this has set for at once."""
+        outcome = Outcome[None]()
+        self.post(self._loop.call_later, 0, outcome.set_result, None)
+        with contextlib.suppress(RuntimeError):  # it has stopped
+            self._wait_for(outcome)
+
     def close(self) -> None:
         self.post(self._loop.stop)
         if self._thread is not threading.current_thread():
