@@ -209,7 +209,7 @@ Every machine whose processor we asked for was a Zen 3, where OpenSSL's AES-GCM 
 With two lanes that node needs 5.5 s of its 8 virtual cores, which is 0.7 s with none ever idle. A fifth of the model then takes 0.16 to 0.18 s, the first one 0.3 while the caller hashes, and the last hop 0.06 more.
 With no throttle it is no faster: 15 Gbit/s.
 
-- **Hashing after the first items have begun** would gain at most 0.24 s here (set 2), and move that work into the map. A relay already passes a chunk on before its block is hashed. We did not build it.
+- **Hashing after the first items have begun** would gain at most 0.24 s here (set 2), and move that work into the map. A relay already passes a chunk on before its block is hashed. We [built it later](#the-hash-behind-the-transfer).
 - **Passing on sealed bytes** would save that node 0.9 s, and needs a key that a job's nodes share. We did not build it.
 - **Opening in place** would save a buffer, but `cryptography` refuses buffers that overlap.
 
@@ -221,4 +221,40 @@ On a busy host, chunks of 2 or 8 MiB, and one or eight lanes, gave 0.30 to 0.33 
 The caller's new pages are the best lead, since the threads that read the streams make them. With four threads that made them ahead, that host gave 0.25, of which starting the threads seems to have taken 0.05.
 One thread ("Make the pages of a large dense result ahead of its stripes") gave 0.25, 0.26 and 0.30 s for 0.36, 0.28 and 0.34, again on a busy host. The best calls took 0.22 either way, so it is **undecided**, and we took it back.
 
-Noise at 16 x 2 is still 1.29 floors for MPI's 1.21. Its chunks have 256 KiB, so neither change touches it, and we tried nothing else for it.
+Noise at 16 x 2 is still 1.29 floors for MPI's 1.21. Its chunks have 256 KiB, so neither change touches it. [one-calls-timeline.md](one-calls-timeline.md) has the later work.
+
+## The hash behind the transfer
+
+In "Try the hash behind the transfer, and other changes to the wire, behind switches", a node begins to map once its large plain blocks are there, and hashes them meanwhile.
+It holds back each task's end until all have passed, and fails the job if one has not.
+
+2 GB of noise to three nodes of 8 Zen 3 cores. Switches alternated, with two calls on each of three clusters. These are seconds until the last node begins an item:
+
+| | 25 Gbit/s | No throttle |
+|---|---|---|
+| As it is | 1.04 (1.01-1.19) | 0.99 (0.97-1.05) |
+| All hashing after the transfer | 0.94 (0.91-1.04) | 0.94 (0.85-1.02) |
+| One thread hashes during it, and all the rest after | 1.01 (0.98-1.08) | 0.97 (0.93-1.01) |
+| The caller hashes on three threads, and names in 18 instalments | 1.06 (1.01-1.09) | 1.02 (0.98-1.06) |
+| That, with 8 MiB unsent in a socket | 1.06 (1.02-1.12) | 1.01 (0.92-1.06) |
+| That caller, and all hashing after | **0.93** (0.89-0.96) | **0.91** (0.81-1.01) |
+| That, with three lanes | 1.02 (0.99-1.06) | 0.93 (0.89-0.99) |
+
+So it gains 0.1 s, and reaches neither 0.75 s nor 32 Gbit/s: the best median is 18. **We took it back.**
+
+- The busiest node still takes about 5.3 s of processor. The hash's 0.8 s only moves into the first item, which in this benchmark sleeps for 0.1 s.
+  By that count, shots that use all 8 cores would lose the 0.1 s again. We did not time such shots.
+- `fn` would run on unchecked bytes. Its value can be held back, but not the files that it writes.
+
+At 5.3 s on 8 cores the limit is 0.66 s, and 0.56 without the hash, with no core ever idle. So 32 Gbit/s, or 0.5 s, needs more or newer cores.
+Passing on sealed bytes would take 0.9 s of that processor time, about as much as the hash, so we expect 0.1 s of it too. That is not worth a key that nodes share, and it is still not built.
+
+The round of 400 MB took 0.26, 0.27 and 0.27 s on that machine, as medians of four calls, for an aim of 0.18 and a limit of 0.135:
+
+| Trial | Seconds |
+|---|---|
+| Four threads make the result's pages, from when peers are dialled | 0.27, 0.25, 0.25 |
+| Threads that are started without waiting for them | 0.27, 0.27, 0.25 |
+| Two threads for the pages, 2 MiB unsent and four times as much in flight | 0.28, 0.28, 0.25 |
+
+So the caller's pages, our best lead, are 0.02 s at most. We have not found the rest.
