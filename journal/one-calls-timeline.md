@@ -66,13 +66,13 @@ One reason shows in the timeline: nodes that begin together also multiply and ad
 
 ## What gained nothing
 
-From `join` to the last stripe, the round took 392 to 416 ms unchanged, but for one call of 430.
+From `join` to the last stripe, the round took 393 to 416 ms unchanged, but for one call of 430.
 
 | Trial | Result |
 |---|---|
 | Threads that are started without waiting for them | `join` fell from 12 ms to 4, and the first stripe came no sooner. |
 | The result's pages made while the map ends | 395 to 401 |
-| Frames of 1 or 2 ms of the link, for 5 | No change; 15 ms gave 437 to 487. |
+| Frames of 1 or 2 ms of the link, for 5 | No change, but for one call of 486; 15 ms gave 443 to 487. |
 | Chunks of 256 KiB, 512 KiB unsent, or four times as much in flight | No change |
 | Chunks of 64 KiB, one to a frame | 590 to 644 |
 | For the broadcast: 16 chunks asked for, 1 MiB unsent, one waking a frame, or a GIL that is asked for after 0.5 ms | Nothing that we could tell from the calls' order |

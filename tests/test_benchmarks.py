@@ -30,6 +30,7 @@ LOCAL = [
     "shot_cost --shots 20 --seconds 0.001",
 ]
 ON_THE_TEST_BED = [
+    "timeline --layout 2x1 --model-mb 4 --result-mb 1 --items 4 --runs 1",
     "apertures --layout 2x1 --model-mb 4 --shots 8 --seconds 0.01 --runs 1",
     "broadcast --nodes 2 --model-mb 4 --runs 1",
     "churn lost --nodes 2 --ideal-s 1 --item-s 0.1 --notice 10",

@@ -5,6 +5,7 @@ from __future__ import annotations
 import argparse
 from collections import defaultdict
 from itertools import pairwise
+from math import nan
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,10 +35,10 @@ def steps(marks: dict[str, list[Mark]]) -> dict[str, float]:
     """Each ends when the last node gets there. The map's steps are those of the worker that ends last."""
 
     def first(name: str) -> float:
-        return min(mark.began for mark in marks[name])
+        return min((mark.began for mark in marks[name]), default=nan)
 
     def last(name: str) -> float:
-        return max(mark.ended for mark in marks[name])
+        return max((mark.ended for mark in marks[name]), default=nan)
 
     worker = max(marks["fn"], key=lambda mark: mark.ended)[:2]
     items = [mark for mark in marks["fn"] if mark[:2] == worker]
