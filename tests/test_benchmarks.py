@@ -30,7 +30,6 @@ LOCAL = [
     "shot_cost --shots 20 --seconds 0.001",
 ]
 ON_THE_TEST_BED = [
-    "timeline --layout 2x1 --model-mb 4 --result-mb 1 --items 4 --runs 1",
     "apertures --layout 2x1 --model-mb 4 --shots 8 --seconds 0.01 --runs 1",
     "broadcast --nodes 2 --model-mb 4 --runs 1",
     "churn lost --nodes 2 --ideal-s 1 --item-s 0.1 --notice 10",
@@ -42,6 +41,7 @@ ON_THE_TEST_BED = [
     "persist --nodes 2 --shots 2 --aperture 1 --iterations 2 --kill-in 1 --ways persist --values 1000 --runs 1",
     "programs --systems treefold --workers 2 --most-items 8 --runs 1",
     "storage --layout 2x1 --gb 0.02 --memory 1GB --seconds 0 --ways out tiles --runs 1",
+    "timeline --layout 2x1 --model-mb 4 --result-mb 1 --items 4 --runs 1",
 ]
 
 
