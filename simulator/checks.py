@@ -38,7 +38,7 @@ def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> No
         raise Violation(f"a healthy job mapped items twice: {run.id}")
     elif run.sections and _is_undisturbed(world, run):
         _check_partials_of_sections(world, run)
-    elif not _may_have_more(world, run) and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
+    elif not run.spec.rebalance and _is_undisturbed(world, run) and _most_partials(world, run) > 1:
         raise Violation(f"more than one partial a node: {run.id} has {run.coordinator.reduction.holders}")
 
 
@@ -106,11 +106,9 @@ def _mapped_items_twice(world: Cluster, run: Run) -> bool:
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
 
 
-def _may_have_more(world: Cluster, run: Run) -> bool:
-    """Than one partial a node. Large sums of Windows stay apart if the result goes to storage or is large."""
-    least_bytes = usable_bytes(min((member.memory for member in run.coordinator.members.values()), default=0))
-    is_large = run.spec.boxes or run.spec.partial_bytes > LARGE_RESULT_SHARE * least_bytes
-    return bool(run.spec.rebalance or (is_large and run.spec.kind == "sparse"))
+def _may_leave_sums_apart(run: Run, member: Member) -> bool:
+    is_large = run.spec.boxes or run.spec.partial_bytes > LARGE_RESULT_SHARE * usable_bytes(member.memory)
+    return bool(is_large) and run.spec.kind == "sparse"
 
 
 def _most_partials(world: Cluster, run: Run) -> int:
@@ -129,7 +127,7 @@ def _most_partials(world: Cluster, run: Run) -> int:
         for span, node in run.coordinator.reduction.holders.items()
         if not (ranges.intersect([span], ranges.union(lost, raced)) or ranges.intersect(own[node], raced))
     )
-    return max(partials.values(), default=0)
+    return max((partials[member.id] for member in members if not _may_leave_sums_apart(run, member)), default=0)
 
 
 def _check_partials_of_sections(world: Cluster, run: Run) -> None:
