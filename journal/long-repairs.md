@@ -36,3 +36,18 @@ It will still accuse a sound engine if every caller has more work than the survi
 Six of the seven slowest calls in that record were no repairs, and five of those had `rebalance=False`. In two, one node mapped all 80 core-seconds while the others' replacements stood idle.
 One had 44 s with no fault in force, where the check allows 60, and a like job had broken it at seed 3000001.
 The contract allows further partials after a failure. So a node that has turned the job away, or that returns or joins after others took over, now steals as it would by default. A healthy job moves nothing.
+
+## The next run
+
+`python -m soak --minutes 30 --seed 3000003 --nodes 6 --drivers 4` at ee1b2b1c **failed**. It had four cores, which CI shared for part of the time. The machine's load was 50 to 145.
+All 452 results of 575 calls had the right bits, and it had 278 links and 226 repairs. `no_hang` was kept, narrowly: one job of 9,000 items took 129 s, 56 of them with no fault in force.
+
+| Break | What the record shows |
+|---|---|
+| `goes_on_without_the_lost`, twice in one episode | Four of six nodes were away. The other four workers were busy throughout, and a link ended 1.4 s too late. |
+| The same, twice in another | A new job's broadcast took 3 s beside a node that was cut off, and another job needed a repair. They mapped on, and ended 5 and 1.5 s too late. |
+| The same, with five nodes killed | One job ended 0.4 s too late, and two ended in time with the errors that they were drawn for. But two callers' jobs got no core for 7 and 11 s, while a third caller's had one or both. That is not traced. |
+| `only_changes_travel` | The check was wrong. The node had been restarted between the two calls, while a chain grew. The record passes the mended check. |
+
+So the first check still takes a job's end as its only sign of progress, and is not kept on so few cores. We found no replacement that is as strict.
+An earlier run, without the change to `rebalance=False`, was stopped after 18 minutes at a load of up to 150. It had broken that check twice, `no_hang` once with such a job, and `refused_at_submit` once.
