@@ -141,3 +141,17 @@ These are `python -m simulator.churn --nodes 4 --items 4 --shape even`, with a s
 | **From the third loss, only such nodes, a wave at a time** | 107 s | 12 s | 271 s |
 
 A retry had the same fault, and goes by the same order. With a node going every 20 s and items of 30 s, a job with one crash takes 92 s, where it had not ended until the losses stopped.
+
+## A time-out on a starved machine
+
+`test_a_job_ends_on_nodes_that_live_shorter_than_it[by_early_delivery]` once timed out with 368 of 384 items mapped, which is all but one section. A livelock at the end was suspected, and not found.
+
+| The test's job, on 3 nodes | Outcome |
+|---|---|
+| 297 simulated runs, with lives of 6 to 15 s | All right. Those that delivered early ended at most 10.8 s after their last such section. |
+| 9 real runs, each on one shared core | Right, in 34 to 53 s |
+| Beside 4 or 6 busy loops on its core | One was right in 74 s. The other timed out at 121 items. |
+| 3 at once on one core, and 1 with lives of 8 s | Timed out with no node known, probably since new nodes started only after those that they were to join had gone |
+
+A starved node spends most of its 15 s on starting. In the run that reached 121 items each was in the job for 5 to 7 s, and took about 2 s for its first item. The smallest section, 16 items, takes another 2 s and a round.
+The last section is somewhat harder: in one run it was split between two nodes, and the older went with its half. That cost about 2 s, and has not been changed.
