@@ -50,6 +50,18 @@ The loop's own sum takes about 0.5 ms, and cannot be shared out. So a local node
 **The profile.** No step dominated. On busy cores a value took 10 ms of the caller's processor time, 7.6 of the node's and 4.3 of the worker's. It was encrypted, sent, received, decrypted into new pages and copied again.
 Each run of two values had a round of its own, with orders, a status and new threads, and the next began only after that. 16 numbers were 16 rounds.
 
+`python -m benchmarks.imap_sizes` at two commits in turn, three times each on a 32-core machine, in ms. The host kept the first's cores waiting for 5 to 53 s a run, and the second's for 1 to 9.
+
+| Case | 05ff9fd5 | e80f0cc9 |
+|---|---|---|
+| 16 numbers | 84 (81 to 89) | 65 (63 to 73) |
+| A million numbers | 1,049 (941 to 1,162) | 693 (674 to 778) |
+| 10,000 of 80 kB | 2,830 (2,811 to 4,725) | 1,654 (1,496 to 1,869) |
+| 400 of 8 MB | 6,363 (6,263 to 7,340) | 1,672 (1,437 to 1,769) |
+
+That is still four to eight times the roofline. The caller's threads take about three times as long as their processor time on busy cores, and the guess is that they wait for the GIL.
+Reused memory, the held GIL and values in statuses came later, and were not timed there. Nor were remote nodes, or values of 1 and 100 MB.
+
 These are processor seconds of the caller + the nodes + the workers, as the means of three calls on two nodes of two workers. They had three cores of a machine at a load of 40 to 120,
 where wall times varied twofold and these by about a fifth. Each row is one change: against the code just before it or, with a star, against the final code without it.
 

@@ -76,7 +76,7 @@ The three copies ran in step and shared the memory bus, which may cost us more, 
 | Migrate | 810 | 05ff9fd5 | 1174 | 67 | 873 | 126 | 48 | 60 |
 | | 815 | e80f0cc9 | 986 | 52 | 825 | 43 | 23 | 43 |
 
-Ten iterations took 30.5 and 24.6 s, for 17 s of math. The runs were made just before those commits were rebased.
+Ten iterations took 30.5 and 24.6 s, for 17 s of math. That is 44% over it, so the aim of 10% is missed, and Dask, which was not run again, is not shown to be beaten. The runs were made just before those commits were rebased.
 
 | Change | What it gains alone |
 |---|---|
@@ -84,7 +84,7 @@ Ten iterations took 30.5 and 24.6 s, for 17 s of math. The runs were made just b
 | The node makes the next parcel's pages while `fn` runs | Between the items of the model, 64 ms against 128; of the subtraction, 73 against 90. One run each, on two nodes of a busy machine. |
 | Items of up to 0.25 s share a task, and not only those under 50 ms | Not timed alone. It is the only change that bears on a call that stores nothing, but for the next: 43 ms between the migration's items against 126. |
 | A fetched parcel gets huge pages | Not timed alone. Its range is used again for later values, and small pages take three times as long to read. |
-| A call that reads nothing prices its moves by the values of that length that the caller holds | Nodes fetched 1.1 GB in both runs above, where one set of second copies is 0.49. The guess was that the model's items moved for free, and the subtraction then fetched their records. |
+| A call that reads nothing prices its moves by the values of that length that the caller holds | Nodes fetched 1.1 GB in both runs above, where one set of second copies is 0.49. The guess was that the model's items moved for free, and the subtraction then fetched their records. The change came after them, and its gain has not been measured. |
 
 Sending a worker its next task ahead was not built, since longer tasks leave few such waits. Nor was making the value in its place, which would save a copy of 0.5 ms.
 Reading is as it was: a value is mapped copy-on-write, and the page table is checked after each task.
