@@ -8,8 +8,6 @@ from treefold._core.job.in_order import RUN_BYTES
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
-from treefold._core.node.apart import LARGE_RESULT_SHARE
-from treefold._core.node.ledger import usable_bytes
 from treefold._core.timings import DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S, UNREACHED_S
 
 from .cluster import Cluster
@@ -106,15 +104,11 @@ def _mapped_items_twice(world: Cluster, run: Run) -> bool:
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
 
 
-def _may_leave_sums_apart(run: Run, member: Member) -> bool:
-    is_large = run.spec.boxes or run.spec.partial_bytes > LARGE_RESULT_SHARE * usable_bytes(member.memory)
-    return bool(is_large) and run.spec.kind == "sparse"
-
-
 def _most_partials(world: Cluster, run: Run) -> int:
     """Of any node, but for those with items of a node that proved too small, or of a merge that was raced.
 
     A long merge seems stuck. If its copy wins, the node that began it is left with the pieces around it.
+    Sums of Windows that go to storage may stay apart.
     """
     members = run.coordinator.members.values()
     given = {member.id: world.contacts.given[member.id, run.id] for member in members}
@@ -127,7 +121,7 @@ def _most_partials(world: Cluster, run: Run) -> int:
         for span, node in run.coordinator.reduction.holders.items()
         if not (ranges.intersect([span], ranges.union(lost, raced)) or ranges.intersect(own[node], raced))
     )
-    return max((partials[member.id] for member in members if not _may_leave_sums_apart(run, member)), default=0)
+    return 0 if run.spec.boxes and run.spec.kind == "sparse" else max(partials.values(), default=0)
 
 
 def _check_partials_of_sections(world: Cluster, run: Run) -> None:

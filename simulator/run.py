@@ -50,7 +50,7 @@ class Run:
         admit.kind = -1 - list(driver.world.specs).index(job) if spec.code is None else spec.code
         admit.user, admit.caller, admit.python = spec.user, driver.id, spec.python
         admit.streamed, admit.in_order = spec.streamed, bool(spec.sections and spec.sections.body_s)
-        admit.cluster_nodes, admit.priority = len(driver.links), spec.priority
+        admit.cluster_nodes, admit.priority, admit.rebalance = len(driver.links), spec.priority, spec.rebalance
         admit.status_s, admit.box_bytes = status_s(len(driver.links)), spec.box_bytes
         if driver.world.scenario.acts_large:
             admit.sampled_tasks, admit.status_s = 1, 4 * admit.beat_s

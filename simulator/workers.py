@@ -263,7 +263,8 @@ class Workers:
             node.world.mishaps[task.job].append(mishap)
         elif bad:
             worker.item = first_bad
-        for item in (item for item in spec.bad_items if is_map and item in items):
+        retried = (item for item, kind in spec.bad_items.items() if spec.on_error is not None or kind != "raises")
+        for item in (item for item in retried if is_map and item in items):
             try_s = (spec.elapsed_s[item + 1] - spec.elapsed_s[item]) / (2 if bad else 1)
             node.world.bad_tries_s[task.job, item].setdefault(node, try_s)
         if bad == "crashes":

@@ -18,7 +18,7 @@ from treefold._core.tree import tile
 MIB = 1 << 20
 
 
-def keeps(*samples, memory=800, stores=True, sparse=True, on_disk=False, dense=10_000, are_bands=False):
+def keeps(*samples, memory=800, stores=True, sparse=True, on_disk=False, dense=10_000, are_bands=False, **how):
     """Of sums of 100 MiB each."""
     ledger, sums = Ledger(memory * MIB, []), []
     for sample in samples:
@@ -26,7 +26,7 @@ def keeps(*samples, memory=800, stores=True, sparse=True, on_disk=False, dense=1
         blank = ((0, sample.start * MIB), (sample.stop * MIB, dense * MIB)) if are_bands else ()
         form = Form(100 * MIB, b"sum", dense * MIB, sparse, blank=blank)
         sums.append(Partial((0, 1), value, form, sample=frozenset(sample)))
-    return Apart(memory * MIB, ledger, stores=stores).keeps(tuple(sums))
+    return Apart(memory * MIB, ledger, stores=stores, **how).keeps(tuple(sums))
 
 
 def test_large_sums_stay_apart_unless_an_add_would_save_much():
@@ -38,6 +38,12 @@ def test_large_sums_stay_apart_unless_an_add_would_save_much():
     assert not keeps(range(100), range(100, 200), memory=1000)
     assert keeps(range(100), range(10, 110), range(20, 120), memory=500)
     assert not keeps(*[range(100)] * 4, memory=500)
+
+
+def test_without_rebalance_a_returned_result_has_one_partial_a_node():
+    apart = range(100), range(100, 200)
+    assert keeps(*apart, stores=False, memory=500)
+    assert not keeps(*apart, stores=False, memory=500, rebalance=False)
 
 
 def test_an_add_from_disk_has_to_save_more():

@@ -97,6 +97,7 @@ class Admit(Message):
     """What those take for an item, on average, or else those that its own are likely to be zipped with."""
     box_bytes: int = 0
     """The most that a box takes, if the result goes to storage. Otherwise 0."""
+    rebalance: bool = True
 
     @property
     def stores(self) -> bool:

@@ -63,6 +63,7 @@ def admit_for(
         chunk_bytes=choose_chunk_bytes(packed.blocks, extent.nodes, link_rate),
         log_levels=logging_levels(),
         variables=packed.variables,
+        rebalance=given["rebalance"],
         cluster_nodes=len(links) or extent.nodes,
         item_bytes=item_bytes(given),
         gpus=float(given["gpus_per_worker"]),

@@ -20,14 +20,14 @@ LEAST_SAVING, LEAST_SAVING_ON_DISK = 1 / 8, 2 / 3  # of the operands' bytes
 
 
 class Apart:
-    def __init__(self, usable: int, ledger: Ledger, *, stores: bool) -> None:
-        self._usable, self._ledger, self._stores = usable, ledger, stores
+    def __init__(self, usable: int, ledger: Ledger, *, stores: bool, rebalance: bool = True) -> None:
+        self._usable, self._ledger, self._stores, self._rebalance = usable, ledger, stores, rebalance
         self.large_bytes = int(min(LARGE_STORED_SHARE * usable, LARGE_STORED_BYTES) if stores else LARGE_SHARE * usable)
         self._kept: set[tuple[ValueId, ValueId, int]] = set()
         """Each group by its ends and its length. It may have thousands of sums, and every decision asks about it."""
 
     def is_on(self, dense_bytes: int) -> bool:
-        return self._stores or dense_bytes > LARGE_RESULT_SHARE * self._usable
+        return self._stores or (self._rebalance and dense_bytes > LARGE_RESULT_SHARE * self._usable)
 
     def concerns(self, form: Form) -> bool:
         return form.sparse and self.is_on(form.dense_bytes)

@@ -45,7 +45,7 @@ class Folding:
         self.sizing = Sizing(admit, slots, self._spare_bytes, self.work)
         self.pages = Pages(admit, slots, self._spare_bytes, ledger, commands)
         self.backlog = Backlog(admit.count)
-        self._apart = apart = Apart(usable, ledger, stores=admit.stores)
+        self._apart = apart = Apart(usable, ledger, stores=admit.stores, rebalance=admit.rebalance)
         self.shelf = Shelf(admit.job, admit.count, self.backlog, ledger, apart, commands)
         self.unfinished = unfinished = WorkInProgress()
         self.running, self._merges, self._unpaired = unfinished.running, unfinished.merges, unfinished.unpaired
