@@ -62,18 +62,23 @@ On idle machines of 32 cores (AMD EPYC).
 |---|---|---|---|---|
 | 20 GB, three runs in turn | 3fcf5d64 | 28.1, 23.9 and 23.0 | 10.4, 8.8 and 8.8 | 9.9 GB |
 | | ee1b2b1c | 26.2, 26.4 and 26.6 | 2.8, 2.8 and 3.1 | None |
+| 20 GB, one run | ddd90496 | 25.0 | 3.3 | None |
+| 45 GB, one run; it took 220 s before | ddd90496 | 43.2 | 7.7 | 5.4 GB |
 
 So the spills were gone, and the job no quicker: its round took 23 s for 14. The profile above, on busy cores, had hidden that. Two runs of 45 GB were cut off after about 55 s, by a limit that we had set too low.
 A node makes one frame at a time, asked each of its pieces for every chunk, and added zeros into a new buffer at each level. It now skips the pieces that a chunk misses, merges in one buffer, and adds zeros once.
+That round then took 21 s, on another machine, so it was not the main cause, which is still unknown. More pieces also raise the round's period from 8 to 32, which is the next thing to try.
+At 45 GB some nodes have 256 items, or about 14 GB, which probably is why a little is still spilled.
 
 | `benchmarks.storage`, one run each | 5 GB | 10 GB | 20 GB |
 |---|---|---|---|
 | Before: seconds, and GB spilled | 7.2; 2.9 | 21; 15 | 75; 46 |
 | A first version of these changes | 6.3; 2.3 | 19; 8.1 | 41; 19 |
 | The disk alone, in that run | 1.3 | 2.6 | 21 |
+| All changes (ddd90496), where the disk alone took 18 s | | | 49; 20 |
 
-**The roofline.** That disk takes 10 GB at 3.9 GB/s, and 20 GB at under 1 GB/s, so part of the growth was never ours. At 20 GB the job wrote 39 GB in 41 s, which is the disk's own rate.
-The result is only 51% of those bytes, so **the aim of 70% is missed**. Where nodes spill to the store's disk, a result far beyond their memory cannot pass 1 / (1 + 1.19), or 46%, in this design.
+**The roofline.** That disk takes 10 GB at 3.9 GB/s, and 20 GB at under 1 GB/s, so part of the growth was never ours. At 20 GB the job wrote 39 GB in 41 s, which is the disk's own rate, and in the last run 40 GB at 74% of it.
+The result is only half of those bytes, so it came at 51% and 37%. We do not know whether the code or the machine made that difference. Either way **the aim of 70% is missed**. Where nodes spill to the store's disk, a result far beyond their memory cannot pass 1 / (1 + 1.19), or 46%, in this design.
 Only staging during the map could. Nodes with disks of their own have not been timed.
 
 ## Towards 1.5 TB
