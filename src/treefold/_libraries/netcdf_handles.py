@@ -5,7 +5,6 @@ Its C structures are read through /proc, so that another layout gives no answer,
 
 import contextlib
 import ctypes
-import fcntl
 import os
 import struct
 import sys
@@ -41,6 +40,8 @@ def is_opened_to_read(variable: Any) -> bool:
     """False for all but a netCDF4 variable."""
     if type(variable) is not getattr(sys.modules.get("netCDF4"), "Variable", None):
         return False
+    import fcntl  # Other systems lack it.
+
     descriptor = descriptor_of(variable.group())
     return descriptor is not None and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
 
