@@ -40,6 +40,7 @@ ON_THE_TEST_BED = [
     "main_job --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
     "one_machine --systems treefold --workers 2 --most-items 2 --runs 1",
     "persist --nodes 2 --shots 2 --aperture 1 --iterations 2 --kill-in 1 --ways persist --values 1000 --runs 1",
+    "persist.phases --nodes 1 --shots 2 --aperture 1 --iterations 1",
     "programs --systems treefold --workers 2 --most-items 8 --runs 1",
     "storage --layout 2x1 --gb 0.02 --memory 1GB --seconds 0 --ways out tiles --runs 1",
     "timeline --layout 2x1 --model-mb 4 --result-mb 1 --items 4 --runs 1",
@@ -54,7 +55,7 @@ def run(command, **variables):
 
 
 def name_of(command):
-    return command.split()[0]
+    return command.split()[0].split(".")[-1]
 
 
 def test_every_command_has_a_test():
@@ -71,7 +72,7 @@ def test_a_local_benchmark(command):
 @pytest.mark.parametrize("command", ON_THE_TEST_BED, ids=name_of)
 def test_a_benchmark_on_the_test_bed(testbed, command):
     testbed(1, mbit=100)  # to be skipped where there can be none
-    if library := {"imap": "segyio", "persist": "numba", "storage": "zarr"}.get(name_of(command)):
+    if library := {"imap": "segyio", "persist": "numba", "phases": "numba", "storage": "zarr"}.get(name_of(command)):
         pytest.importorskip(library)
     assert run(f"-m benchmarks.{command}")
 

@@ -41,9 +41,10 @@ class Clocked:
         return result
 
 
-def phases(way, shots: int) -> str:
+def phases(way, shots: int, iterations: int, aperture: int) -> str:
+    sources = np.linspace(1500, 15500, shots).tolist()
     with contextlib.redirect_stdout(printed := io.StringIO()):
-        _, seconds = invert(way := Clocked(way), np.linspace(1500, 15500, shots).tolist(), 10, 50, lambda _: None)
+        _, seconds = invert(way := Clocked(way), sources, iterations, aperture, lambda _: None)
     items, rows = np.loadtxt(printed.getvalue().splitlines()), collections.defaultdict(list)
     for name, began, ended in way.calls[2:]:
         own = items[(began < items[:, 1]) & (items[:, 2] < ended)]
@@ -58,8 +59,8 @@ def phases(way, shots: int) -> str:
     return "\n".join(lines)
 
 
-def on_the_cluster(shots: int) -> str:
-    table = phases(ways.Persist(connection()), shots)
+def on_the_cluster(shots: int, iterations: int, aperture: int) -> str:
+    table = phases(ways.Persist(connection()), shots, iterations, aperture)
     with connection().persist(abs, range(shots)):  # a node tells only of callers that have values on it
         fetched = sum(held["fetched_bytes"] for node in connection().status() for held in node["persisted"])
     return f"{table}\nnodes fetched {fetched / 1e6:.0f} MB"
@@ -67,12 +68,16 @@ def on_the_cluster(shots: int) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.persist.phases", description=__doc__)
-    parser.add_argument("--nodes", type=positive, default=4, help="of one worker and 16 shots each (4)")
-    nodes = parser.parse_args().nodes
-    with fresh_site(nodes + 1, 1000) as site:
+    option = parser.add_argument
+    option("--nodes", type=positive, default=4, help="of one worker each (4)")
+    option("--shots", type=positive, default=16, help="for each node (16)")
+    option("--iterations", type=positive, default=10, help="(10)")
+    option("--aperture", type=positive, default=50, help="cells on each side, which set a shot's cost (50)")
+    args = parser.parse_args()
+    with fresh_site(args.nodes + 1, 1000) as site:
         driver = BedCluster(site.bed, site.scratch, memory="4GB", env=site.env).driver
-        print("One node's math:", driver.run(phases, ways.Loop(), 16))
-        print("persist:", driver.run(on_the_cluster, 16 * nodes))
+        print("One node's math:", driver.run(phases, ways.Loop(), args.shots, args.iterations, args.aperture))
+        print("persist:", driver.run(on_the_cluster, args.shots * args.nodes, args.iterations, args.aperture))
 
 
 if __name__ == "__main__":
