@@ -111,6 +111,11 @@ def test_on_error_gives_values_even_for_more_items_than_the_map_runs_ahead(clust
     assert [*treefold.last_report().bad_items] == [*range(40)]
 
 
+def test_the_report_counts_the_pieces_of_a_run_that_came_without_a_round(cluster):
+    assert [*cluster.imap(abs, [-1])] == [1]
+    assert sum(node.partials for node in treefold.last_report().nodes) == 1
+
+
 def test_no_value_of_an_impure_function_is_yielded(cluster):
     calls = []
     values = cluster.imap(lambda item: (item >= 700 and calls.append(item)) or len(calls), range(3000))

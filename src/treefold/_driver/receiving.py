@@ -137,7 +137,9 @@ class Receiving:
     def _pulled(self, pull: PullRun, value: memoryview, makers: Makers) -> None:
         def accepts(now: float) -> bool:
             self._tally.partials_received += sum(pull.sizes.values())
-            return self._coordinator.accepts_run(pull, now)
+            if counts := self._coordinator.accepts_run(pull, now):
+                self._tally.last_pulled_from = [source.id for source in pull.sources.values()]
+            return counts
 
         self._take_section(pull.run, value, makers, accepts)
 

@@ -27,6 +27,8 @@ class Tally:
     model_sent: int = 0
     items_sent: int = 0
     partials_received: int = 0
+    last_pulled_from: list[NodeId] = field(default_factory=list)
+    """The holder of each piece of the last run that `imap` got without a round."""
     relayed: int = 0
     result_bytes: int = 0
     error: str = ""
@@ -76,6 +78,7 @@ def report(coordinator: Coordinator, tally: Tally, processors: dict[NodeId, str]
         span: m.id for m in members if m.live for span in m.heard.pieces if ranges.contains(m.ordered.wanted, span)
     }
     partials = Counter(makers.get(span, holder) for span, holder in plan.holders.items())
+    partials = partials or Counter(tally.last_pulled_from)
     direct = coordinator.in_order.direct.delivered if coordinator.in_order else 0
     if direct and pieces <= 1:
         reason = "imap merges nothing"
