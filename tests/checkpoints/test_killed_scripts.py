@@ -5,7 +5,7 @@ import signal
 import pytest
 
 KILLED = """
-import functools, glob, operator, os, pathlib, shutil
+import functools, glob, operator, os, pathlib, shutil, time
 import treefold
 def call(fn, is_last=True, **options):
     def watch(progress):
@@ -80,9 +80,18 @@ RESTARTS = {
     ),
     "a log": ("call(log); result = len({line for each in glob.glob('out/log*') for line in open(each)})", 32),
     "a log that the script adds to": (
-        "[log(0, each) for each in glob.glob('out/log*')]; call(log)\n"
+        "def unfinished_at_first(i):\n"
+        "    while i == 31 and not os.path.exists('restarted'): time.sleep(0.01)\n"
+        "    log(i)\n"
+        "os.environ.get('DIES') or os.mkdir('restarted')\n"
+        "[log(0, each) for each in glob.glob('out/log*')]; call(unfinished_at_first)\n"
         "result = treefold.last_report().items_resumed > 0",
         True,
+    ),
+    "a finished call's ignored log": (
+        "[log(0, each) for each in glob.glob('out/log*')]; call(log, False, ignore_files=['out/log*'])\n"
+        "result = treefold.last_report().items_resumed; call(abs)",
+        32,
     ),
     "a log that the script adds to and reads": (
         "logs = lambda: glob.glob('out/log*'); [log(0, each) for each in logs()]; call(log)\n"
@@ -158,7 +167,7 @@ RESTARTS = {
     ),
     "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", 32),
 }
-HARMLESS = {"a log", "a shared log", "a log that the script adds to"}
+HARMLESS = {"a log", "a shared log", "a log that the script adds to", "a finished call's ignored log"}
 HARMLESS |= {"an item that the script tries first", "verified items"}
 
 
