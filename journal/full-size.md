@@ -67,8 +67,12 @@ The stream lost to the plain call. Its job was not cut into sections, and its on
 - **We guessed that the number of pieces made the round slow,** but 11 a node took as long as 19. The waves' pieces all lie in one strip of the image, which may be the cause. It was not traced.
 - **Sections did not hide that round,** probably since the costly shots lie in the first section and hold it to the end. A section for the waves alone was not tried.
 
-So a job on over 128 nodes gets no waves, and costs about what the plain call does. The limit lies between two measured sizes. The run with destroyed machines was not repeated without waves.
+So a job on over 128 nodes got no waves, and cost about what the plain call does. The limit lies between two measured sizes. The run with destroyed machines was not repeated without waves.
 Both aims are missed. Of the plain call's 28.5 s, 13 are the broadcast, 9 the round, 3 idle workers and 2 shots that overslept.
+
+## With the timetable
+
+[That design](timetable.md) replaced the limit of 128 nodes.
 
 4. With the link's rate mended, a section for the waves, and spans that are dealt to a timetable, does `stream` win on 300 machines? What do its rounds take there?
 The simulator now charges for strips, but not for processors or connections.
@@ -76,3 +80,27 @@ The simulator now charges for strips, but not for processors or connections.
 5. Does the timetable hold there when a tenth of the machines are destroyed, and would smaller chunks shorten the plain round?
 
 6. The first 20 s lose 10 of them, with both cores busy making pages. Does that go with more cores? 16 machines of 8 cores, with the same work a node, answer that.
+
+Each row is one call, and every answer was right. The three sets of machines were borrowed apart, and set B had older processors. All calls began on 300 nodes, with an ideal of 108.8 s.
+Where machines were destroyed, 14 were told to go at 4 s, 15 at 60 s, and one went within 3 s of the last round's start. Their math is about 8 s of the overhead.
+
+| Call | Code | Machines | Overhead, s | Floors | Broadcast; map; last round, s | Pieces a node in that round |
+|---|---|---|---|---|---|---|
+| `stream` | A first draft | A | 19.1 | 0.50 | 0.5; 122.0; 5.2 | 3.4 |
+| Plain | c8f03503 | B | 30.4 | 0.79 | 14.6; 115.3; 9.1 | 5.0 |
+| `stream` | c8f03503 | B | 24.7 | 0.64 | 0.7; 128.9; 3.6 | 1.1 |
+| `stream` | That, with taking back in the last section | B | 20.9 | 0.55 | 0.6; 124.8; 4.0 | 2.0 |
+| `stream`, 30 destroyed | The same | B | 36.7 | 0.96 | 0.7; 137.4; 7.0 | 1.4 |
+| **Plain** | 68faf528 | C | 27.5 | **0.72** | 13.7; 113.8; 8.7 | 5.0 |
+| **`stream`** | 68faf528 | C | 15.8 | **0.41** | 0.4; 120.2; 3.9 | 1.6 |
+| Plain, 30 destroyed | 68faf528 | C | 44.3 | 1.15 | 15.0; 123.9; 14.0 | 2.9 |
+| `stream`, 30 destroyed | 68faf528 | C | 32.2 | 0.84 | 0.4; 132.9; 7.6 | 1.6 |
+
+A stream now wins, but both aims are still missed. Smaller chunks for the plain round were not tried.
+
+- **The rounds are hidden but for the last.** In the traced runs, on A and B, the waves' round took 8 to 13 s and the next three 4 to 7 s each. The caller received 715 MB.
+  The last takes about 4 s where the caller's link needs 2, since its busiest node receives 160 to 200 MB for a mean of 65 to 90.
+- **The start loses most.** On A, the first 20 s did 10 s of math, where the first aperture's bytes need under 3. Both cores were busy throughout, and the broadcast fell to 35 MB/s.
+  The node and its workers each spent about 3 s in the kernel. A profile on one machine shows that to be the zeroing of new pages, for the model and for the first results. The emulated network took most of half a core.
+- **With more cores the map loses half as much.** 16 machines of 8 cores, with 64,000 shots, took 11.0 s or **0.29 floors**: 0.2; 114.5; 5.1. That changed the size too, so it does not prove the same for 300.
+  Of the 5.1 s, 1.3 passed after the last section had arrived, while the caller added the sections.
