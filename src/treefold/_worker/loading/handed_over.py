@@ -4,6 +4,7 @@ import functools
 import sys
 import types
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 from treefold._pack.identity import globals_of
@@ -13,6 +14,7 @@ from treefold._python.objects import tracked_referents
 from treefold._worker.loading.namespaces import imported
 
 _LIST_NO_SUBCLASSES = ("builtins", "abc", "typing", "enum")
+before_a_walk: list[Callable[[], None]] = []
 
 
 def fetch_changed_classes(callers: Descriptions) -> None:
@@ -32,6 +34,8 @@ def _has_a_librarys_base(kind: type) -> bool:
 @functools.lru_cache(maxsize=1)
 def _classes_in_libraries(module_count: int) -> set[int]:
     """The ids of all that their globals lead to, but by way of treefold or of the user's globals."""
+    for tell in before_a_walk:
+        tell()
     modules = {name: each for name, each in sys.modules.copy().items() if issubclass(type(each), types.ModuleType)}
     seen = {id(part) for each in modules.values() for part in (each, globals_of(each))}
     names = (name for name in modules if top_of(name) != "treefold" and is_library_module(name))
