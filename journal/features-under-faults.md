@@ -36,3 +36,25 @@ All but the fourth row also ran through a gateway, which the first three killed 
 ## Not tried
 
 `--adapt` and Slurm, power cuts and full disks, nodes of different kinds, another version of Python, GPUs, inputs of the main job's size, and any run over six minutes.
+
+## Every kind of call, up to f7149705
+
+Another model that wrote none of the code recorded `map_reduce`, `submit`, `checkpoint=`, `stream`, `persist`, `imap`, `out=` and `accumulate`, and judged the records with plain numpy.
+Four callers shared five nodes at 500 Mbit/s, and a fifth had three nodes on its loopback, all on six cores. Among the calls were sweeps, whole values of 26 MB, images of 210 MB,
+and sums of 786 MB into Zarr on nodes of 500 to 700 MB, which spilled. The faults were those above without a gateway, and links of 1 to 20 Mbit/s.
+
+| Code | Minutes of faults | Calls | Faults | Broken promises |
+|---|---|---|---|---|
+| 024396c2, 43488f82 and 9735f090 | 9 | 951 | 211 | 0 |
+| 1cffb375 | 7 | 992 | 188 | 0 |
+| f7149705 | 8.5 | 1,215 | 245 | 0 |
+
+Beside the contract's four promises it checked `imap`'s order, that attempts do not overlap, that saved items resume and their files are whole, that a failed call leaves its target alone,
+and that `rebalance=False` gives one partial a node. Inputs' bytes were counted by the reports. With a tree that splits in the middle, it rejected 227 of one run's 571 values.
+Without faults, 306 sparse reductions under seven ops also had the tree's bits.
+
+A script of three rounds that reads its items' output was killed at four points, for each of eleven ways to write. Of the 44 restarts, 28 gave an uninterrupted run's answer and 12 were refused.
+Four saw later rounds' output with no error, as a plain loop that is run again would. Two of those had a SQLite table, and started afresh.
+The other two had resumed, and then listed a folder that all rounds share. That is open: `tests/known_bugs/checkpoints/resumed_round_finds_later_rounds_files.py`.
+
+Not tried: full or faulty disks, file systems without extended attributes, and a crawl of the two minutes after which the driver feeds a node.
