@@ -224,7 +224,7 @@ The profile is flat. Nodes' decisions are half of it and the driver's a quarter,
 
 ### How many have run
 
-**The aim of 100,000 seeds on one commit is not met.** The machine was shared, and the seeds had only its idle time.
+**The aim that 100,000 seeds pass on one commit is not met:** [five fail, and one did not end](#all-100000-on-one-commit). These runs came before that one.
 
 | Code | Seeds | Failed |
 |---|---|---|
@@ -242,3 +242,18 @@ The profile is flat. Nodes' decisions are half of it and the driver's a quarter,
 
 None gave wrong bits. Two of the 12 were faults of the new checks of saves and of rounds.
 The later ones [are mended](#the-last-failures) too. At 965ef0d8 a range was added, so some 300 seeds ran on both it and the commit before.
+
+### All 100,000 on one commit
+
+The first 100,000 of the mix ran at 9735f090, in 55 minutes beside other work. 99,988 passed, and five failed. One was stopped, and six that were in its batch have no verdict.
+None gave wrong bits or lost a save. None of these is mended.
+
+| Seed | What happens | At 77138599 |
+|---|---|---|
+| 508001524, 550001921 | With no fault, on links of 9 and 12 kB/s, sections get further rounds. In the first, a round is begun again after 11 s. | They pass |
+| 600001917 | Nodes lose large packets seven times, one of them for good. Two jobs have not ended after 910 s, and a node still waits for items. | It passes |
+| 350002374 | Under `on_error`, both nodes have a lasting fault that makes `fn` raise. 64 items are replaced, at least one without the second opinion that it is owed. The other node has a map that hangs for good. Whether this can happen beside a sound node is not known. | It fails |
+| 575002472 | A needless `WorkerCrashed`. Not traced. | Not run |
+| 800002017 | After 16 minutes of a core it had simulated 122 s, where a seed usually takes under a second. Probably something is tried without a pause. Not traced. | Not run |
+
+A seed that passed before may show a new bug, or an old one under other timing.
