@@ -6,3 +6,5 @@
 - **Fix:** It tells its node before the walk, and from then on is charged for all that it has inherited. The peaks are 814 to 901 MB in 18 runs.
 - **Cost:** Such a worker is charged some 8 MB too much. The walk still takes its 13 MB. A search back from the class would take none, but `gc.get_referrers` skips the zygote's frozen objects.
 - **Test:** `tests/memory/test_node_memory.py::test_with_less_memory_a_node_runs_fewer_items_at_once`
+
+**That charge, f7149705, is taken back, and so is the walk.** The charge refused jobs that just fit, as did three quarters of it. A class that a library holds, but is no base of, is therefore unseen again.

@@ -125,27 +125,21 @@ PROGRAMS = {
     """,
     "classes that a library hands over": """
         # file: formats.py
-        import json, threading, weakref
-        class Listed:
-            gain = 1
-        class Weak:
-            def gain():
-                return 1
+        import json, threading
         class Derived(json.JSONDecoder):
             class Meta:
                 gains = [1]
         class Unused(json.JSONEncoder):
             lock = threading.Lock()
-        json.listed, json.weak, json.derived = [Listed()], weakref.ref(Weak), json.JSONDecoder.__subclasses__
+        json.derived = json.JSONDecoder.__subclasses__
         def gains(i):
-            return [json.listed[0].gain, json.weak().gain(), json.derived()[-1].Meta.gains[0]]
+            return [json.derived()[-1].Meta.gains[0]]
         # main
         import formats
         def program(run):
             seen = []
             for gain in (1, 5, 1):
-                formats.Listed.gain = formats.Derived.Meta.gains[0] = gain
-                formats.Weak.gain = lambda gain=gain: gain
+                formats.Derived.Meta.gains[0] = gain
                 seen += run(formats.gains, operator.add, range(COUNT))
             return seen
     """,

@@ -38,7 +38,6 @@ from .._supervision.protocol import (
     Stopped,
     Unfinished,
     Unloaded,
-    Unshared,
     Written,
     framed,
 )
@@ -77,8 +76,6 @@ class WorkerProcess:
     ) -> None:
         self.id, self.client, self._on_message, self._kill = worker, client, on_message, kill
         self.pid = self.inherited_bytes = self._private_bytes = 0
-        self.is_unshared = False
-        """It may have copied every page that it has inherited."""
         self._measure_at = self.began_at = 0.0
         self._peak: tuple[JobId, int] = "", 0
         self._messages_since_peak = 0
@@ -155,16 +152,12 @@ class WorkerProcess:
 
         self._loop.add_reader(fd, read_if_there_is_room)
 
-    @property
-    def _copied_bytes(self) -> int:
-        return max(WORKER_BYTES, self.inherited_bytes * self.is_unshared)
-
     def private_bytes(self) -> int:
         """The pages that a fork has copied look like those it shares, so they are allowed for and not measured."""
         now = time.monotonic()
         if self.pid and (self.task or self.preparing or now >= self._measure_at):
             self._gauge = self._gauge or Gauge(self.pid, self.inherited_bytes)
-            self._private_bytes = self._copied_bytes + self._gauge.family_bytes(now)
+            self._private_bytes = WORKER_BYTES + self._gauge.family_bytes(now)
             if self.orphans:
                 self._private_bytes += orphans_bytes(self.orphans)
             if not self.task:  # there may be eight idle ones for each core
@@ -180,7 +173,7 @@ class WorkerProcess:
             self._messages_since_peak += 1
             is_steady = self.task.job == self._peak[0] and self._messages_since_peak > STEADY_MESSAGES
             return time.monotonic() - self.began_at > (SHORT_S if is_steady else TRIVIAL_S)
-        return self._private_bytes > self._copied_bytes + WORKER_BYTES
+        return self._private_bytes > 2 * WORKER_BYTES
 
     def item(self) -> int | None:
         return item_at(os.pread(self._position, POSITION_BYTES, 0))
@@ -285,7 +278,7 @@ class WorkerProcess:
         if self.preparing or isinstance(message, Prepared):
             is_asking = isinstance(message, Ask) and message.job == self.preparing
             return bool(self.preparing) and (is_asking or isinstance(message, Prepared))
-        if isinstance(message, Spent | Unshared | Unfinished):
+        if isinstance(message, Spent | Unfinished):
             return True
         if isinstance(message, Unloaded):
             return message.job in self.unloading

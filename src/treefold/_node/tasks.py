@@ -34,7 +34,6 @@ from .._supervision.protocol import (
     Unfinished,
     Unload,
     Unloaded,
-    Unshared,
     Written,
 )
 from .._system.threads import Threads
@@ -294,9 +293,6 @@ class Tasks:
         elif isinstance(message, Spent):
             self._scheduler.retire(process.id)
             self._launcher.kill(process.id)
-        elif isinstance(message, Unshared):
-            process.is_unshared = True
-            self._scheduler.measured(process.id, process.private_bytes())
         elif isinstance(message, Unfinished):
             if process.unfinished or not self._scheduler.workers.all[process.id].ending:  # Its last task is dropped.
                 process.unfinished = message.what

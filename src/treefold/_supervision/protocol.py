@@ -103,10 +103,6 @@ class Spent(Message):
     """It waits to be ended, since another job has changed it, or since it has got `CLOSE_FILES`."""
 
 
-class Unshared(Message):
-    """It is about to visit its libraries' objects, which copies the pages that it shares with the zygote."""
-
-
 class Unfinished(Message):
     """Output that would be lost if the worker ended now, or nothing. It is sent at each change, ahead of any reply."""
 
@@ -172,8 +168,7 @@ class Unloaded(Message):
 
 ToWorker = ImportEarly | LoadJob | Compute | Store | Unload | Answer
 _OfAParcel = KeepParcel | ParcelWritten
-_AtAnyTime = Spent | Unshared | Unfinished
-FromWorker = Prepared | _AtAnyTime | Ask | Stopped | Need | Written | Computed | Raised | Unloaded | _OfAParcel
+FromWorker = Prepared | Spent | Unfinished | Ask | Stopped | Need | Written | Computed | Raised | Unloaded | _OfAParcel
 
 
 class Fork(Message):
