@@ -2,10 +2,12 @@
 
 import operator
 import os
+from concurrent.futures import Future
 
 import pytest
 
 import treefold
+from treefold._checkpoint.warm_workers import WarmWorkers
 
 
 @pytest.fixture(scope="module")
@@ -35,6 +37,15 @@ def test_only_a_worker_that_has_used_no_data_serves_the_next_call(cluster, tmp_p
     first = workers_of(cluster, fn, tmp_path, 1)
     (tmp_path / "override").touch()
     assert bool(first & workers_of(cluster, fn, tmp_path, 2)) == (use == "nothing")
+
+
+def test_the_next_call_gets_the_workers_though_the_last_ones_callbacks_are_still_running():
+    warm, job, tokens = WarmWorkers(), Future(), []
+    job.add_done_callback(lambda _: tokens.append(warm.token_for(Future(), "kind")))
+    token = warm.token_for(job, "kind")
+    job.set_result(0)
+    assert tokens == [token]
+    assert warm.token_for(Future(), "kind") != token
 
 
 JOB = """

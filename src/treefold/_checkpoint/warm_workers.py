@@ -1,9 +1,11 @@
 """Which workers may serve a call with a checkpoint. What a worker has used in earlier calls counts for this one too."""
 
 import secrets
+import threading
 from collections.abc import Hashable
 from concurrent.futures import Future
 from typing import Any
+from weakref import WeakKeyDictionary
 
 
 class WarmWorkers:
@@ -11,13 +13,20 @@ class WarmWorkers:
 
     def __init__(self) -> None:
         self._free: dict[Hashable, bytes] = {}
+        self._taken: WeakKeyDictionary[Future[Any], dict[Hashable, bytes]] = WeakKeyDictionary()
+        self._lock = threading.RLock()
 
     def token_for(self, job: Future[Any], kind: Hashable) -> bytes:
         """It is part of the job's environment."""
-
-        def pass_on(ended: Future[Any]) -> None:
-            self._free = {} if ended.cancelled() or ended.exception() else {kind: token}
-
-        token = self._free.pop(kind, None) or secrets.token_bytes(8)
-        job.add_done_callback(pass_on)
+        with self._lock:
+            for ended in [other for other in self._taken if other.done()]:  # A caller wakes before callbacks run.
+                self._pass_on(ended)
+            token = self._free.pop(kind, None) or secrets.token_bytes(8)
+            self._taken[job] = {kind: token}
+        job.add_done_callback(self._pass_on)
         return token
+
+    def _pass_on(self, ended: Future[Any]) -> None:
+        with self._lock:
+            if taken := self._taken.pop(ended, None):
+                self._free = {} if ended.cancelled() or ended.exception() else taken

@@ -39,6 +39,7 @@ class WorkerState:
     gpu_call: str = ""
     """A worker with GPUs serves one call until that ends, so that only one model is on them."""
     gpu_call_since: float = 0.0
+    has_mapped: bool = False
     is_frugal: bool = False
     """It keeps no freed memory."""
     private_bytes: int = 0
@@ -151,7 +152,8 @@ class WorkerTable:
         return [worker for worker in free if worker.gpu_share == job.admit.gpus and worker.python == python]
 
     def warm_for(self, job: NodeJob) -> WorkerState | None:
-        return max(self.idle_for(job), key=lambda worker: worker.since, default=None)
+        """One that has only merged beside the others lacks what `fn` has imported, cached and compiled."""
+        return max(self.idle_for(job), key=lambda worker: (worker.has_mapped, worker.since), default=None)
 
     def add(self, job: NodeJob, gpus: tuple[int, ...], now: float) -> WorkerState:
         for surplus in sorted(self.idle(), key=lambda worker: worker.since, reverse=True)[self._most_idle :]:
@@ -180,6 +182,7 @@ class WorkerTable:
         worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
         worker.waited_at = -inf
+        worker.has_mapped |= task.kind == "map"
         self.busy[worker.id] = worker
 
     def rest(self, worker: WorkerState, now: float) -> None:
