@@ -9,23 +9,18 @@ import statistics
 
 from benchmarks.figures import positive, spread
 from benchmarks.job import MB, Job
-from benchmarks.main_job import layout
 from benchmarks.measure import Bench
+from benchmarks.options import add_main_job
 from benchmarks.systems import Setup, fresh_site, on_treefold
 from testbed.cluster import BedCluster, connection
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.gateway", description=__doc__)
+    add_main_job(parser, "8x2", items=128)
     option = parser.add_argument
-    option("--layout", type=layout, default="8x2", help="nodes x workers a node (8x2)")
-    option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
     option("--callers-mbit", type=positive, help="the rate of the callers' links (--mbit)")
     option("--round-trip-ms", type=float, default=0, help="between the callers and the cluster (0)")
-    option("--model-mb", type=positive, default=200, help="(200)")
-    option("--result-mb", type=positive, default=40, help="(40)")
-    option("--items", type=positive, default=128, help="(128)")
-    option("--seconds", type=float, default=0.25, help="an item's mean sleep (0.25)")
     option("--runs", type=positive, default=3, help="of each caller (3)")
     return parser.parse_args()
 

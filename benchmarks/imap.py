@@ -17,7 +17,7 @@ import segyio
 
 import treefold
 from benchmarks.figures import positive, spread
-from benchmarks.main_job import layout
+from benchmarks.options import add_test_bed
 from benchmarks.systems import fresh_site
 from testbed.cluster import BedCluster, connection
 
@@ -94,9 +94,8 @@ def time_tiny_values(args: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.imap", description=__doc__)
+    add_test_bed(parser, "4x1")
     option = parser.add_argument
-    option("--layout", type=layout, default="4x1", help="nodes x workers a node (4x1)")
-    option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
     option("--records", type=positive, default=192, help="of 7.7 MB each (192)")
     option("--seconds", type=float, default=0.05, help="a shot's sleep (0.05)")
     option("--ways", nargs="+", choices=WAYS, default=[*WAYS], help="to get the records (all)")

@@ -8,7 +8,7 @@ import numpy as np
 
 import treefold
 from benchmarks.figures import positive
-from benchmarks.main_job import layout
+from benchmarks.options import add_layout
 
 STEP, OVERLAP, SHOTS_A_ROW = (50, 250), 10, 10
 
@@ -45,10 +45,10 @@ def measure(cluster: treefold.Cluster, rows: int, depth: int) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.large_image", description=__doc__)
+    add_layout(parser, "4x4")
     option = parser.add_argument
     option("--rows", type=positive, nargs="+", default=[40, 90], help="of ten shots and 0.5 GB each (40 90)")
     option("--depth", type=positive, default=1000, help="which scales all sizes (1000)")
-    option("--layout", type=layout, default="4x4", help="nodes x workers a node (4x4)")
     option("--memory", default="20GB", help="of a node (20GB)")
     args = parser.parse_args()
     for rows in args.rows:

@@ -20,6 +20,7 @@ from benchmarks.figures import floor_seconds, overhead_line, positive, report_li
 from benchmarks.job import MB, Job
 from benchmarks.measure import Bench, Row
 from benchmarks.models import KINDS
+from benchmarks.options import add_main_job
 from benchmarks.sick_job import SickJob
 from benchmarks.systems import Setup, fresh_site, on_treefold, require_installed
 from testbed import Unavailable
@@ -41,20 +42,10 @@ SAVED_OPTIONS = (
 )
 
 
-def layout(text: str) -> tuple[int, int]:
-    nodes, workers = map(positive, text.split("x"))
-    return nodes, workers
-
-
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.main_job", description=__doc__)
+    add_main_job(parser)
     option = parser.add_argument
-    option("--layout", type=layout, default="16x2", help="nodes x workers a node (16x2)")
-    option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
-    option("--model-mb", type=positive, default=200, help="(200)")
-    option("--result-mb", type=positive, default=40, help="(40)")
-    option("--items", type=positive, default=256, help="(256)")
-    option("--seconds", type=float, default=0.25, help="an item's mean sleep (0.25)")
     option("--runs", type=positive, default=3, help="timed runs; with --fault, runs with a fault (3)")
     option("--model", choices=["new", "unchanged", "edited"], default="new", help="from run to run; an edit is 1%%")
     option("--kind", choices=KINDS, default="noise", help="of model; the result is always noise (noise)")

@@ -19,7 +19,7 @@ import zarr
 
 import treefold
 from benchmarks.figures import positive, save, spread
-from benchmarks.main_job import layout
+from benchmarks.options import add_test_bed
 from benchmarks.systems import fresh_site
 from testbed.cluster import BedCluster, connection
 
@@ -182,11 +182,10 @@ def measure(args: argparse.Namespace, survey: Survey, memory: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.storage", description=__doc__)
+    add_test_bed(parser, "4x1")
     option = parser.add_argument
     option("--gb", type=float, nargs="+", default=[1.53], help="sizes of the result (1.53, which is 256 shots)")
-    option("--layout", type=layout, default="4x1", help="nodes x workers a node (4x1)")
     option("--memory", nargs="+", default=["8GB", "1GB"], help="sizes of node (8GB 1GB)")
-    option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
     option("--seconds", type=float, default=0.072, help="a shot's time (0.072)")
     option("--chunks", type=positive, nargs=4, default=[ANGLES, 1, WIDTH, DEPTH], help="(one line each)")
     option("--ways", nargs="+", choices=WAYS, default=["out", "tiles", "math"], help="(all but caller)")

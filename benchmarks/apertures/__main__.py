@@ -29,9 +29,9 @@ from benchmarks.apertures.survey import KERNELS, ORDERS, THINNING, Survey
 from benchmarks.broadcast import touch_free_memory
 from benchmarks.figures import floor_seconds, positive, save, spread, summarise_report
 from benchmarks.job import MB
-from benchmarks.main_job import layout
 from benchmarks.measure import Row
 from benchmarks.models import KINDS, make_model
+from benchmarks.options import add_test_bed
 from benchmarks.systems import Site, fresh_site, require_installed, set_runner
 from benchmarks.systems.on_mpi import mpirun
 from testbed.cluster import BedCluster
@@ -80,13 +80,12 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="python -m benchmarks.apertures", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    add_test_bed(parser, "16x2")
     option = parser.add_argument
     option("--ways", nargs="+", choices=OURS + MPIS, default=["plain", "stream"])
     option("--kernel", choices=KERNELS, default="box", help="what a shot reads (box)")
     option("--order", choices=ORDERS, default="along", help="of the lines, on the model's slowest axis (along)")
     option("--kind", choices=KINDS, default="noise", help="of model (noise)")
-    option("--layout", type=layout, default="16x2", help="nodes x workers a node (16x2)")
-    option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
     option("--model-mb", type=positive, default=200, help="(200)")
     option("--shots", type=positive, default=256, help="(256)")
     option("--seconds", type=float, default=0.25, help="a shot's time (0.25)")

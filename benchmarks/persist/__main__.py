@@ -16,11 +16,11 @@ import numpy as np
 
 import treefold
 from benchmarks.figures import positive, spread
+from benchmarks.options import add_migration
 from benchmarks.persist import ways
-from benchmarks.persist.migration import invert
-from benchmarks.systems import Site, fresh_site, on_dask, require_installed
-from testbed.cluster import BedCluster, connection
-from testbed.driver import Driver, kept
+from benchmarks.persist.migration import invert, place_sources
+from benchmarks.systems import fresh_site, require_installed
+from testbed.driver import kept
 
 
 class Run(NamedTuple):
@@ -30,13 +30,9 @@ class Run(NamedTuple):
     killed_at_s: float
 
 
-def sources(args: argparse.Namespace) -> list[float]:
-    return np.linspace(1500, 15500, args.shots).tolist()
-
-
 def time_math(args: argparse.Namespace) -> float:
     def own_shots(node: int) -> float:
-        own = np.array_split(sources(args), args.nodes)[node].tolist()
+        own = np.array_split(place_sources(args.shots), args.nodes)[node].tolist()
         return invert(ways.Loop(), own, args.iterations, args.aperture, lambda _: None)[1]
 
     with fresh_site(args.nodes) as site:
@@ -44,23 +40,11 @@ def time_math(args: argparse.Namespace) -> float:
         return statistics.mean(run.result() for run in [each.submit(own_shots, n) for n, each in enumerate(drivers)])
 
 
-def start(way: str, site: Site, nodes: int) -> Driver:
-    if way == "dask":
-        scheduler = on_dask.start_cluster(site, [0] + [1] * nodes, "--no-nanny", "--memory-limit", 0)
-        (driver := site.driver()).run(
-            lambda: kept().update(way=ways.Dask(on_dask.join_cluster(scheduler, nodes), nodes))
-        )
-        return driver
-    driver = BedCluster(site.bed, site.scratch, memory="4GB", env=site.env).driver
-    driver.run(lambda: kept().update(way={"persist": ways.Persist, "lists": ways.Lists}[way](connection())))
-    return driver
-
-
 def migrate(args: argparse.Namespace) -> tuple[np.ndarray, float]:
     def note_iteration(iteration: int) -> None:
         began(iteration).set()
 
-    return invert(kept()["way"], sources(args), args.iterations, args.aperture, note_iteration)
+    return invert(kept()["way"], place_sources(args.shots), args.iterations, args.aperture, note_iteration)
 
 
 def began(iteration: int) -> threading.Event:
@@ -75,7 +59,7 @@ def time_migration(way: str, args: argparse.Namespace, healthy: Run | None = Non
                 running.result()
 
     with fresh_site(args.nodes + 1, args.mbit) as site:
-        running = (driver := start(way, site, args.nodes)).submit(migrate, args)
+        running = (driver := ways.start(way, site, args.nodes)).submit(migrate, args)
         wait_for(0)
         at, before, killed_at_s = time.perf_counter(), sum(site.bed.bytes(0)), 0.0
         if healthy:
@@ -131,12 +115,8 @@ def time_tiny_values(args: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.persist", description=__doc__)
+    add_migration(parser)
     option = parser.add_argument
-    option("--nodes", type=positive, default=4, help="of one worker each (4)")
-    option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
-    option("--shots", type=positive, default=64, help="of 7.7 MB each (64)")
-    option("--aperture", type=positive, default=50, help="cells on each side, which set a shot's cost (50)")
-    option("--iterations", type=positive, default=10, help="(10)")
     option("--kill-in", type=int, default=8, help="the iteration in which a node is killed, or 0 for no such run (8)")
     option(
         "--ways", nargs="*", choices=["persist", "lists", "dask"], default=["persist", "dask"], help="(persist dask)"

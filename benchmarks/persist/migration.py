@@ -46,6 +46,10 @@ def subtract(step, residual, record):
     return residual - np.float32(step) * record
 
 
+def place_sources(shots):
+    return np.linspace(1500, 15500, shots).tolist()
+
+
 def invert(way, sources, iterations, aperture, note_iteration):
     """The image, and the seconds of the iterations. `way` is one of those in ways.py."""
     true = np.random.default_rng(0).standard_normal((COLUMNS, DEPTHS), "f4")

@@ -8,16 +8,17 @@ import argparse
 import collections
 import contextlib
 import io
+import math
 import os
 import time
 
 import numpy as np
 
-from benchmarks.figures import positive
+from benchmarks.options import add_migration
 from benchmarks.persist import ways
-from benchmarks.persist.migration import invert
+from benchmarks.persist.migration import invert, place_sources
 from benchmarks.systems import fresh_site
-from testbed.cluster import BedCluster, connection
+from testbed.cluster import connection
 
 
 class Clocked:
@@ -42,9 +43,8 @@ class Clocked:
 
 
 def phases(way, shots: int, iterations: int, aperture: int) -> str:
-    sources = np.linspace(1500, 15500, shots).tolist()
     with contextlib.redirect_stdout(printed := io.StringIO()):
-        _, seconds = invert(way := Clocked(way), sources, iterations, aperture, lambda _: None)
+        _, seconds = invert(way := Clocked(way), place_sources(shots), iterations, aperture, lambda _: None)
     items, rows = np.loadtxt(printed.getvalue().splitlines()), collections.defaultdict(list)
     for name, began, ended in way.calls[2:]:
         own = items[(began < items[:, 1]) & (items[:, 2] < ended)]
@@ -68,16 +68,12 @@ def on_the_cluster(shots: int, iterations: int, aperture: int) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.persist.phases", description=__doc__)
-    option = parser.add_argument
-    option("--nodes", type=positive, default=4, help="of one worker each (4)")
-    option("--shots", type=positive, default=16, help="for each node (16)")
-    option("--iterations", type=positive, default=10, help="(10)")
-    option("--aperture", type=positive, default=50, help="cells on each side, which set a shot's cost (50)")
+    add_migration(parser)
     args = parser.parse_args()
-    with fresh_site(args.nodes + 1, 1000) as site:
-        driver = BedCluster(site.bed, site.scratch, memory="4GB", env=site.env).driver
-        print("One node's math:", driver.run(phases, ways.Loop(), args.shots, args.iterations, args.aperture))
-        print("persist:", driver.run(on_the_cluster, args.shots * args.nodes, args.iterations, args.aperture))
+    with fresh_site(args.nodes + 1, args.mbit) as site:
+        driver, share = ways.start("persist", site, args.nodes), math.ceil(args.shots / args.nodes)
+        print("One node's math:", driver.run(phases, ways.Loop(), share, args.iterations, args.aperture))
+        print("persist:", driver.run(on_the_cluster, args.shots, args.iterations, args.aperture))
 
 
 if __name__ == "__main__":

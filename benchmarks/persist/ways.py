@@ -5,6 +5,9 @@ import operator
 import numpy as np
 
 import treefold
+from benchmarks.systems import Site, on_dask
+from testbed.cluster import BedCluster, connection
+from testbed.driver import Driver, kept
 
 
 class Loop:
@@ -68,3 +71,14 @@ class Dask:
 
 def add(*parts):
     return sum(parts)
+
+
+def start(way: str, site: Site, nodes: int) -> Driver:
+    """A cluster on the site, whose driver has the way in `kept()`."""
+    if way == "dask":
+        scheduler = on_dask.start_cluster(site, [0] + [1] * nodes, "--no-nanny", "--memory-limit", 0)
+        (driver := site.driver()).run(lambda: kept().update(way=Dask(on_dask.join_cluster(scheduler, nodes), nodes)))
+        return driver
+    driver = BedCluster(site.bed, site.scratch, memory="4GB", env=site.env).driver
+    driver.run(lambda: kept().update(way={"persist": Persist, "lists": Lists}[way](connection())))
+    return driver

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 from benchmarks.figures import positive
 from benchmarks.job import MB, Job
-from benchmarks.main_job import layout
 from benchmarks.measure import Bench
 from benchmarks.models import KINDS
+from benchmarks.options import add_main_job
 from benchmarks.systems import Setup, fresh_site, on_treefold
 
 
@@ -65,12 +65,8 @@ def steps(marks: dict[str, list[Mark]]) -> dict[str, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.timeline", description=__doc__)
+    add_main_job(parser)
     option = parser.add_argument
-    option("--layout", type=layout, default="16x2", help="nodes x workers a node (16x2)")
-    option("--mbit", type=positive, default=1000, help="each link's rate (1000)")
-    option("--model-mb", type=positive, default=200, help="(200)")
-    option("--result-mb", type=positive, default=40, help="(40)")
-    option("--items", type=positive, default=256, help="(256)")
     option("--kind", choices=KINDS, nargs="+", default=["noise"], help="of model (noise)")
     option("--runs", type=positive, default=3, help="of each kind (3)")
     args = parser.parse_args()
@@ -78,7 +74,7 @@ def main() -> None:
         log = site.scratch / "timeline"
         site.env |= {"TIMELINE": str(log), "PYTHONPATH": str(Path(__file__).parent / "hook")}
         sizes = args.model_mb * MB, args.result_mb * MB
-        jobs = [Job(*sizes, args.items, 0.25, False, str(site.scratch / "maps"), kind) for kind in args.kind]
+        jobs = [Job(*sizes, args.items, args.seconds, False, str(site.scratch / "maps"), kind) for kind in args.kind]
         setup = Setup(site, "add", *args.layout, jobs[0])
         bench = Bench(setup, on_treefold.start_nodes(setup, None).driver)
         bench.warm_up()
