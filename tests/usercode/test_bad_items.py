@@ -88,8 +88,9 @@ def test_a_sick_node_costs_no_item(two_nodes, tmp_path):
 
 @pytest.mark.parametrize("count", [1, 500])
 def test_a_job_in_which_nothing_succeeds_still_fails(cluster, count):
+    """Each item gets a new worker, and a function of this file's would have each import pytest."""
     with pytest.raises(FileNotFoundError):
-        cluster.map_reduce(lambda _: FAILURES["errs"][0](), operator.add, range(count), on_error=lambda *_: 0)
+        cluster.map_reduce(open, operator.add, ["/no/such/shot"] * count, on_error=operator.is_)
 
 
 @pytest.mark.parametrize("failure", FAILURES)
