@@ -226,6 +226,25 @@ def test_run_saves_the_reports_of_refused_calls_and_of_forked_children(tmp_path)
     assert (first["items"], first["error"]) == (7, "") and "OutOfMemory" in second["error"]
 
 
+A_COLLECTION_AT_EACH_ALLOCATION = """
+import gc, threading
+from treefold._python.main_frame import MainFrame
+for allocations in range(40):
+    gc.collect()
+    gc.disable()
+    garbage = [threading.local()]
+    garbage.append(garbage)
+    del garbage
+    gc.set_threshold(gc.get_count()[0] + allocations)
+    gc.enable()
+    MainFrame()
+"""
+
+
+def test_noting_the_main_frame_does_not_deadlock_with_the_collector():
+    subprocess.run([sys.executable, "-c", A_COLLECTION_AT_EACH_ALLOCATION], check=True)
+
+
 def test_noting_the_main_frame_keeps_no_callers_locals():
     def call(model):
         return MainFrame(), weakref.ref(model)
