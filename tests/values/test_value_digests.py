@@ -8,7 +8,10 @@ import pytest
 
 import treefold
 from treefold._partials import value_digests
-from treefold._partials.value_digests import digest_of_value
+
+
+def digest_of_value(value, key=bytes(value_digests.KEY_BYTES)):
+    return value_digests.digest_of_value(value, key)
 
 
 @dataclasses.dataclass

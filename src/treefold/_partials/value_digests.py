@@ -24,7 +24,7 @@ def is_plain_array(value: Any) -> bool:
     return type(value) is np.ndarray and value.dtype.kind in "biufc"
 
 
-def digest_of_value(value: Any, key: bytes = bytes(KEY_BYTES)) -> bytes:
+def digest_of_value(value: Any, key: bytes) -> bytes:
     """Only digests under one key can be compared. It has to be chosen at random, whatever the values."""
     if is_plain_array(value):
         return _of_an_array(value, key)
