@@ -98,7 +98,7 @@ With these the simulated node runs at most 19 of the 40 main jobs at once. With 
 and 16 partials go to disk. What is lost is two waits of 30 s, in which 19 models share the link and none has arrived. Fetching them in turn would mend that, and was not built.
 With 12 nodes and jobs of only 4 s of the cluster each, the nodes are 97% busy in the middle, and 78% over all: the last jobs spread late, since each further node needs 2 GB first.
 
-The cache was a quarter of the memory, so two users with tables of 15% each sent them again at every turn. It is now a quarter for each connected caller.
+The cache was a quarter of the memory, so two users with tables of 15% each sent them again at every turn. A quarter for each connected caller [did not last](bugs/cache_grows_with_callers.md), and the rest now goes to disk.
 All free memory would be simpler, but an inversion on a laptop would then fill the machine with old models.
 
 ## Who gets a core

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from benchmarks.models import make_model
+from tests.wire.test_set_aside import Disk
 from treefold._core.blocks import TREES, UNIT_BYTES, block_sizes, chunk_size, chunks, digest, half, lane_count
 from treefold._core.messages import Admit, Peer, Traffic, TreeTraffic
 from treefold._driver.chunking import choose_chunk_bytes, serve_chunks
@@ -15,6 +16,7 @@ from treefold._node import relayed
 from treefold._node.block_store import BlockStore
 from treefold._node.broadcast import Broadcast
 from treefold._node.lacking import Lacking
+from treefold._node.set_aside import SetAside
 from treefold._system.threads import Threads
 from treefold._wire.channel import Channel
 from treefold._wire.chunks import frame_of, send_frame
@@ -107,6 +109,23 @@ def test_jobs_with_chunks_of_different_sizes_fetch_each_byte_once(site):
     jobs = [site.job(held_back, store, chunk_bytes) for chunk_bytes in (32 * KIB, MIB, 256 * KIB)]
     gate.set()
     assert finish(*jobs)[0] == len(MODEL)
+
+
+@pytest.mark.parametrize("fate", ["unwritten", "written", "damaged"])
+def test_blocks_that_were_set_aside_are_fetched_only_if_they_are_damaged(site, fate, monkeypatch):
+    monkeypatch.setattr("treefold._node.set_aside.is_in_memory", lambda _: False)
+    store = site.store()
+    store.set_aside = SetAside(disk := Disk())
+    finish(site.job(serve_as_driver, store))
+    store.set_aside.job_ended("ana", KEYS)
+    store.evict(KEYS, busy=())
+    if fate != "unwritten":
+        store.trim(len(MODEL), 0)
+        disk.catch_up()
+    if fate == "damaged":
+        store.set_aside._last["ana"].file.truncate(MIB + 1)
+    fetched = len(MODEL) - (1 if fate == "damaged" else 3) * MIB
+    assert finish(site.job(serve_as_driver, store))[0] == fetched
 
 
 def test_a_job_whose_source_has_nothing_leaves_the_chunks_to_another(site):

@@ -150,7 +150,7 @@ class _FreeRanges:
 
 
 @functools.cache
-def _disk_chores() -> Threads:
+def disk_chores() -> Threads:
     """A slow disk must not hold up the threads that give back memory."""
     return Threads(1, "treefold-disk")
 
@@ -348,7 +348,7 @@ class Storage:
         count = _file_count(memory)
         first = 2 * count * for_values
         self.memory = Arena(first, count, chores, on_disk=False, pooled=True, exact=not for_values)
-        self.disk = Arena(first + count, count, _disk_chores(), on_disk=True)
+        self.disk = Arena(first + count, count, disk_chores(), on_disk=True)
 
     @property
     def fds(self) -> list[int]:

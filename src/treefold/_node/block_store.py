@@ -2,15 +2,18 @@
 
 import os
 import threading
+from collections.abc import Container
 from concurrent.futures import Executor
 from typing import Protocol
 
 import numpy as np
 
 from .._core.blocks import UNIT_BYTES, BlockKey, digest, half
-from .arena import Segment, Storage
+from .._core.messages import DriverId
+from .arena import Segment, Storage, disk_chores
 from .pages_ahead import PagesAhead, Stretch
 from .relayed import Relayed
+from .set_aside import SetAside
 from .shifted import RecentBuffers, Source, pieces_of
 from .spare_cores import SpareCores
 
@@ -72,12 +75,17 @@ class BlockStore:
         self.listeners: set[BlockObserver] = set()
         self.relayed = Relayed()
         self.recent = RecentBuffers()
+        self.set_aside = SetAside(disk_chores())
         self.spare_cores = SpareCores()
         self.link_rate = 0.0
         """The fastest that any job's chunks have come, in bytes a second on the wire."""
         self._blocks: dict[BlockKey, Block] = {}
 
     def get(self, keys: list[BlockKey]) -> list[Block]:
+        for key in keys:
+            if segment := self.set_aside.take_unwritten(key):
+                block = self._blocks[key] = Block(key, segment, [])
+                block.missing, block.verified = 0, True
         new = {key: self._storage.memory.allocate(key[1]) for key in dict.fromkeys(keys) if key not in self._blocks}
         is_large = any(size > UNIT_BYTES for _, size in new)
         fresh = {key: segment for key, segment in new.items() if segment.is_fresh and is_large}
@@ -89,13 +97,15 @@ class BlockStore:
     def held(self, keys: list[BlockKey]) -> list[Block]:
         return [self._blocks[key] for key in keys if key in self._blocks]
 
-    def evict(self, keys: list[BlockKey]) -> None:
+    def evict(self, keys: list[BlockKey], busy: Container[DriverId]) -> None:
         for key in keys:
-            self._blocks.pop(key, None)  # there may have been no room for it
+            block = self._blocks.pop(key, None)  # there may have been no room for it
+            if block and block.verified and not block.segment.on_disk:
+                self.set_aside.evicted(key, block.segment, busy)
 
-    def trim(self, most_bytes: int) -> None:
-        """Evicted blocks keep so many bytes of their pages, for the next model."""
-        self._storage.memory.trim(most_bytes)
+    def trim(self, free_bytes: int, coming_bytes: int) -> None:
+        """Evicted blocks keep their pages in free memory: on their way to the disk, or for the next model."""
+        self._storage.memory.trim(free_bytes - self.set_aside.trim(free_bytes) + coming_bytes)
 
     def wait_for(self, block: Block, wanted: int, timeout_s: float) -> bool:
         """Only these units wake the thread. Waking every sender for every chunk would keep the GIL busy."""
@@ -121,6 +131,14 @@ class BlockStore:
             block.wake_waiters()
             self.changed.notify_all()
         return complete
+
+    def restore(self, block: Block) -> bool:
+        """Whether a claimed block had been set aside, and has come back intact."""
+        if data := self.set_aside.read(block.key):
+            np.copyto(np.asarray((segment := block.writable()).view), np.frombuffer(data, np.uint8))
+            self.arrived(block, 0, block.key[1], segment)
+            self.check(block)
+        return bool(data)
 
     def make_from(self, source: Source, block: Block, start: int) -> bool:
         """Whether a claimed block, which lies at `start` in its buffer, turned out to be those bytes of the source."""

@@ -86,7 +86,7 @@ class Broadcast:
 
     def add(self, blocks: list[Block]) -> None:
         with self._store.changed:
-            self._claim_shifted(blocks)
+            self._claim_local(blocks)
             for block in blocks:
                 self.blocks.append(block)
                 self._remember_a_whole_buffer()
@@ -122,35 +122,35 @@ class Broadcast:
             self._want(block)
         self._advance()
 
-    # Arrays that have only moved
+    # Blocks that were set aside, and arrays that have only moved
 
     def _remember_a_whole_buffer(self) -> None:
         number, nbytes, start = self._homes[len(self.blocks) - 1]
         if nbytes >= LEAST_SHIFTED_BYTES and start + self.blocks[-1].key[1] == nbytes:
             self._store.recent.note(number, [block.key for block in self.blocks[-len(block_sizes(nbytes)) :]])
 
-    def _claim_shifted(self, blocks: list[Block]) -> None:
+    def _claim_local(self, blocks: list[Block]) -> None:
         claimed: list[tuple[Block, int, int, list[Source]]] = []
         for block, (number, nbytes, start) in zip(blocks, self._homes[len(self.blocks) :], strict=False):
             is_untouched = block.missing == units(0, block.key[1]) and not block.claimed
-            if is_untouched and (sources := self._store.recent.sources_for(number, nbytes)):
+            sources = self._store.recent.sources_for(number, nbytes) if is_untouched else []
+            if sources or (is_untouched and block.key in self._store.set_aside):
                 block.claimed = block.missing
                 claimed.append((block, number, start, sources))
         if claimed:
-            self._start(self._make_shifted, deque(claimed))
+            self._start(self._make_local, deque(claimed))
 
-    def _make_shifted(self, claimed: deque[tuple[Block, int, int, list[Source]]]) -> None:
+    def _make_local(self, claimed: deque[tuple[Block, int, int, list[Source]]]) -> None:
         misses = Counter[tuple[int, int]]()
         try:
             while claimed and not self._scope.cancelled.is_set():
                 block, number, start, sources = claimed[0]
+                is_made = self._store.restore(block)
                 for rank, source in enumerate(sources):
-                    if misses[number, rank] < MOST_MISSES:
+                    if not is_made and misses[number, rank] < MOST_MISSES:
                         is_made = self._store.make_from(source, block, start)
                         misses[number, rank] += -1 if is_made else 1
-                        if is_made:
-                            self._traffic.model_cached += block.key[1]
-                            break
+                self._traffic.model_cached += block.key[1] * is_made
                 self._unclaim(claimed.popleft()[0])
         finally:
             for block, *_ in claimed:

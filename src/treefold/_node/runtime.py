@@ -254,7 +254,7 @@ class Runtime:
         for client in self.clients.values():
             pooled += client.trim(spare - pooled, is_budgeted=budget < inf)
         for_blocks = min(free // 2, free) if jobs else free
-        self._store.trim(for_blocks - pooled + self.scheduler.budget.unnamed_bytes())
+        self._store.trim(for_blocks - pooled, self.scheduler.budget.unnamed_bytes())
         self._decide_at = self._loop.time() + self._undecided_s()
         self._tick_in_time()
 
@@ -312,7 +312,8 @@ class Runtime:
             case do.Discard(values, blocks):
                 for value in values:
                     self._values.segments.pop(value, None)
-                self._store.evict(blocks)
+                if blocks:
+                    self._store.evict(blocks, {job.driver for job in self.scheduler.jobs.values()})
             case do.Open(driver, admit, traffic):
                 job = JobTransfers(admit, self.clients[driver], traffic, self._store, self._values.segments, self)
                 with self._job_opened:
@@ -345,15 +346,18 @@ class Runtime:
             case do.EndInterpreter(python):
                 self._tasks.end_interpreter(python)
             case do.Spill():
+                self._store.set_aside.clear()
                 self._values.spill(command, self.clients | {job: each.client for job, each in self._jobs.items()})
             case do.Close(job_id):
                 if closed := self._jobs.pop(job_id, None):  # it may have failed to open
                     closed.close()
+                    self._store.set_aside.job_ended(closed.client.id, (each.key for each in closed.broadcast.blocks))
                 self._tasks.job_closed()
             case do.Log(job_id, driver, text) if self._logger:
                 line = f"job {job_id} of {self.clients[driver].owner} {text}"
                 self._logger.submit(_log.info, "%s", line.encode("unicode_escape").decode())
             case do.ForgetDriver(driver, abandoned):
+                self._store.set_aside.forget(driver)
                 if client := self.clients.pop(driver, None):
                     self.chronicle.forget(driver, client.owner, abandoned)
                     client.close()
