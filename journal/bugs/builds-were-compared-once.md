@@ -6,3 +6,6 @@
 - **Fix:** Nodes are asked for each job, on the caller's added folders too. Each worker compares what it has loaded, and tells the caller what it imports. Workers are replaced after an upgrade. See also [upgrades in a job](an-upgrade-in-a-job-mixed-builds.md).
 - **Cost:** Two new messages. A job that uses a package waits for one round trip, or 1 s for a node that has just gone silent.
 - **Test:** `tests/usercode/test_state_at_the_call.py::test_a_package_that_is_installed_and_upgraded_under_a_caller` and the tests after it
+
+`package_installed_after_a_mismatch` demands that its first call fail. That call now succeeds, since the node runs workers in the caller's own Python.
+`tests/sharing/test_own_pythons.py::test_a_package_that_a_node_lacked_is_found_once_it_is_installed_there` has the same steps on a node that lacks that Python.

@@ -5,3 +5,6 @@
 - **Fix:** those replays are gone. A worker repeats only the items of the task that it is running, and only once the job is sure to fail.
 - **Cost:** none beyond [the refusal of writes](sampled-check-missed-dependent-items.md).
 - **Test:** `tests/answers/test_writes_are_refused.py::test_only_the_writing_task_is_repeated`
+
+`replanned_merge_overlaps` now raises `KeyError`, as it does at f0e4781 and as its loop would. It labels attempts by a variable that only its nodes have, and [such a one is absent](variable-had-the-nodes-value.md):
+with the node's value, an `fn` that catches the `KeyError` would answer wrongly. With the changelog's remedy, `os.environ.copy()[...]`, it finds no overlap in 15 calls.

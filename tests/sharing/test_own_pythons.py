@@ -151,6 +151,18 @@ def test_the_error_says_what_to_install_where_and_the_next_call_finds_it(site, t
     wait_until(lambda: caller("call(abs, max)") == 3)
 
 
+@pytest.mark.skipif("NODES_PYTHON" in os.environ, reason="it chooses the node's Python")
+def test_a_package_that_a_node_lacked_is_found_once_it_is_installed_there(site, tmp_path, monkeypatch):
+    monkeypatch.setenv("NODES_PYTHON", str((nodes := Environment(tmp_path / "nodes")).python))
+    site.node()
+    caller = site.caller(laptop := Environment(tmp_path / "laptop", wavelib=1))
+    os.remove(laptop.python)
+    error = caller("call(where)")
+    assert error.startswith("EnvironmentMismatch") and "wavelib is missing there" in error
+    nodes.install("wavelib", 1)
+    wait_until(lambda: caller("call(where)") == {(str(tmp_path / "nodes"), sys.version, 1)})
+
+
 def test_a_python_with_another_release_of_treefold_is_not_started(site, tmp_path):
     node = site.node()
     environment = Environment(tmp_path / "ana", treefold=99)
