@@ -53,3 +53,5 @@ No better check can end it, since two requirements meet on one program. A cached
 As the recipe for a GPU, that must give 8, 16, 24, and it was a bug that `verify=` made it keep its first model. As `cache_that_workers_filled_is_forgotten`, it must give the first value or be refused.
 Only the author's intent differs. The rule compares a worker with the caller and the other workers, and here the caller has no entry, so each call equals the loop in its place.
 To refuse is a choice of the contract: every such inversion would need a `cache_clear()` that clears nothing.
+
+It falls under condition A, and the contract now says so. The loop's 8 comes only from an entry that an item wrote and later items read. A fill is allowed because any item could make it again, which no longer holds once the global has changed.

@@ -113,9 +113,10 @@ Every script in `tests/known_bugs/code` and `values` was run, with three from `f
 | Refused by rule 2, and now a test | `late_import_sets_its_variable_again` |
 | A: an item changes what another reads | `fn_leaves_a_list_in_a_library`, `list_that_two_librarys_objects_share_is_changed`, `iterator_undoes_a_late_change`, `op_changes_what_it_compares` |
 | A, between two calls: the first one's items fill a cache that the second one's read | `librarys_cache_serves_a_later_job` |
-| **Open:** the manual allows a fill, and promises that it lasts for one call | `cache_that_workers_filled_is_forgotten`. [A refusal was built and taken out](cached-functions.md#what-only-workers-have-cached) |
+| The same, with a cache of the user's | `cache_that_workers_filled_is_forgotten`. [A refusal was built and taken out](cached-functions.md#what-only-workers-have-cached) |
 | B: a set's order, `is` | `set_of_numbers_changes_its_order`, `item_that_lies_deep_is_not_itself` |
-| B: a library's module is pickled as its name, which drops what the script put into it | `alias_inside_a_library_is_ignored`, `class_that_a_library_hands_over_is_the_imports` |
+| B: a library's module is pickled as its name, which drops what the script put into it | `alias_inside_a_library_is_ignored` |
+| **Open,** but [mended](bugs/walk-over-libraries-took-uncounted-memory.md) for registries that Python can see | `class_that_compiled_code_holds_is_the_imports` |
 | C | `k7_op_wrong_only_on_later_values` |
 | D | `childs_build_is_not_compared` |
 | `ImpureFunction`, for a sound program | `entry_that_no_item_shares*`, `fill_that_keeps_no_kernels_draw*`, `late_import_registers_twice`, `lazily_imported_plug_in*`, `load_of_a_cached_dataset*`, `wave_reader*`, `op_that_only_counts*` |

@@ -6,6 +6,7 @@ Independent model testers found most of these. Each has a script in `tests/known
 |---|---|---|
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
 | `cache_that_workers_filled_is_forgotten` | Workers' fills and compiled kernels never reach the caller, as the manual's recipes for a GPU and for SuperLU assume. | Tried: [compare each fill with an earlier call's](cached-functions.md#what-only-workers-have-cached). That refuses a second model that the manual promises, and misses values without a pickle, and kernels. |
+| `class_that_compiled_code_holds_is_the_imports` | No library's global leads to what the interpreter or an extension keeps in C. | Count the references that the module's own objects do not explain. See [what was weighed](bugs/walk-over-libraries-took-uncounted-memory.md). |
 | `import_makes_stray_run_folders` | A worker's import may make folders, since other workers' imports may need them. | None. The folders stay empty. |
 | `first_save_waits_for_two_long_items` | Until an item has been timed, a section has the 8 items of a trial of `op`. | Begin with sections of 4. See `bugs/long-items-put-off-the-saves.md`. |
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |

@@ -123,23 +123,64 @@ PROGRAMS = {
         formats.Encoder.gain = 5
         fn = lambda i: formats.gain()
     """,
+    "converters that sqlite3 holds, beside a class that no library does": """
+        # file: units.py
+        import contextlib, sqlite3, typing, numpy as np
+        class Depth:
+            scale = 1
+            @classmethod
+            def parse(cls, text):
+                return int(text) * cls.scale
+        class Gain:
+            table = np.ones(3, int)
+            def __call__(self, text):
+                return int(text) * int(self.table[0])
+        class Secret:
+            pickles = []
+            def __reduce__(self):
+                return self.pickles.append(1) or (Secret, ())
+        class Account:
+            secret = None
+        def log_in(account: typing.Optional[Account]): ...
+        sqlite3.register_converter("depth", Depth.parse)
+        sqlite3.register_converter("gain", Gain())
+        def read(i):
+            with contextlib.closing(sqlite3.connect(":memory:", detect_types=sqlite3.PARSE_COLNAMES)) as wells:
+                return wells.execute('select ? as "d [depth]", ? as "g [gain]"', [i, i]).fetchall()
+        # main
+        import collections.abc, units
+        units.Account.secret = units.Secret()
+        assert not isinstance(units.Account(), collections.abc.Mapping)
+        def program(run):
+            seen = []
+            for scale in (1, 5, 1):
+                units.Depth.scale = units.Gain.table[0] = scale
+                seen += run(units.read, operator.add, range(COUNT))
+            return seen, units.Secret.pickles
+    """,
     "classes that a library hands over": """
         # file: formats.py
-        import json, threading
+        import json, threading, weakref
+        class Listed:
+            gain = 1
+        class Weak:
+            def gain():
+                return 1
         class Derived(json.JSONDecoder):
             class Meta:
                 gains = [1]
         class Unused(json.JSONEncoder):
             lock = threading.Lock()
-        json.derived = json.JSONDecoder.__subclasses__
+        json.listed, json.weak, json.derived = [Listed()], weakref.ref(Weak), json.JSONDecoder.__subclasses__
         def gains(i):
-            return [json.derived()[-1].Meta.gains[0]]
+            return [json.listed[0].gain, json.weak().gain(), json.derived()[-1].Meta.gains[0]]
         # main
         import formats
         def program(run):
             seen = []
             for gain in (1, 5, 1):
-                formats.Derived.Meta.gains[0] = gain
+                formats.Listed.gain = formats.Derived.Meta.gains[0] = gain
+                formats.Weak.gain = lambda gain=gain: gain
                 seen += run(formats.gains, operator.add, range(COUNT))
             return seen
     """,

@@ -11,6 +11,7 @@ from treefold._call.item_answers import ItemAnswers
 from treefold._call.late_files import LateFiles
 from treefold._call.late_globals import LateGlobals
 from treefold._errors import NotSerializable
+from treefold._pack.held_classes import held_by_libraries
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.manifest import Imports
 from treefold._pack.modules import catalogue
@@ -74,6 +75,8 @@ class Answers:
                 return to_message(lambda _: inputs.mapped_files.must_send(key))
             case ("map", key):
                 return to_message(lambda beside: payload_for(inputs.mapped_files.content(key), beside))
+            case ("held_classes", names):
+                return to_message(lambda _: held_by_libraries(names))
             case ("imports",):
                 return to_message(lambda _: self.imports())
         method, *arguments = question

@@ -21,7 +21,7 @@ from treefold._pack.packet import to_message
 from treefold._system.disk_files import temporary_file
 from treefold._system.libc import map_file, punch_hole, whole_pages
 
-_ABOUT_THE_INPUTS = {"globals", "copy_for_an_import", "names", "variable", "other_variables", "map"}
+_ABOUT_THE_INPUTS = {"globals", "copy_for_an_import", "names", "variable", "other_variables", "map", "held_classes"}
 """Answers to these are kept. To others, the files and the nodes of today matter."""
 _ABOUT_ALIASES = {"wrote", "changed", "named"}
 """The first run has settled those."""

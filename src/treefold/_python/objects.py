@@ -84,6 +84,11 @@ def referents(*values: Any) -> list[Any]:
     return gc.get_referents(*values)
 
 
+def tracked_referents(values: list[Any]) -> Iterator[Any]:
+    """Those that can lead to a class or a function."""
+    return filter(gc.is_tracked, gc.get_referents(*values))
+
+
 def walk(
     level: list[Any],
     parts_of: Callable[[Any], Iterable[Any]] = gc.get_referents,

@@ -1,14 +1,18 @@
 """A module of the user's, for the scripts here."""
 
-import json
+import codecs
 
 
-class Encoder(json.JSONEncoder):
-    gain = 1
+class BadBytes:
+    mark = "?"
 
-    def encode(self, value):
-        return str(value * self.gain)
+    @classmethod
+    def replace(cls, error):
+        return cls.mark, error.end
 
 
-json.registry = [Encoder]  # as a library's base class may note its subclasses
-SCALE = 1
+codecs.register_error("headers", BadBytes.replace)
+
+
+def header(shot):
+    return (b"shot %d \xff" % shot).decode("ascii", "headers")

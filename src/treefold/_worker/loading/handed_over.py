@@ -5,17 +5,20 @@ from typing import Any
 
 from treefold._pack.packages import is_library_module
 from treefold._pack.unsent_classes import Descriptions, describe_class
+from treefold._worker.loading.fetching import Ask
 from treefold._worker.loading.namespaces import imported
 
 _LIST_NO_SUBCLASSES = ("builtins", "abc", "typing", "enum")
 
 
-def fetch_changed_classes(callers: Descriptions) -> None:
+def fetch_changed_classes(callers: Descriptions, ask: Ask) -> None:
+    held, doubtful = list[tuple[str, str]](), list[tuple[str, str]]()
     for (module, name), description in callers.items():
         kind: Any = imported.get(module, {}).get(name)
-        may_differ = isinstance(kind, type) and not (description and description == describe_class(kind))
-        if may_differ and _has_a_librarys_base(kind):
-            getattr(sys.modules[module], name, None)
+        if isinstance(kind, type) and not (description and description == describe_class(kind)):
+            (held if _has_a_librarys_base(kind) else doubtful).append((module, name))
+    for module, name in held + (ask("held_classes", tuple(doubtful))[0] if doubtful else []):
+        getattr(sys.modules[module], name, None)
 
 
 def _has_a_librarys_base(kind: type) -> bool:

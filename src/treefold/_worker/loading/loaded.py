@@ -100,7 +100,7 @@ class LoadedJob(Originals):
                 modules = len(sys.modules)
                 parts = [self._load_part(each, self.inputs.read, self.inputs.view) for each in manifest.parts]
                 self.roots = {name: value for part in parts for name, value in part.items()}
-            fetch_changed_classes(manifest.unsent_classes)
+            fetch_changed_classes(manifest.unsent_classes, self.ask)
             self._note_state()
             # An import of the user's may have changed a setting that the caller changed again afterwards.
             apply_settings(manifest.settings, LIBRARIES if len(sys.modules) != modules else ["warnings"])
