@@ -177,6 +177,8 @@ def test_a_lone_flow_that_crawls_is_tried_from_one_other_node(slow, most_s):
         450070043,
         475070039,
         500000227,
+        550001921,
+        600001917,
     ],
 )
 def test_seeds_that_once_failed_keep_every_promise(seed):

@@ -64,3 +64,12 @@ def test_rounds_bring_the_runs_that_take_long():
 def test_the_values_that_wait_for_the_loop_stay_off_the_disk():
     _, coordinator = play(sleep_s=60, partial_bytes=8 * MB)
     assert not any(member.heard.work.spilled_bytes for member in coordinator.members.values())
+
+
+def test_a_round_is_not_begun_again_while_pulls_that_were_given_up_fill_a_slow_link():
+    scenario = healthy_job(8, 8, 128, 0.01, "even")
+    changes = {"buffer_sizes": [100], "partial_bytes": 5 * KB, "kind": "whole"}
+    job = replace(scenario.jobs[0], sections=SectionsSpec(body_s=[0.001] * 128), **changes)
+    (world := World(replace(scenario, jobs=[job], link_rate=10 * KB))).run_jobs()
+    rounds = world.sections["job0"].rounds
+    assert len(rounds) == len(set(rounds)) > 0

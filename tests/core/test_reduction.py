@@ -15,13 +15,13 @@ MB = 1 << 20
 FORM = Form(400 * MB, b"alike", 400 * MB)
 
 
-def cluster(nodes):
+def cluster(nodes, form=FORM, **admitted):
     members = {f"n{i:03}": Member(f"n{i:03}", f"host{i}", 1, 0.0, 1.5) for i in range(nodes)}
     roster = Roster(Goals(nodes))
     roster.members |= members
-    reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b""), roster, Pieces(roster))
+    reduction = Reduction(Admit("job", nodes, [1], 0, 0, 0, b"", **admitted), roster, Pieces(roster))
     for i, member in enumerate(members.values()):
-        reduction._pieces.note(member, {(i, i + 1): FORM})
+        reduction._pieces.note(member, {(i, i + 1): form})
     return members, reduction
 
 
@@ -43,6 +43,17 @@ def test_hundreds_of_time_outs_are_relayed_only_if_they_recur():
     assert relayed[0] == 0
     assert relayed[-1] > 300
     assert reduction.rounds == 4
+
+
+@pytest.mark.parametrize("reads", [[], [1]])
+def test_a_whole_round_that_has_lost_a_piece_makes_way_for_the_repair_of_persisted_items(reads):
+    members, reduction = cluster(3, Form(64), reads=reads)
+    reduction.plan([*members.values()], 0, changed=reduction.has_news(have_nodes_changed=True))
+    reduction._pieces.note(members["n001"], {})
+    reduction.collection_broke(reduction.rounds, 1)
+    for now, is_kept in ((2, True), (60, not reads)):
+        reduction.plan([*members.values()], now, changed=reduction.has_news(have_nodes_changed=True))
+        assert [bool(member.ordered.round) for member in members.values()] == [is_kept] * 3
 
 
 def strip(start, stop, **changes):

@@ -39,6 +39,8 @@ class DirectRuns:
         self.nbytes = 0
         """Of those."""
         self.delivered = 0
+        self.drained_at = -inf
+        """Until then, what was sent for pulls that were given up may still fill the link."""
         self._most = 1
         self._paused_until, self._pause_s = -inf, FIRST_PAUSE_S
 
@@ -61,6 +63,7 @@ class DirectRuns:
             elif pull.run in goals.open and all(members[peer.id].holds for peer in pull.sources.values()):
                 continue
             self._end(pull)
+            self.drained_at = max(self.drained_at, now) + QUICK_S
             stops.append(StopPull(pull))
         return stops
 

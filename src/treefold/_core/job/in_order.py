@@ -82,6 +82,8 @@ class InOrder:
     def pull(self, now: float) -> list[PullRun]:
         """Once the tilings are up to date. A round may begin only if that leaves no pull under way."""
         direct, started = self.direct, []
+        if now < direct.drained_at:  # a round that waits behind those bytes does not stand still
+            self._reduction.moved(now)
         held = [run for run in self._sizes if run not in self._goals.open]
         held_bytes = sum(self._sizes[run].nbytes for run in held)
         # Beyond its limit, the caller gets only the run that the loop needs and the one after it.

@@ -60,6 +60,7 @@ class Reduction:
     def __init__(self, admit: Admit, roster: Roster, pieces: Pieces) -> None:
         self._goals, self._roster, self._members = roster.goals, roster, roster.members
         self._pieces, self._is_in_order = pieces, admit.in_order
+        self._reads_persisted = bool(admit.reads)
         self.stores, self._box_bytes = admit.stores, admit.box_bytes
         self.goal: Span | None = None
         """That of the last round, until it is delivered."""
@@ -152,9 +153,19 @@ class Reduction:
         collect = None
         if changed or broken or merges_move:
             collect = self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
-        if self.current and not (self.is_tiled or self.why_whole) and (broken or self._is_still(now)):
+        if self.current and not self.is_tiled and self._is_in_the_way(now, broken=broken):
             self._call_off(now)
         return collect
+
+    def _is_in_the_way(self, now: float, *, broken: bool) -> bool:
+        """Of a round that has lost a piece. A striped one pins memory, which nodes may need to map the lost items.
+
+        A whole one goes on with its other merges. But it keeps the job's place on its nodes, and persisted items that
+        were lost too are made again by another job.
+        """
+        if self.why_whole:
+            return self._reads_persisted and self._is_still(now)
+        return broken or self._is_still(now)
 
     def _turn_to(self, goal: Span) -> None:
         """Nothing is kept of another goal's round."""
@@ -162,7 +173,6 @@ class Reduction:
         self._collection, self._passed_over = None, set()
 
     def _call_off(self, now: float) -> None:
-        """A striped round pins its pieces and buffers, and nodes may need that memory to map the lost items."""
         self.collection_broke(self.rounds, now)
         self.current = None
         self._hand_out({})
