@@ -182,7 +182,7 @@ class Attempts:
             return
         members = self._roster.members.values()
         self._done = self._roster.done()
-        sound = ranges.intersect(ranges.union(*(member.heard.work.sound for member in members)), self._done)
+        sound = ranges.intersect(ranges.union(*(member.heard.sound for member in members)), self._done)
         self._sound = ranges.subtract(sound, self._suspects.replaced) or self._roster.goals.sound
         self._close_sound_items(now)
         self._search.give_back(is_over=not self._keeps_ranges)
@@ -224,12 +224,14 @@ class Attempts:
                 continue  # it had been delivered when the failure was heard of
             self._roster.has_loose_items = True
             is_a_stand_in = winner.heard.status and self.stand_ins.has(winner.heard.status.maker, span)
+            has_failed_on_a_working_node = any(each.member.heard.work.returned for each in work.failures)
             for attempt in () if is_a_stand_in else work.attempts:
                 if attempt.member is winner and not attempt.stalled_s:  # as when an outage has ended
                     self._records[winner].void_spells.add(attempt.spell)
                 # If it took as long the next time, the item was merely slow.
                 if attempt.member is not winner and not 0 < attempt.stalled_s < now - attempt.at:
                     attempt.is_sound = self._records[winner].has_stood_in = True
+                    attempt.is_excused = has_failed_on_a_working_node
                     self._records[attempt.member].against.append(attempt)
                     self._records[attempt.member].faults += len(work.attempts)
 
@@ -253,9 +255,11 @@ class Attempts:
     def _is_credible(self, attempt: Attempt, *, has_rival: bool) -> bool:
         """Whether a failure can count against its work. `has_rival`: a node with a clean record has yet to try it."""
         member = attempt.member
+        # One that came too late for any other item is probed, and does not cost this one a further try.
+        awaits_a_probe = self._sound and self._records[member].has_met_only_one_item(member)
         if (
             self._is_void(attempt)
-            or member.is_failing
+            or (member.is_failing and not awaits_a_probe)
             or Cause.SICK in member.causes
             or (has_rival and self._census.has_a_past(member))
         ):

@@ -32,6 +32,8 @@ class Heard:
     pieces: dict[Span, Form] = field(default_factory=dict)
     """Those two leave out what has been delivered, even if the node has yet to hear of that."""
     work: Work = field(default_factory=Work)
+    sound: Ranges = field(default_factory=list)
+    """The last that its work has listed. A node forgets them when it drops the job of a silent driver."""
     broken_serial: int = 0
     timings: list[tuple[int, int, float]] = field(default_factory=list)
     """Those of its last status, without any pause of the node."""
@@ -66,6 +68,7 @@ class Heard:
         self.status, self.at, self.state, self.acknowledged = status, now, status.state, status.serial
         self.may_map, self.has_inputs, self.awaits_items = status.may_map, status.has_inputs, status.awaits_items
         self.running, self.mapping, self.done, self.work = status.running, status.mapping, status.done, status.work
+        self.sound = status.work.sound or self.sound
         self.status_at, self.tasks = now, len(status.running) + status.unlisted_tasks
         if status.may_map and self.ready_at is None:
             self.ready_at = now

@@ -39,6 +39,8 @@ class Attempt:
     is_sound: bool = False
     """The work has succeeded somewhere else."""
     stalled_s: float = 0.0
+    is_excused: bool = False
+    """Before the work succeeded, it failed on a node that can map items, so its trouble may have been its own."""
     was_idle: bool = False
     """For most of its stall, so it is likelier to have hung than to be slow."""
     spell: int = 0
@@ -153,7 +155,15 @@ class NodeRecord:
         """Whether it should begin no more items for now. One stall is enough, since each costs so much."""
         return self.streak >= WAVES or any(attempt.stalled_s for attempt in self.recent)
 
+    def has_met_only_one_item(self, member: Member) -> bool:
+        """It has mapped nothing, and all its failures may be that item's."""
+        if member.heard.work.returned or member.recalls or not self.recent:
+            return False
+        return self.recent[0].failure.work == "item" and not (self.recent[0].has_company or self.is_held)
+
     def proof_of_sickness(self, member: Member) -> Attempt | None:
+        if self.has_met_only_one_item(member) and all(attempt.is_excused for attempt in self.recent):
+            return None
         is_beyond_doubt = member.is_failing and (self.streak >= WAVES or not member.heard.work.returned)
         if is_beyond_doubt and (proof := next((attempt for attempt in self.recent if attempt.is_sound), None)):
             return proof

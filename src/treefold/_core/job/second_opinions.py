@@ -34,6 +34,10 @@ class _Case:
     number: int = 0
     asked_at: float = 0.0
     breakdowns: Counter[Member] = field(default_factory=Counter)
+    skips_a_stall: bool = False
+    """`items` leave out one that hung, and so has yet to fail a second time."""
+    hung: set[Member] = field(default_factory=set)
+    """Witnesses that kept stalling. They are not asked again, and use up no try."""
     too_busy: set[Member] = field(default_factory=set)
     is_upheld: bool = False
 
@@ -82,7 +86,7 @@ class SecondOpinions:
         """If this task, which has stalled, is a witness's."""
         case = next((case for case in self._all() if case.witness is member and case.work.span == task.span), None)
         if case and task.is_map:
-            self._weigh(case, member, Opinion("broke", task.item), now)
+            self._weigh(case, member, Opinion("broke", task.item), now, has_stalled=True)
         return bool(case and task.is_map)
 
     def decide(self, now: float) -> None:
@@ -145,7 +149,7 @@ class SecondOpinions:
         return bool(useful) or self._census.recall_the_restarted(now)
 
     def _candidates(self, case: _Case) -> list[Member]:
-        tried = {attempt.member for attempt in case.work.attempts}
+        tried = {attempt.member for attempt in case.work.attempts} | case.hung
         return [member for member in self._roster.live if member not in tried and _can_try(member)]
 
     def _best_witness(self, case: _Case) -> Member | None:
@@ -178,17 +182,22 @@ class SecondOpinions:
         case.asked_at, case.too_busy = now, {witness} if witness in case.too_busy else case.too_busy | {witness}
         return self._best_witness(case) is not witness
 
-    def _weigh(self, case: _Case, witness: Member, opinion: Opinion, now: float) -> None:
+    def _weigh(self, case: _Case, witness: Member, opinion: Opinion, now: float, *, has_stalled: bool = False) -> None:
         had_all, case.witness, case.items = case.items is case.doubt.items, None, case.doubt.items
+        skipped_a_stall, case.skips_a_stall = case.skips_a_stall and not had_all, has_stalled
         if opinion.outcome == "returned":
             assert opinion.item is not None
             self._overturn(case, witness, opinion.item, now)
         elif opinion.outcome == "raised":
-            case.note_failure_on(witness, now)
+            if not skipped_a_stall:
+                case.note_failure_on(witness, now)
             case.is_upheld = had_all and self._is_proven(witness)
         else:
             case.breakdowns[witness] += 1
-            if witness.is_failing or case.breakdowns[witness] > self._census.retries:
+            is_spent = case.breakdowns[witness] > self._census.retries
+            if has_stalled and is_spent:
+                case.hung.add(witness)
+            elif is_spent or (witness.is_failing and not has_stalled):
                 case.note_failure_on(witness, now)
             elif opinion.item is not None:  # It may break every worker, and must not keep the others from their try.
                 case.items = case.items.without([(0, opinion.item + 1)]) or case.items
