@@ -129,3 +129,21 @@ A merge is at fault once it has failed on two nodes that can do other merges. It
 | Raises any other `Exception` | Once it has also failed on another node, where `fn` returns for other items. For want of such a node, up to `retries` others try it. A task's failed items are tried together, by a worker that is running anyway. If `fn` returns there, that node maps them. With no other node, or with `retries=0`, at once. If the only other nodes are silent, busy or restarting, they are waited for as above. |
 
 A busy item is stopped only once at least 9 items are done. So items that spin on all the workers, or are over 1% of the job, hang it. A node whose worker cannot be killed counts as lost until the worker has gone.
+
+## A node that came too late for any other item
+
+`test_a_bad_item_gets_no_more` failed now and then, with 8 tries for 6. We suspected the turns of probes, and the recall of unasked nodes. Both guesses were wrong.
+Busy cores alone gave no failure in 210 jobs. Pausing the nodes at random, for up to 2 s, gave 5 in 150.
+
+A node that starts late loses all its items to the others, so a retry is the first that it runs. Idle, with a failure and no success, it counted as failing. Its try was discounted, and nothing probed it.
+If the item then succeeded, the node sat out as sick, in 3 of 78 jobs.
+
+- While all of such a node's failures are at one item, its try stands until a probe decides. If the probe fails, the item gets that try back.
+- That item is no proof of sickness if it also failed on a node that maps items. The node stays doubted, so it gets items only if no other can. A probe would clear it, but would call `fn` again in a job that is going well.
+
+With the same pauses, none of 480 jobs then had an extra try or a node that sat out.
+
+## A success that every node forgot (seed 575002472)
+
+The caller of an `imap` was away, so the nodes dropped the job. All its sound items had been delivered, and only the nodes had known which those were.
+That left nothing to probe with, and the last bad item ended the job in spite of `on_error`. The driver now keeps the last sound items that each node has listed.

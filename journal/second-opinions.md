@@ -45,3 +45,11 @@ Every tenth item is bad. Seconds for three runs, by turns with f0e4781, on four 
 
 A node holds back at most two partials a worker, and then waits. So if the only other node is restarting, bad items can stop it for a minute.
 `on_error` runs before the second opinion, since the task goes on, and its value may be dropped. An exception that all nodes raise for a while still earns stand-ins, unless `retry_on=` names it.
+
+## A witness that stalls (seed 350002374)
+
+A stall was weighed as a crash, so it earned a stand-in in two ways. On a failing witness it counted at once as the second failure.
+On any other, the next task left the hung item out, and if the rest raised, that counted for all of them. So one passing hang on a sound node could cost a sound item.
+
+A stall is now no opinion. Once the rest have been tried, all the items are asked for again. A witness that stalls `retries + 1` times is dropped, and uses up no try.
+If no other node is left then, the stand-in counts, as on a cluster of one. To wait on would let a node with a hung mount hold up every job that has a bad item.
