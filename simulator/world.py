@@ -42,9 +42,9 @@ class World(Cluster):
         self.clock.run(self.scenario.heal_at, until=self.all_ended)
         self.healed = True
         faults.heal(self, self.machines[:1])
-        # A job with a checkpoint may have been drawn long, and the node may have memory for only one worker.
-        long_s = sum(job.elapsed_s[-1] for job in self.scenario.jobs if job.sections and job.sections.cadence)
-        self.clock.run(LONGEST_S + long_s, until=self.all_ended)
+        # A sweep, or a job with a checkpoint, may have been drawn long, and the node may run only one worker.
+        long = (job for job in self.scenario.jobs if job.line_items or (job.sections and job.sections.cadence))
+        self.clock.run(LONGEST_S + sum(job.elapsed_s[-1] for job in long), until=self.all_ended)
         self._wait_for_what_is_owed()
         if not self.all_ended():
             self._mend_all_if_the_first_is_too_small()
