@@ -224,7 +224,7 @@ The profile is flat. Nodes' decisions are half of it and the driver's a quarter,
 
 ### How many have run
 
-**The aim that 100,000 seeds pass on one commit is not met:** [five fail, and one did not end](#all-100000-on-one-commit). These runs came before that one.
+**No run of 100,000 seeds on one commit has been clean yet:** [five failed in the last](#all-100000-on-one-commit), and have since been mended. These runs came before that one.
 
 | Code | Seeds | Failed |
 |---|---|---|
@@ -246,14 +246,22 @@ The later ones [are mended](#the-last-failures) too. At 965ef0d8 a range was add
 ### All 100,000 on one commit
 
 The first 100,000 of the mix ran at 9735f090, in 55 minutes beside other work. 99,988 passed, and five failed. One was stopped, and six that were in its batch have no verdict.
-None gave wrong bits or lost a save. None of these is mended.
+None gave wrong bits or lost a save. All twelve pass now.
 
-| Seed | What happens | At 77138599 |
+| Seed | What happened | Fix |
 |---|---|---|
-| 508001524, 550001921 | With no fault, on links of 9 and 12 kB/s, sections get further rounds. In the first, a round is begun again after 11 s. | They pass |
-| 600001917 | Nodes lose large packets seven times, one of them for good. Two jobs have not ended after 910 s, and a node still waits for items. | It passes |
-| 350002374 | Under `on_error`, both nodes have a lasting fault that makes `fn` raise. 64 items are replaced, at least one without the second opinion that it is owed. The other node has a map that hangs for good. Whether this can happen beside a sound node is not known. | It fails |
-| 575002472 | A needless `WorkerCrashed`. Not traced. | Not run |
-| 800002017 | After 16 minutes of a core it had simulated 122 s, where a seed usually takes under a second. Probably something is tried without a pause. Not traced. | Not run |
+| 600001917 | A deadlock. A node fell silent in a whole round, with a piece and the persisted items that it was made of. Their repair is another job, which waited for the first one's memory. A job gives way after 5 s with nothing to run, but never during a round, and only striped rounds were called off. Lost large packets, which we suspected, only silenced the node. | If a job reads persisted items, a whole round that has lost a piece is called off once it stands still |
+| 508001524, 550001921 | An `imap` on links of 9 and 12 kB/s began up to 64 small pulls, and gave them up after 2 s. Their bytes filled the caller's link for up to 16 s, so the round behind them seemed to stand still. | Each pull that is given up puts off that verdict by 0.5 s |
+| 350002374 | Items were replaced without a second opinion | [A stall is no opinion](second-opinions.md#a-witness-that-stalls-seed-350002374) |
+| 575002472 | A needless `WorkerCrashed` | [A late node is probed](attempts.md#a-success-that-every-node-forgot-seed-575002472) |
+| 800002017 | Nothing. We stopped it after 16 minutes, and suspected a busy loop. It has 986 nodes, whose gathered pieces take 10 to 12 simulated minutes to reach the caller. A simulated second costs 1.2 s, mostly in the nodes' ticks, and the seed is played twice. | None. Both plays pass at 8c6dbd41, in about 26 core-minutes. It is number 66,593 of the mix, so start it first. |
 
-A seed that passed before may show a new bug, or an old one under other timing.
+We weighed two wider rules and built neither. To call off every job's stalled whole round would help only jobs that it does not wait for.
+To begin with one pull would spare a slow link the abandoned bytes, but cost every `imap` round trips at its start.
+With the first two mends, the first 3,031 seeds with `persist` and 1,668 with `imap` pass.
+
+### Sweeps
+
+The mix has no sweeps, so 1,618 seeds of `sweeps.draw_sweep` ran by themselves at 76db74cc, from 0, 100,000,000 and 108,000,000 on.
+Two failed, and the fault was the check's. In 108000033 and 108000513 one worker was left for 1,256 and 925 s of items, and it was mapping steadily at the limit of 900 s.
+A sweep's work is now added to the limit, as that of a job with a checkpoint is, and both pass.
