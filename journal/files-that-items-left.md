@@ -127,4 +127,36 @@ It also left a repeat that gives the file its full size first, as `np.memmap` do
 
 Where a file takes no signature, the first option of the table before applies: once the driver has given items to a second node, such outputs stop a restart.
 The test of that uses an attribute's name that the kernel rejects. No NFS or Lustre was run. The check of the size stays, for writers that no tracer sees.
-One window remains: a repeat that is paused between its signature and its `open` while the other task opens the file, and is then killed as that `open` returns.
+
+## A repeat that is paused
+
+One window was known: a repeat is paused between its signature and its `open` while the other task opens and signs the file, and is killed as that `open` returns.
+It had three relatives. A file that was missing takes no signature beforehand. A repeat that had opened the file first can write a provisional header over the final one. And one that begins with `rm` can remove the file before the task looks.
+
+| Option | Verdict |
+|---|---|
+| Record the file as the task closes it | Not built. The damage can come before the close, and a shell's redirection closes early. |
+| Mark the folder | Not built. ext4 has 4 KB for all workers' marks, and one that fails would be seen by nobody. |
+| The tracer makes a missing file first, and signs it | Not built. Every output would be opened twice, which some mounts of object stores refuse. |
+| Keep a mark on the file until the task ends | Not built. Any lost machine would stop the restart. |
+| **A mark of the task's own, from before the cut until it has signed** | Built. No other task's signature overwrites it. |
+| **A missing file is opened without `O_TRUNC`** | Built. If another has filled it meanwhile, the tracer empties it under a mark. So a new file needs no mark. |
+| **A file whose earlier signer may be alive is *contested*, unless that one had left the same bytes** | Built. So is one that is gone, or empty and perhaps not the task's. It stops a restart only if the driver has repeated that item. |
+
+The price is a needless refusal if a machine dies while an item writes in place, and the job is restarted later. Only on its own machine can a worker be known to be dead.
+A test steps two attempts through their system calls, and pauses and kills the repeat at every point. It drives the tracer's records on real files, without `ptrace`. Nothing was run on ARM or NFS.
+A worker of an earlier run that writes on through an open file is not covered. To count those would refuse the second restart of every job that writes in place on several machines.
+
+## Later rounds' files
+
+A script that listed a folder after a resumed round found 16 files where an uninterrupted run finds 8. A plain loop that is run again finds 16 too, and so does a run that starts afresh, so to map again is no cure.
+
+| Option | Verdict |
+|---|---|
+| Move later files aside, and put them back round by round | Not built. A kill meanwhile would hide them. |
+| Refuse if a later call has left any file anywhere | Not built. Every inversion would have to list all its outputs in `ignore_files=`, and lose their check. |
+| Compare the outputs' folders with what they held as the call ended | Not built. A script of one call that saves its image there would never resume. |
+| **Compare them with what they held as the next call began** | Built. As with a shared log, the second round warns, and the restart is refused until the later files are listed. |
+
+A script that searches other rounds' own folders still finds what the earlier run left, as it would with a plain loop.
+So does one that reads the file to which its stderr is appended. No saved value depends on either: what items read or list is compared as an input.

@@ -215,7 +215,7 @@ def test_a_repeat_that_never_reports_costs_no_save_unless_it_leaves_other_bytes(
 
 
 def test_a_task_digests_neither_a_huge_file_nor_one_that_it_only_filled(tmp_path):
-    made = MadeFiles()
+    made = MadeFiles(os.getpid())
     for name, size, how in [("huge", 1 << 40, "emptied"), ("filled", 9, "wrote"), ("small", 9, "emptied")]:
         made.named(how, path := str(tmp_path / name), path, MISSING)
         shell(f"truncate -s {size} {path}")

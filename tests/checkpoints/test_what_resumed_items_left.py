@@ -1,6 +1,7 @@
 """A resumed call's files may have grown, lie in $TMPDIR, or have been written by the caller for its items."""
 
 import contextlib
+import ctypes
 import itertools
 import logging
 import operator
@@ -16,6 +17,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._checkpoint.call import CheckpointedJob
 from treefold._checkpoint.data_files import DataFiles
 from treefold._checkpoint.script import script
 from treefold._evidence import signatures
@@ -75,6 +77,38 @@ def test_a_saved_call_that_read_an_earlier_rounds_rows_resumes(call):
         restart()
 
 
+def picking(place):
+    def pick(shot):
+        Path(place).parent.mkdir(exist_ok=True)
+        return Path(f"{place}{shot}").write_text("pick")
+
+    return pick
+
+
+def test_a_finished_call_whose_folder_has_a_later_rounds_files_resumes_only_if_those_are_ignored(call, caplog):
+    call(picking("picks/0-"))
+    restart()
+    assert call(picking("picks/0-"))[1]
+    call(picking("picks/1-"))
+    assert "several calls add to" in caplog.text
+    restart()
+    with pytest.raises(treefold.InputChanged, match=r"has gained \S+/picks/1-0.*ignore_files=.*folder of its own"):
+        call(picking("picks/0-"))
+    assert [call(picking(f"picks/{step}-"), ignore_files=["picks/1-*"])[1] for step in "01"] == [True, True]
+
+
+def test_rounds_with_folders_of_their_own_resume_although_the_script_and_a_library_add_files(call, monkeypatch):
+    def round_(step):
+        return lambda shot: picking(f"round{step}/pick")(shot) + picking(f"kernels/{step}-")(shot)
+
+    monkeypatch.setenv("NUMBA_CACHE_DIR", os.path.abspath("kernels"))
+    for resumes in (False, True, True):
+        for step in range(2):
+            assert call(round_(step))[1] == resumes
+            Path(f"round{step}/summary").write_text("done")
+        restart()
+
+
 def data_files(states_on_nodes=lambda uses, *_: [{state_of(*use)} for use in uses]):
     return DataFiles(states_on_nodes, "/", IgnoredFiles(), is_vouched_for=False)
 
@@ -82,19 +116,25 @@ def data_files(states_on_nodes=lambda uses, *_: [{state_of(*use)} for use in use
 class Task:
     """What a tracer does around the calls of a task that writes one file."""
 
-    def __init__(self, path):
-        self.made, self.path = MadeFiles(), str(path)
+    def __init__(self, path, worker=None):
+        self.made, self.path = MadeFiles(worker or os.getpid()), str(path)
 
     def open(self, flags=os.O_TRUNC):
+        return [*self.steps_of_an_open(flags)][-1]
+
+    def steps_of_an_open(self, flags=os.O_TRUNC):
+        """It pauses before the system call, and after it."""
         flags |= os.O_WRONLY | os.O_CREAT
         how = "wrote" if flags & os.O_APPEND else "emptied"
         self.made.named(how, self.path, self.path, state_of(LEFT, self.path), flags)
-        effects = self.made.cutting(self.path, flags)
-        file = open(os.open(self.path, flags), "wb", buffering=0)  # noqa: SIM115
+        effects, late = self.made.cutting(self.path, flags)
+        yield
+        yield (file := open(os.open(self.path, flags & ~os.O_TRUNC if late else flags), "wb", buffering=0))  # noqa: SIM115
+        if late:
+            late(f"/proc/self/fd/{file.fileno()}")
         self.made.changed(self.path, is_emptied=True)
         for effect in effects:
             effect()
-        return file
 
     def rename(self, path):
         self.made.named("emptied", path, path, state_of(LEFT, path))
@@ -130,27 +170,84 @@ def test_a_file_that_has_grown_on_one_nodes_own_disk(first, resumes):
 
 
 @pytest.mark.parametrize(
-    ("before", "repeats", "after", "resumes"),
+    ("before", "repeats", "after"),
     [
-        (b"ima", b"", b"ge", False),
-        (b"ima", b"i", b"ge", False),
-        (b"image", b"", b"", False),
-        (b"image", b"im", b"", False),
-        (b"image", bytes(5), b"", False),
-        (b"image", b"image", b"", True),
+        (b"ima", b"", b"ge"),
+        (b"ima", b"i", b"ge"),
+        (b"image", b"", b""),
+        (b"image", b"im", b""),
+        (b"image", bytes(5), b""),
     ],
 )
-def test_a_repeat_empties_an_output_that_no_close_is_seen_of_and_dies(tmp_path, before, repeats, after, resumes):
+def test_a_repeat_empties_an_output_that_no_close_is_seen_of_and_dies(tmp_path, before, repeats, after):
     with (task := Task(path := tmp_path / "out")).open() as file:
         file.write(before)
         with Task(path).open() as again:
             again.write(repeats)
         file.write(after)
-    assert (data_files().obstacle(task.save()) is None) == resumes == (path.read_bytes() == b"image")
+    assert data_files().obstacle(task.save()) and path.read_bytes() != b"image"
+
+
+def test_a_repeat_that_puts_back_all_that_was_written_costs_no_save(tmp_path):
+    for task in (first := Task(tmp_path / "out"), Task(first.path)):
+        with task.open() as file:
+            file.write(b"image")
+            task.made.closing(os.getpid(), file.fileno())
+    assert not data_files().obstacle(first.save())
+
+
+def steps_of_an_item(task, files, *, removes):
+    """It fills in its header last. No close is seen."""
+    if removes:
+        Path(task.path).unlink(missing_ok=True)
+        yield
+    for file in task.steps_of_an_open():
+        yield file and files.enter_context(file)
+    for data, offset in ((b"?ma", 0), (b"ge", 3), (b"i", 0)):
+        yield
+        os.pwrite(file.fileno(), data, offset)
+
+
+@pytest.mark.parametrize(("is_there", "removes"), [(False, False), (True, False), (True, True)])
+def test_wherever_a_repeat_is_paused_and_killed_no_save_vouches_for_a_damaged_output(tmp_path, is_there, removes):
+    """The repeat takes its first steps at one moment of the task that counts, and its last ones at another."""
+    outcomes, steps = set(), 6 + removes
+    pairs = [*itertools.combinations_with_replacement(range(steps + 1), 2)]
+    for (begins, wakes), (paused, killed) in itertools.product(pairs, pairs):
+        path = tmp_path / f"{begins}-{wakes}-{paused}-{killed}"
+        if is_there:
+            path.write_text("yesterday's")
+        task = Task(path)
+        with contextlib.ExitStack() as files:
+            counts, repeat = (steps_of_an_item(it, files, removes=removes) for it in (task, Task(path)))
+            turns = begins, paused, wakes - begins, killed - paused, steps
+            for attempt, count in zip(itertools.cycle([counts, repeat]), turns):
+                [*itertools.islice(attempt, count)]
+        is_whole, resumes = path.exists() and path.read_bytes() == b"image", not data_files().obstacle(task.save())
+        assert is_whole or not resumes, path.name
+        outcomes.add((is_whole, resumes))
+    assert {(True, True), (False, False)} <= outcomes
+
+
+@pytest.mark.parametrize("repeated", [[], [(4, 9)], [(2, 3)]])
+def test_a_file_that_a_live_worker_had_begun_stops_a_restart_only_if_its_item_was_repeated(call, monkeypatch, repeated):
+    monkeypatch.setattr(CheckpointedJob, "repeated_items", property(lambda _: repeated.copy, lambda *_: None), False)
+    Task(os.path.realpath("out2")).open().close()
+    call(picking("out"))
+    restart()
+    if (2, 3) in repeated:
+        with pytest.raises(treefold.InputChanged, match=r"a repeat of a saved item may have changed \S+/out2 from"):
+            call(picking("out"))
+    assert call(picking("out"), ignore_files=["out2"] * ((2, 3) in repeated))[1]
 
 
 def test_a_repeat_that_has_renamed_its_whole_file_or_died_earlier_costs_no_save(tmp_path):
-    for task in (dead := Task(tmp_path / "out"), first := Task(dead.path), repeat := Task(tmp_path / "new")):
+    (worker := subprocess.Popen("true")).wait()
+    for task in (
+        dead := Task(tmp_path / "out", worker.pid),
+        first := Task(dead.path),
+        repeat := Task(tmp_path / "new"),
+    ):
         with task.open() as file:
             file.write(b"im" if task is dead else b"image")
     repeat.rename(first.path)
@@ -289,10 +386,13 @@ def test_every_way_of_making_or_cutting_a_file_signs_it(call):
     def fn(shot):
         subprocess.run(f"truncate -s 2 a{shot}; cp b{shot} new{shot}; exec echo >b{shot}", shell=True, check=True)
         os.truncate(f"c{shot}", 2)
+        os.write(file := ctypes.CDLL(None).creat(b"e%d" % shot, 0o700), b"image")
+        os.close(file)
         with open(f"d{shot}", "a"), open(f"d{shot}", "r+"):
             return 0
 
     for name, shot in itertools.product("abcd", range(4)):
         Path(f"{name}{shot}").write_text("image")
     call(fn)
-    assert [name for name in ("new", *"abcd") if "user.treefold" not in os.listxattr(f"{name}0")] == ["d"]
+    assert [name for name in ("new", *"abcde") if "user.treefold" not in os.listxattr(f"{name}0")] == ["d"]
+    assert Path("e0").read_text() == "image" and os.stat("e0").st_mode & 0o777 == 0o700

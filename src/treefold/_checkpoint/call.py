@@ -20,11 +20,13 @@ from treefold._call.packed_job import PackedJob
 from treefold._checkpoint.contents import StatesOnNodes
 from treefold._checkpoint.data_files import DataFiles, FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, loaded_class
+from treefold._checkpoint.folder import Entry
 from treefold._checkpoint.identity import TIMES, Identity, types_in
+from treefold._checkpoint.output_folders import new_paths
 from treefold._checkpoint.script import script
 from treefold._core.tree import Span, floor_power_of_two
 from treefold._evidence.notes import is_of_uses, uses_in
-from treefold._evidence.states import REMOTE, UNSIGNED, Use
+from treefold._evidence.states import CONTESTED, REMOTE, UNSIGNED, Use
 from treefold._options import CallOptions
 from treefold._pack.digests import DIGEST_BYTES
 from treefold._pack.packet import to_message
@@ -51,8 +53,8 @@ class CheckpointedJob(PackedJob):
             self.inputs.manifest.ignored_files,
             is_vouched_for=not self.is_watched,
         )
-        self.has_had_rivals: Callable[[], bool] = lambda: False
-        """Whether an item may have run on two nodes at once."""
+        self.repeated_items: Callable[[], list[Span]] = list
+        """Those that may have run on two nodes at once."""
         self.on_unwatched: Callable[[Use], None] = lambda use: None
         self._unread_uses = deque[bytes]()
         self._read_notes: set[bytes] = set()
@@ -121,7 +123,10 @@ class CheckpointedJob(PackedJob):
         super().note_findings([each for each in findings if not is_of_uses(each)])
 
     def _note_uses(self, uses: list[Use], span: Span, failed_item: int | None = None) -> None:
-        uses = [use for use in uses if use.state != UNSIGNED or self.has_had_rivals()]
+        if any(use.state in (UNSIGNED, CONTESTED) for use in uses):
+            repeated = self.repeated_items()
+            counts = {UNSIGNED: bool(repeated), CONTESTED: any(a < span[1] and span[0] < b for a, b in repeated)}
+            uses = [use for use in uses if counts.get(use.state, True)]
         self._data_files.note(uses, span, failed_item)
         for use in uses:
             if use.how in ("unwatched", REMOTE):
@@ -173,13 +178,17 @@ class CheckpointedJob(PackedJob):
     def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
         return self._data_files.first_changed(files, reads_times=TIMES in facts)
 
-    def obstacle(self, files: list[FileList], *, is_finished: bool) -> Obstacle | None:
-        return self._data_files.obstacle(files, is_finished=is_finished)
+    def obstacle(self, files: list[FileList], entry: Entry, *, is_finished: bool) -> Obstacle | None:
+        paths = new_paths(entry) if is_finished and self.is_watched else []
+        return self._data_files.obstacle(files, is_finished=is_finished, new_paths=paths)
 
-    def note_delivery(self) -> list[str]:
-        """It gives the files that it is the second call to add to."""
+    def note_delivery(self, entry: Path) -> list[str]:
+        """It gives the files and folders that it is the second call to add to."""
         self._data_files.skipped_writes.finish()
-        script.calls_that_added.update(paths := self._data_files.added_to)
+        folders = self._data_files.output_folders()
+        if new := folders - script.calls_that_added.keys():  # A restart stops at the first call that has used one.
+            script.unlisted.append((entry, new))
+        script.calls_that_added.update(paths := self._data_files.added_to | folders)
         return sorted(path for path in paths if script.calls_that_added[path] == 2)
 
     def bad_items(self) -> dict[int, str]:

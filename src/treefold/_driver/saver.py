@@ -57,7 +57,7 @@ class Saver(Merger):
 
     def follow(self, members: Mapping[NodeId, Member], is_output_out: Callable[[], bool]) -> None:
         self._is_output_out = is_output_out
-        self._call.has_had_rivals = lambda: any(each.spares for each in [*members.values()])
+        self._call.repeated_items = lambda: [span for each in [*members.values()] for span in each.spares]
 
     def say(self, text: str) -> None:
         """At once, since the process may not live to give a report."""
@@ -68,7 +68,7 @@ class Saver(Merger):
         """A call is finished only when its caller has the result."""
         (script.finished.add if has_result else script.finished.discard)(self.work.path)
         script.is_cut_short = not has_result
-        if has_result and (paths := self._call.note_delivery()):
+        if has_result and (paths := self._call.note_delivery(self.work.path)):
             self.say(
                 f"several calls add to {first_few(paths)}, so a later run resumes only if that is in ignore_files="
             )

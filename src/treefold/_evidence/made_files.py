@@ -9,11 +9,13 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import PurePath
+from typing import NamedTuple
 
 from treefold._evidence.signatures import Signatures
 from treefold._evidence.states import (
     ADDED,
     BYTES,
+    CONTESTED,
     LEFT,
     MADE,
     MISSING,
@@ -26,6 +28,7 @@ from treefold._evidence.states import (
     Addition,
     Event,
     content_of,
+    entry_of,
     is_of_a_file,
     look_at,
     size_in,
@@ -57,16 +60,27 @@ class _File:
     """The worker has emptied it, and keeps it open only for writing."""
 
 
+class Cut(NamedTuple):
+    effects: list[Callable[[], None]]
+    """What is to be done if the call succeeds."""
+    late: Callable[[str], None] | None = None
+    """A missing file takes no mark, so its open must not empty what another task makes meanwhile. This does that."""
+
+
 class MadeFiles:
     """All keys are real paths."""
 
-    def __init__(self) -> None:
+    def __init__(self, worker: int) -> None:
         self._files: dict[str, _File] = {}
         self._changed: dict[str, bool] = {}
         """Those that the task may have changed, with whether it has made, emptied or removed them."""
         self._written_to: dict[str, int] = {}
         """How far the task had written those that it has made or emptied, when it last closed them."""
-        self._signatures = Signatures()
+        self._inodes: dict[str, int] = {}
+        """Of those that it has cut. A rival may put another file in the place of one before that is signed."""
+        self._worker, self._signatures = worker, Signatures(worker)
+        self._last_digest = "", "", ""
+        """A name, a state and that content."""
         self._began, self._digested_bytes = time.monotonic(), 0
 
     def named(self, how: str, path: str, real: str, state: str, flags: int = 0) -> None:
@@ -98,10 +112,14 @@ class MadeFiles:
         if self._written_to:
             self._written_to.pop(os.path.realpath(path), None)
 
-    def cutting(self, path: str, flags: int = 0) -> list[Callable[[], None]]:
-        """Before a truncation, or an open with these flags. It gives what is to be done if that succeeds."""
+    def unlinking(self, path: str) -> list[Callable[[], object]]:
+        cut = self._signatures.cut
+        return [lambda: cut.pop(real, "")] if cut and (real := entry_of(path)) in cut else []
+
+    def cutting(self, path: str, flags: int = 0) -> Cut:
+        """Before a truncation, or an open with these flags."""
         if (real := os.path.realpath(path)) not in self._files:
-            return []
+            return Cut([])
         is_there = os.path.isfile(real)
         if not flags:
             is_cut = real not in self._signatures.cut  # What a rival has torn since then would stay torn.
@@ -110,8 +128,22 @@ class MadeFiles:
         else:
             is_cut = bool(flags & os.O_TRUNC or not flags & os.O_APPEND)
         if is_cut and is_there:
-            self._signatures.before_cutting(real, lambda: self._bytes_of(real, look_at(real)[0]))
-        return [functools.partial(self._signatures.after_cutting, real, bool(flags & os.O_EXCL))] if is_cut else []
+            self._before_cutting(real)
+        late = functools.partial(self._cut_late, real, flags) if flags and not is_there else None
+        sign = functools.partial(self._signatures.after_cutting, real, bool(flags & os.O_EXCL))
+        return Cut([sign], late) if is_cut else Cut([])
+
+    def _before_cutting(self, real: str) -> None:
+        self._inodes[real] = _inode_at(real)
+        self._signatures.before_cutting(real, lambda: self._bytes_of(real, look_at(real)[0]))
+
+    def _cut_late(self, real: str, flags: int, open_file: str) -> None:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The process may have been killed.
+            status = os.stat(open_file)
+            if flags & os.O_TRUNC and stat.S_ISREG(status.st_mode) and status.st_size:  # Another has made it meanwhile.
+                self._before_cutting(real)
+                os.truncate(open_file, 0)
+            self._inodes[real] = status.st_ino
 
     def moving(self, old: str, new: str) -> list[Callable[[], None]]:
         return [self._signatures.moving(old, new), lambda: self._written_to.update({new: self._written_to.pop(old, 0)})]
@@ -120,10 +152,14 @@ class MadeFiles:
         """No later call names a file that stays open, so it is looked at after every task."""
         still_open = dict(sorted(_open_for_writing(thread))) if self._changed else {}
         events, kept = [], dict[str, _File]()
+        self._signatures.end_task()
+        self._last_digest = "", "", ""  # A write within one tick of the clock moves no times.
         for real, is_emptied in self._changed.items():
             if not (file := self._files.get(real)):
                 continue
             if not os.path.lexists(real):
+                if real in self._signatures.cut:  # The task has not removed it.
+                    events.append(Event(LEFT, real, CONTESTED))
                 # Another task may have left it.
                 if is_of_a_file(file.state) or file.state == SPECIAL or file.is_added_to:
                     events.append(Event(REMOVED, real, _times_above(real)))
@@ -134,6 +170,8 @@ class MadeFiles:
                 continue
             if real in self._signatures.unsigned:
                 events.append(Event(LEFT, real, UNSIGNED))
+            elif real not in still_open and is_of_a_file(state) and self._is_contested(real, state):
+                events.append(Event(LEFT, real, CONTESTED))
             is_changed = state != file.state or is_emptied
             file.is_streamed = (file.is_streamed or (is_emptied and real in still_open)) and not still_open.get(real)
             if os.path.islink(real):
@@ -151,18 +189,36 @@ class MadeFiles:
             elif is_emptied and not file.is_updated:
                 events += self._digests(events[first:])
         self._files, self._changed, self._written_to = kept, dict.fromkeys(kept, False), {}
-        self._signatures = Signatures()
+        self._signatures, self._inodes = Signatures(self._worker), {}
         return events
 
     def _may_be_torn(self, real: str, state: str) -> bool:
         """It is not if the rival has put back all that it destroyed."""
         if size_in(state) < self._written_to.get(real, 0):
             return True
-        destroyed = self._signatures.rivals(real) if real in self._signatures.cut else None
-        return destroyed is not None and not (destroyed and destroyed == self._bytes_of(real, state))
+        if real not in self._signatures.cut:
+            return False
+        if self._signatures.others_marks(real):  # A rival signs before it takes its mark off, so this goes first.
+            return True
+        return (destroyed := self._signatures.rivals(real)) is not None and not self._holds(real, state, destroyed)
+
+    def _is_contested(self, real: str, state: str) -> bool:
+        signatures = self._signatures
+        if real not in signatures.cut:
+            return False
+        if not size_in(state):  # A rival may have removed it, and died as it made another.
+            is_its_own = signatures.has_signed_last(real) and self._inodes.get(real) == _inode_at(real)
+            return real in signatures.taken_over or not is_its_own
+        if real in signatures.taken_over and not self._holds(real, state, signatures.cut[real]):
+            return True  # The rival had not finished it.
+        # What a rival has put back is what it saw before its cut, which may not have been all.
+        return not self._written_to.get(real) and signatures.rivals(real) is not None
+
+    def _holds(self, real: str, state: str, content: str) -> bool:
+        return bool(content) and content == self._bytes_of(real, state)
 
     def _bytes_of(self, real: str, state: str) -> str:
-        is_readable = is_of_a_file(state) and not self._files[real].is_updated
+        is_readable = is_of_a_file(state) and real in self._files and not self._files[real].is_updated
         return self._content(real, state).rpartition(" ")[0] if is_readable else ""
 
     def _digests(self, events: list[Event]) -> Iterator[Event]:
@@ -173,10 +229,13 @@ class MadeFiles:
                 yield Event(BYTES, name, f"{state}\0{content}")
 
     def _content(self, name: str, state: str) -> str:
+        if self._last_digest[:2] == (name, state):
+            return self._last_digest[2]
         if self._digested_bytes + size_in(state) > _FIRST_BYTES + LATER_BYTES_PER_S * (time.monotonic() - self._began):
             return ""
         self._digested_bytes += size_in(state)
-        return content_of(BYTES, name, state.partition(" -> ")[0])
+        self._last_digest = name, state, content_of(BYTES, name, state.partition(" -> ")[0])
+        return self._last_digest[2]
 
     def _may_be_a_cache(self, real: str, file: _File) -> bool:
         """Other items may yet add to a log or a folder, after the last save."""
@@ -207,6 +266,12 @@ def _left(real: str, file: _File, state: str) -> Iterator[Event]:
             if has_only_grown:
                 return
     yield Event(LEFT, real, state)
+
+
+def _inode_at(path: str) -> int:
+    with contextlib.suppress(OSError):
+        return os.stat(path).st_ino
+    return 0
 
 
 def _times_above(path: str) -> str:

@@ -20,11 +20,13 @@ from treefold._evidence.own_files import OwnFiles
 from treefold._evidence.states import (
     ATTRIBUTES,
     BLANK,
+    CONTESTED,
     DENIED,
     FILLED,
     FOLDER,
     FOLDERS_TIME,
     IN_MEMORY,
+    LEFT,
     LISTINGS,
     MISSING,
     PACKAGE,
@@ -44,6 +46,7 @@ from treefold._evidence.states import (
 )
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._system.file_stamps import is_in_memory, with_any_ctime
+from treefold._tracing.late_cut import LateCut
 from treefold._tracing.system_calls import flags_of_an_open, internet_port, path_in, path_of, width_of_a_path
 
 SIGNS = "/proc/treefold/"
@@ -90,9 +93,10 @@ class Recorder:
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
         self._pythons = ChildPythons()
-        self._own, self._made = OwnFiles(worker, temporary), MadeFiles()
+        self._own, self._made = OwnFiles(worker, temporary), MadeFiles(worker)
         self._effects: list[Callable[[], object]] = []
         """What is to be noted if the call at hand succeeds. One that fails makes nothing the task's own."""
+        self._late_cut: Callable[[str], None] | None = None
         self._targets: list[str] = []
         """The paths that it is to write, make or remove."""
         self._blank: dict[str, str] = {}
@@ -108,8 +112,8 @@ class Recorder:
         self._updating: dict[int, Event] = {}
         """By their inotify watch, the files that are open for updating and have not been read."""
 
-    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
-        self._effects, self._targets = [], []
+    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
+        self._effects, self._targets, self._late_cut = [], [], None
         if call in _HOW:
             if self._importing and (left := self._importing.pop(thread, 0)) > 1:
                 self._importing[thread] = left - 1
@@ -117,7 +121,7 @@ class Recorder:
         elif call == "close":
             self._made.closing(thread, arguments[0])
         elif call == "ftruncate":
-            self._effects += self._made.cutting(path_of(thread, arguments[0]))
+            self._effects += self._made.cutting(path_of(thread, arguments[0])).effects
         elif call == "mmap":
             real = self._updating and path_of(thread, arguments[4])
             for watch in [watch for watch, each in self._updating.items() if each.real == real]:
@@ -136,7 +140,8 @@ class Recorder:
             self.lose_sight(f"fn used {call}")
         if not self._effects:
             return None
-        return functools.partial(self._returned, call, self._targets, self._effects)
+        returned = functools.partial(self._returned, call, self._targets, self._effects)
+        return LateCut(self._late_cut, returned) if self._late_cut else returned
 
     def _returned(self, call: str, targets: list[str], effects: list[Callable[[], object]], error: int) -> None:
         removes = call.startswith(("unlink", "rmdir"))
@@ -183,6 +188,7 @@ class Recorder:
         elif call.startswith("unlink"):
             self._made.opening(path)
             self._removed(path)
+            self._effects += self._made.unlinking(path)
         else:
             if how == "opened":
                 flags = flags_of_an_open(thread, call, arguments)
@@ -201,7 +207,15 @@ class Recorder:
                     how = "dated"  # As `make` does, it may go by the time of a file that it reads.
             self._note(how, path, may_create, flags)
             if call in ("creat", "truncate") or flags & (os.O_CREAT | os.O_TRUNC):
-                self._effects += self._made.cutting(path, os.O_TRUNC if call == "creat" else flags)
+                self._cutting(call, path, os.O_TRUNC if call == "creat" else flags)
+
+    def _cutting(self, call: str, path: str, flags: int) -> None:
+        effects, late = self._made.cutting(path, flags)
+        self._effects += effects
+        if late and call == "openat2":  # Its flags lie in no register.
+            self._effects.append(functools.partial(self._write, Event(LEFT, os.path.realpath(path), CONTESTED)))
+        else:
+            self._late_cut = late
 
     def _removed(self, path: str) -> None:
         """What a link leads to stays as it is."""

@@ -2,13 +2,18 @@
 
 A repeat of an item on another node may empty the item's output at any time, and never live to fill it or to say so.
 The signature is an extended attribute. It stays, since to remove it would move a ctime that readers have noted.
+
+Others may sign any number of times while a task is paused on its way to a cut. So from before the cut until it has
+signed, a task *marks* the file with an attribute of its own.
 """
 
 import contextlib
+import functools
 import os
+import zlib
 from collections.abc import Callable
 
-from treefold._system.file_stamps import opened
+from treefold._system.file_stamps import boot_id, opened
 
 _ATTRIBUTE = "user.treefold"
 
@@ -16,35 +21,51 @@ _ATTRIBUTE = "user.treefold"
 class Signatures:
     """Those of one task. All paths are real ones."""
 
-    def __init__(self) -> None:
-        self._token = os.urandom(8).hex()
+    def __init__(self, worker: int) -> None:
+        self._token = f"{_this_machine()}-{worker}-{os.urandom(4).hex()}"
+        self._mark, self._marked = f"{_ATTRIBUTE}.{self._token}", set[str]()
         self.cut: dict[str, str] = {}
         """Each with the content that it has destroyed, if that was another task's and is known."""
         self.unsigned: dict[str, bool] = {}
         """Those that take no signature, each with whether it was made with `O_EXCL`."""
+        self.taken_over: set[str] = set()
+        """Those that it has signed after a task which may yet write to them."""
 
     def before_cutting(self, real: str, content: Callable[[], str]) -> None:
+        self._set_mark(real)
+        for token in filter(_is_dead, self.others_marks(real)):
+            _remove(real, f"{_ATTRIBUTE}.{token}")
         if self.rivals(real) is not None:
             self.cut[real] = content()
-        self._sign(real)
 
     def after_cutting(self, real: str, is_exclusive: bool) -> None:
-        """The file may be new, or a rival may have signed meanwhile."""
         self.cut.setdefault(real, "")
-        if not self._sign(real):
+        try:
+            if real not in self._marked:
+                with contextlib.suppress(FileExistsError):
+                    return self._sign(real, os.XATTR_CREATE)
+                self._set_mark(real)
+            if (signer := _signature_of(real)[0]) not in ("", self._token) and not _is_dead(signer):
+                self.taken_over.add(real)
+            self._sign(real)
+        except OSError:
             self.unsigned[real] = is_exclusive
+        if not self.others_marks(real):  # Else one of those may sign over us, and not have seen it.
+            self._marked.discard(real)
+            _remove(real, self._mark)
 
     def moving(self, old: str, new: str) -> Callable[[], None]:
         """Of a file or a folder, which is whole and may replace a rival's. It gives what follows a success."""
         paths = {it for it in self.cut if it.startswith(f"{old}/")} if os.path.isdir(old) else self.cut.keys() & {old}
         for path in paths:
             if self.rivals(path) is None:
-                with contextlib.suppress(OSError):
-                    os.removexattr(path, _ATTRIBUTE)
+                _remove(path, _ATTRIBUTE)
 
         def moved() -> None:
             for path in paths:
                 self.cut[name := new + path.removeprefix(old)] = self.cut.pop(path, "")
+                for each in (self._marked, self.taken_over):
+                    each.update([name] * (path in each))
                 if self.unsigned.pop(path, True):  # No rival has written to one that was made exclusively.
                     self.unsigned.pop(name, None)
                 else:
@@ -52,15 +73,62 @@ class Signatures:
 
         return moved
 
-    def rivals(self, real: str) -> str | None:
-        """If another task has signed it: the content that that one destroyed, or "". A copy's signature is void."""
-        with contextlib.suppress(OSError, ValueError), opened(os.fsencode(real)) as descriptor:  # past NFS's cache
-            token, inode, content = os.getxattr(descriptor, _ATTRIBUTE).decode().split(" ", 2)
-            return content if token != self._token and int(inode) == os.fstat(descriptor).st_ino else None
-        return None
+    def end_task(self) -> None:
+        for real in self._marked:
+            _remove(real, self._mark)
 
-    def _sign(self, real: str) -> bool:
-        with contextlib.suppress(OSError):
-            os.setxattr(real, _ATTRIBUTE, f"{self._token} {os.stat(real).st_ino} {self.cut.get(real, '')}".encode())
-            return True
-        return False
+    def rivals(self, real: str) -> str | None:
+        """If another task has signed it: the content that that one destroyed, or ""."""
+        token, content = _signature_of(real)
+        return None if token in ("", self._token) else content
+
+    def has_signed_last(self, real: str) -> bool:
+        return _signature_of(real)[0] == self._token
+
+    def others_marks(self, real: str) -> set[str]:
+        """Their tokens."""
+        with contextlib.suppress(OSError), opened(os.fsencode(real)) as descriptor:
+            names = (each.partition(f"{_ATTRIBUTE}.")[2] for each in os.listxattr(descriptor))
+            return {*names} - {"", self._token}
+        return set()
+
+    def _set_mark(self, real: str) -> None:
+        self._marked.add(real)
+        try:
+            os.setxattr(real, self._mark, b"")
+        except OSError:
+            self.unsigned.setdefault(real, False)
+
+    def _sign(self, real: str, flags: int = 0) -> None:
+        os.setxattr(real, _ATTRIBUTE, f"{self._token} {os.stat(real).st_ino} {self.cut[real]}".encode(), flags)
+
+
+def _signature_of(real: str) -> tuple[str, str]:
+    """Its task's token, and the content that that destroyed. A copy's signature is void."""
+    with contextlib.suppress(OSError, ValueError), opened(os.fsencode(real)) as descriptor:  # past NFS's cache
+        token, inode, content = os.getxattr(descriptor, _ATTRIBUTE).decode().split(" ", 2)
+        if int(inode) == os.fstat(descriptor).st_ino:
+            return token, content
+    return "", ""
+
+
+def _remove(real: str, attribute: str) -> None:
+    with contextlib.suppress(OSError):
+        os.removexattr(real, attribute)
+
+
+@functools.cache
+def _this_machine() -> str:
+    """Processes that agree on it see the same process ids."""
+    place = f"{boot_id()} {os.readlink('/proc/self/ns/pid')}"
+    return f"{zlib.crc32(place.encode()):x}"
+
+
+def _is_dead(token: str) -> bool:
+    """Nothing shows that of a worker on another machine."""
+    machine, _, rest = token.partition("-")
+    try:
+        os.readlink(f"/proc/{rest.partition('-')[0]}/exe")
+    except OSError as error:
+        return machine == _this_machine() and isinstance(error, FileNotFoundError)
+    return False

@@ -20,6 +20,7 @@ from typing import Any, NoReturn, Protocol
 from treefold._tracing.any_write import AnyWrite
 from treefold._tracing.damage import Damage
 from treefold._tracing.interruptions import STOP_SIGNALS, Interruptions, shield
+from treefold._tracing.late_cut import LateCut
 from treefold._tracing.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, ptrace, put_bytes
 
 REQUEST, ANSWERED, MESSAGE_BYTES = 0x7F01D, b"!", 1 << 16
@@ -40,7 +41,7 @@ Orders = tuple[Any, ...]
 
 
 class Observer(Protocol):
-    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
+    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
         """The call has yet to take effect. What this gives is told its error number, or 0, as it returns."""
 
     def executed(self, thread: int) -> None: ...
@@ -314,6 +315,8 @@ class SystemCallTracer:
         elif event == _FILTERED:
             for observer in self._observers if thread not in self._refused else ():
                 if on_return := observer.called(thread, call, arguments):
+                    if isinstance(on_return, LateCut):
+                        on_return = on_return.begin(thread, call, machine, registers)
                     self._awaited.setdefault(thread, []).append(on_return)
         elif number == _AT_A_CALL and thread in self._refused:
             before = self._refused.pop(thread)
