@@ -5,6 +5,7 @@ Every way gives the sum of the same values. The figures are milliseconds.
 
 import argparse
 import functools
+import itertools
 import operator
 import tempfile
 import time
@@ -65,7 +66,8 @@ def time_case(cluster: treefold.Cluster, case: str, ways: list[str], runs: int) 
     count, nbytes = (int(float(each)) for each in case.split("x"))
     fn, items = functools.partial(np.full, nbytes // 8) if nbytes else abs, range(count)
     times: dict[str, list[float]] = {way: [] for way in ways}
-    for way in ways * (1 + runs * (10 if count * (nbytes + 1) < 1000 else 1)):
+    # They do not take turns, since a call is slower just after one with `checkpoint=`.
+    for way, _ in itertools.product(ways, range(1 + runs * (10 if count * (nbytes + 1) < 1000 else 1))):
         began, total = time.perf_counter(), WAYS[way](cluster, fn, items)
         times[way].append(1e3 * (time.perf_counter() - began))
         assert np.all(total == sum(items))
@@ -77,7 +79,7 @@ def main() -> None:
     add_layout(parser, "2x8")
     option = parser.add_argument
     option("cases", nargs="*", default=CASES.split(), help=f"values x bytes, with 0 for numbers ({CASES})")
-    option("--ways", nargs="+", choices=WAYS, default=[*WAYS], help="which take turns (all)")
+    option("--ways", nargs="+", choices=WAYS, default=[*WAYS], help="(all)")
     option("--runs", type=positive, default=3, help="of each way, after one that is not counted (3)")
     args = parser.parse_args()
     with treefold.Cluster.local(*args.layout) as cluster:
