@@ -20,6 +20,7 @@ The tables are random, so compression gives too little. Trimming a moment later 
 
 **The quarter stays, and the rest goes to disk** (`_node/set_aside`). The case's third calls sent 45% each, and now 0%.
 - Only a connected caller's last inputs are written, and only while it has no job. So one user's inversion writes nothing, and unchanged tables are written once.
+- They must fit in the quarter by themselves. The first version had no such limit, so a node of 650 MB that had just spilled kept parts of a 400 MB model on disk, which a test forbids.
 - A block waits for the disk only in free memory, as evicted pages always did. The one that is being written is the exception.
 - A block is read back only if it has its digest. A read that fails, or takes a second longer than 100 MB/s would, drops all that was set aside.
 - The files take at most a tenth of the free space, and none on a tmpfs. They go at a spill, and when an item finds a disk full, which then runs again.

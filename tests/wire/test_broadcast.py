@@ -115,7 +115,7 @@ def test_jobs_with_chunks_of_different_sizes_fetch_each_byte_once(site):
 def test_blocks_that_were_set_aside_are_fetched_only_if_they_are_damaged(site, fate, monkeypatch):
     monkeypatch.setattr("treefold._node.set_aside.is_in_memory", lambda _: False)
     store = site.store()
-    store.set_aside = SetAside(disk := Disk())
+    store.set_aside = SetAside(1 << 30, disk := Disk())
     finish(site.job(serve_as_driver, store))
     store.set_aside.job_ended("ana", KEYS)
     store.evict(KEYS, busy=())

@@ -40,7 +40,7 @@ def disk():
 @pytest.fixture
 def aside(disk, monkeypatch):
     monkeypatch.setattr(set_aside, "is_in_memory", lambda _: False)
-    aside = set_aside.SetAside(disk)
+    aside = set_aside.SetAside(12 * SIZE, disk)
     aside.job_ended("ana", KEYS[:3])
     yield aside
     aside.clear()
@@ -83,6 +83,12 @@ def test_blocks_wait_for_the_disk_only_in_free_memory(aside, disk, room):
 def test_nothing_goes_to_a_disk_that_is_short_or_is_memory(aside, disk, monkeypatch, name, value):
     monkeypatch.setattr(set_aside, name, value)
     assert evict(aside, disk) == [] and not aside.clear()
+
+
+def test_inputs_that_alone_exceed_the_caches_share_are_not_kept(aside, disk):
+    assert evict(aside, disk)
+    aside.job_ended("ana", KEYS)
+    assert evict(aside, disk) == []
 
 
 def test_the_disk_is_given_back_once(aside, disk):

@@ -75,7 +75,7 @@ class BlockStore:
         self.listeners: set[BlockObserver] = set()
         self.relayed = Relayed()
         self.recent = RecentBuffers()
-        self.set_aside = SetAside(disk_chores())
+        self.set_aside = SetAside(memory, disk_chores())
         self.spare_cores = SpareCores()
         self.link_rate = 0.0
         """The fastest that any job's chunks have come, in bytes a second on the wire."""

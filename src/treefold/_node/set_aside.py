@@ -13,6 +13,7 @@ from typing import IO
 
 from .._core.blocks import BlockKey, digest
 from .._core.messages import DriverId
+from .._core.node.ledger import CACHE_SHARE
 from .._system.disk_files import temporary_file
 from .._system.file_stamps import is_in_memory
 from .arena import Segment
@@ -31,9 +32,11 @@ class _Inputs:
 
 
 class SetAside:
-    def __init__(self, disk: Executor) -> None:
+    def __init__(self, memory: int, disk: Executor) -> None:
         """`disk` has one thread, and only that touches the files."""
         self._disk, self._lock = disk, threading.RLock()
+        self._most_bytes = CACHE_SHARE * memory
+        """Of one caller. Larger inputs leave memory short, and then the disk is for spills."""
         self._last: dict[DriverId, _Inputs] = {}
         self._unwritten: dict[BlockKey, tuple[_Inputs, Segment]] = {}
         self._is_writing = False
@@ -41,7 +44,9 @@ class SetAside:
     def job_ended(self, driver: DriverId, keys: Iterable[BlockKey]) -> None:
         large = {key for key in keys if key[1] >= LEAST_BYTES}
         with self._lock:
-            if large:  # A small call between two large ones changes nothing.
+            if sum(size for _, size in large) > self._most_bytes:
+                self.forget(driver)
+            elif large:  # A small call between two large ones changes nothing.
                 if driver in self._last and not large.issuperset(self._last[driver].offsets):
                     self.forget(driver)
                 self._last.setdefault(driver, _Inputs(large)).keys = large
