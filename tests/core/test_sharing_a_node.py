@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import numpy as np
 import pytest
 
 from simulator import faults
@@ -459,3 +460,29 @@ def test_only_the_last_large_inputs_stay_beyond_the_quarter_also_of_lost_callers
             node.scheduler.heard(user, End(user, ending), node.now)
         assert node.admitted() == set()
     assert node.scheduler.ledger.cached_bytes == 3 * GB
+
+
+def seconds_of_the_first(jobs, *faults):
+    """On six nodes of two workers."""
+    world = World(Scenario(0, [NodeSpec(2, 4 * GB)] * 6, jobs, 50 * MB, faults=[*faults], heal_at=900))
+    world.start()
+    world.clock.run(600, until=lambda: "job0" in world.ended)
+    return world.clock.now
+
+
+def callers_job(caller, count, item_s, **options):
+    return JobSpec(count, [item_s * n for n in range(count + 1)], [1000], 1000, driver=caller, model=caller, **options)
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_a_short_call_does_not_take_the_share_that_it_had_before_nodes_were_lost(kind):
+    """It would take 8 s on both of the cores that are left, and 30 s on a quarter of them."""
+    jobs = [callers_job(0, 30, 0.5), *(callers_job(caller, 400, 0.5) for caller in (1, 2, 3))]
+    assert 18 < seconds_of_the_first(jobs, Fault(kind, "map", 0.3, None, (1, 2, 3, 4, 5), 0)) < 35
+
+
+def test_new_nodes_relieve_a_shared_survivor_although_a_wrong_hint_calls_one_item_very_long():
+    hint, loss = np.array([1e4] + [1.0] * 38), Fault("kill", "map", 3, 3, (1, 2, 3, 4, 5), 0)
+    jobs = ([callers_job(0, 39, 1.5, costs=each), callers_job(1, 1000, 0.5)] for each in (None, hint))
+    plain_s, hinted_s = (seconds_of_the_first(each, loss) for each in jobs)
+    assert hinted_s < 1.5 * plain_s

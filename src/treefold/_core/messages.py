@@ -253,6 +253,8 @@ class Orders(Message):
     """Where this node comes in the user's order of the nodes, from 0 to 1. Crowded nodes admit only low places."""
     nodes: int = 1
     """How many nodes the job has."""
+    cluster_nodes: int = 0
+    """If not 0, it replaces that of `Admit`, since nodes have come or gone."""
     order: list[Span] = field(default_factory=list)
     """Wanted items go in this order, and those that it leaves out go last."""
     copies: list[Copy] = field(default_factory=list)

@@ -170,6 +170,7 @@ class Member:
             padding=PADDING * ordered.owes_echo,
             place=ordered.place,
             nodes=ordered.nodes,
+            cluster_nodes=ordered.cluster_nodes,
             order=ordered.order,
             copies=ordered.copies,
             add=ordered.add,

@@ -25,6 +25,7 @@ class Ordered:
     likely_peers: list[Peer] = field(default_factory=list)
     place: float = 0.0
     nodes: int = 1
+    cluster_nodes: int = 0
     delivered: Ranges = field(default_factory=list)
     heirs: list[Peer] = field(default_factory=list)
     piece_items: int = 0

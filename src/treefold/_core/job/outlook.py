@@ -27,8 +27,10 @@ class Outlook:
     def loads(self, members: list[Member], now: float) -> Iterator[Load]:
         """They are final only once all have been drawn."""
         usual_unit_s, loads = self.usual_unit_s(members), []
+        # A hint's mean may be that of a few items that were wrongly said to be long.
+        longest_s = max((m.heard.work.longest_item_s for m in members), default=0.0) if self._costs.is_known else 0.0
         for member in members:
-            loads.append(self._load(member, usual_unit_s, now))
+            loads.append(self._load(member, usual_unit_s, longest_s or inf, now))
             yield loads[-1]
         # Relays finish together, whatever their depths in the trees make of their first chunks.
         relays = [load for m, load in zip(members, loads, strict=True) if m.role == "relay" and not m.heard.may_map]
@@ -55,7 +57,7 @@ class Outlook:
             max([1e-3, *(member.heard.status.item_s for member in members if member.heard.status)]) / self._costs.mean
         )
 
-    def _load(self, member: Member, usual_unit_s: float, now: float) -> Load:
+    def _load(self, member: Member, usual_unit_s: float, longest_item_s: float, now: float) -> Load:
         status, costs = member.heard.status, self._costs
         unit_s = max(member.pace.unit_s or usual_unit_s, LEAST_UNIT_S)
         if costs.is_known and abs(unit_s - usual_unit_s) < ALIKE * usual_unit_s:
@@ -75,7 +77,7 @@ class Outlook:
         )
         load.pieces = count_pieces(load.unsent, costs.count)
         if load.slots < member.slots:  # when its turns come depends on other jobs' tasks
-            load.doubt_s = unit_s * self._costs.mean / min(load.slots, 1)
+            load.doubt_s = min(unit_s * costs.mean, longest_item_s) / min(load.slots, 1)
         load.can_take = member.heard.may_map and now >= member.steals_from and not member.is_doubted
         # Until it has finished a task, there is no telling when a node whose workers are all busy will be free.
         load.can_take &= member.has_free_slot or member.heard.longest_task_s > 0

@@ -29,7 +29,7 @@ def first_place(caller: str, nodes: int) -> int:
 class Places:
     def __init__(self, admit: Admit, roster: Roster) -> None:
         self._roster, self._model_bytes = roster, sum(admit.buffer_sizes)
-        self._caller = admit.caller or admit.job
+        self._caller, self._first_cluster_nodes = admit.caller or admit.job, admit.cluster_nodes
         self._added: set[Member] = set()
         self._look_at = -inf
 
@@ -42,14 +42,22 @@ class Places:
             return
         usable = [member for member in roster.members.values() if member.cause in (None, Cause.WAITING)]
         first, nodes = first_place(self._caller, len(usable)), max(len(roster.live), 1)
+        in_all = self._cluster_nodes()
         for at, member in enumerate(sorted(usable, key=attrgetter("order_key"))):
             # Work that fails on all its share has to be tried on the others before it can be blamed.
             place = 0.0 if needs_all or member in self._added else (at - first) % len(usable) / len(usable)
             has_moved = not member.live and abs(place - member.ordered.place) > NEWS_SHARE * member.ordered.place
             has_grown = member.live and abs(nodes - member.ordered.nodes) > NEWS_SHARE * nodes
+            has_grown |= member.live and abs(in_all - member.ordered.cluster_nodes) > NEWS_SHARE * in_all
             if has_moved or has_grown or not member.ordered.serial:
-                member.ordered.place, member.ordered.nodes = place, nodes
+                member.ordered.place, member.ordered.nodes, member.ordered.cluster_nodes = place, nodes, in_all
                 roster.touched.add(member.id)
+
+    def _cluster_nodes(self) -> int:
+        """If lost ones counted, a caller would seem to lack its share even with all the cores that are left."""
+        members = self._roster.members.values()
+        present = sum(member.outcome not in ("lost", "left") for member in members)
+        return present if present < len(members) else max(present, self._first_cluster_nodes)  # a small call has few
 
     def _quieter_nodes(self, link_rate: float, now: float) -> list[Member]:
         """Hashes are uneven. On nodes with three times the usual crowd, a job would get a third of its share."""

@@ -130,6 +130,10 @@ class NodeJob:
         return max(self.orders.nodes, 1) if self.orders else 1
 
     @property
+    def cluster_nodes(self) -> int:
+        return (self.orders.cluster_nodes if self.orders else 0) or self.admit.cluster_nodes
+
+    @property
     def wanted_cores(self) -> int:
         items = ranges.size(self.folding.backlog.unstarted) + len(self.folding.running)
         return self.cores * max(items, self.admit.count // self.nodes if self.is_fetching else 0)

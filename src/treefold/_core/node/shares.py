@@ -125,7 +125,7 @@ class RecentUse:
         return first, min(enough, int(HEAD_START_SHARE * self._cores))
 
     def _equal_share(self, job: NodeJob) -> float:
-        return self._cores * job.admit.cluster_nodes * self._shares.get(job.driver, 1 / max(len(self._shares), 1))
+        return self._cores * job.cluster_nodes * self._shares.get(job.driver, 1 / max(len(self._shares), 1))
 
     def _late_at(self, job: NodeJob) -> float:
         """When it will have taken twice as long as it would on an equal share."""
