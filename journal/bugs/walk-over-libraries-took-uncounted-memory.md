@@ -19,6 +19,8 @@ A converter that a module registers with sqlite3 gave 28 for 140, and now gives 
 | torch, pandas and JAX | 0.49 s | 26 MB |
 
 The walk skips the caches of `typing` and of abstract classes, or `Optional[Account]` or an `isinstance` would send a class that the job never uses.
+The first version also went through the caller's threads, loggers and streams. A log filter with a random run id then entered the checkpoint's identity, and each restart began afresh. It now stops at those.
+What the script itself registers elsewhere still counts as held, though no worker's library has it.
 It does not see what only C holds, such as the interpreter's table of codecs. Weighed for that, and not built:
 - Fetching every class that differs would send secrets, and an unused class that holds the time would keep a checkpoint from resuming.
 - Reference counts show any holder, but cannot tell one from treefold's own caches in a worker, or from a running function's variable in the caller.

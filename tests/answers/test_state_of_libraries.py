@@ -141,6 +141,9 @@ PROGRAMS = {
                 return self.pickles.append(1) or (Secret, ())
         class Account:
             secret = None
+            def filter(self, record): ...
+            def renew(self, event):
+                event.wait()
         def log_in(account: typing.Optional[Account]): ...
         sqlite3.register_converter("depth", Depth.parse)
         sqlite3.register_converter("gain", Gain())
@@ -148,7 +151,9 @@ PROGRAMS = {
             with contextlib.closing(sqlite3.connect(":memory:", detect_types=sqlite3.PARSE_COLNAMES)) as wells:
                 return wells.execute('select ? as "d [depth]", ? as "g [gain]"', [i, i]).fetchall()
         # main
-        import collections.abc, units
+        import collections.abc, logging, threading, units
+        logging.getLogger("survey").addFilter(units.Account())
+        threading.Thread(target=units.Account().renew, args=[threading.Event()], daemon=True).start()
         units.Account.secret = units.Secret()
         assert not isinstance(units.Account(), collections.abc.Mapping)
         def program(run):

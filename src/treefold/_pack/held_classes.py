@@ -1,7 +1,9 @@
 """Which of the user's classes a library holds. The caller looks, since in a worker that would copy shared pages."""
 
 import functools
+import logging
 import sys
+import threading
 import types
 import typing
 import weakref
@@ -11,6 +13,9 @@ from typing import Any
 from treefold._pack.identity import globals_of
 from treefold._pack.packages import is_library_module, top_of
 from treefold._python.objects import tracked_referents
+
+_ONLY_THE_CALLERS = (types.FrameType, threading.Thread, logging.Filterer)
+"""A worker has none of its threads, and drops the handlers and filters that an import installs."""
 
 
 def held_by_libraries(names: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
@@ -36,6 +41,7 @@ def _classes_in_libraries() -> set[int]:
     modules = {name: each for name, each in sys.modules.copy().items() if issubclass(type(each), types.ModuleType)}
     seen: dict[int, Any] = {id(part): part for each in modules.values() for part in (each, globals_of(each))}
     seen |= {id(each.__self__): each for each in vars(typing)["_cleanups"]}  # the caches of `Optional[...]` and such
+    seen |= {id(each): each for each in (sys.stdin, sys.stdout, sys.stderr, sys.excepthook)}  # A worker has its own.
     names = (name for name in modules if top_of(name) != "treefold" and is_library_module(name))
     level: list[Any] = [globals_of(modules[name]) for name in names]
     found = set[int]()
@@ -49,6 +55,6 @@ def _classes_in_libraries() -> set[int]:
 
 
 def _is_a_dead_end(kind: type) -> bool:
-    """It leads to a job, or to every class that `isinstance` was ever asked about."""
-    is_ours = str(vars(kind).get("__module__")).startswith("treefold.")
-    return is_ours or kind is types.FrameType or kind.__name__ == "_abc_data"
+    """It leads to a job, to what no worker has, or to every class that `isinstance` was ever asked about."""
+    holds_work = str(vars(kind).get("__module__")).startswith(("treefold.", "concurrent.futures."))
+    return holds_work or issubclass(kind, _ONLY_THE_CALLERS) or kind.__name__ == "_abc_data"
