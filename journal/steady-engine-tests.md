@@ -45,3 +45,16 @@ The other possible cause is an id that was used again: at 700 new processes a se
 Our other guesses were wrong, by reading. The zygote reports an exit only after it has reaped the worker and its orphans, this job has no tracer, and a probe needs both nodes to be failing.
 
 The test now suspects no node, and tells processes apart by their start times. A failure shows every call.
+
+## Items that outgrow a node
+
+With three tests at once on eight cores, a 5 GB item took its node past 1,000 MB in 3 of 50 runs, and a leak past 600 MB in 1 of 50. We suspected the gauge, whose samples are not atomic, but a trace of the node's own measurements showed that the peaks were real.
+A worker fills huge pages at up to 20 GB/s here, so the headroom lasts about 4 ms, and the node often waited 4 to 8 ms for a core. The manual has [that limit](../docs/memory.md#when-memory-is-short), and the tests did not allow for it.
+
+| The 5 GB item, in four or five runs at once | Past the limit | Highest, MB |
+|---|---|---|
+| As it was, with the trace | 21 of 95 | 1,756 |
+| The node's loop asks the kernel for time slices of 0.1 ms. Not kept. | 6 of 32 | 1,391 |
+| **The item waits while the node's measurement is overdue** | 0 of 36 | 986 |
+
+The last is a change of the tests only. The node still chooses when to measure, and the item grows at full speed until then: a node that measured every 25 ms failed 5 of 6 runs. The tests no longer see how late a measurement is, or how long its decision takes.

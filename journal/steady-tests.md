@@ -35,3 +35,10 @@ These make nodes suspected. Two of 406 tests failed.
 | Test | Cause | Change |
 |---|---|---|
 | A named semaphore is no input | A bug. A worker reads the links in `/proc/PID/fd` to see what its programs wait for. The tracer followed them, and noted the node's unnamed files as inputs, so the job never resumed. | A look at only such a link is no use of the file. |
+
+## From repeated runs of the newest tests
+
+| Test | Cause | Change |
+|---|---|---|
+| Any with a checkpoint. One hung for good, in two runs of 661 tests. | **A bug.** Each such call asks `sys._current_frames()` for the main frame. Python 3.11.7 can begin a collection in there, under the lock on its list of threads, and freeing a `threading.local` takes that lock again ([gh-106883](https://github.com/python/cpython/issues/106883)). `py-spy dump --native` showed it. | The collector is held off for that call. Another thread could still turn it on in between. A test starts a collection at each allocation in turn, and hung before the change. |
+| A job of 500 items in which nothing succeeds | It had not failed, but took 85 to 252 s of its 300. Each item gets a new worker, which imported the test's module, and so pytest. | `fn` is `open`. It takes 14 s. |

@@ -2,9 +2,11 @@
 
 import contextlib
 import itertools
+import operator
 import os
 import re
 import secrets
+import sys
 import threading
 import time
 from collections import Counter
@@ -13,7 +15,10 @@ from pathlib import Path
 import psutil
 
 import treefold
+from treefold._launch.group import NodeGroup
+from treefold._launch.launch import Launch
 from treefold._launch.local import LocalNodes
+from treefold._launch.supervised import NodeOptions
 
 MB = 10**6
 
@@ -123,6 +128,40 @@ class WatchedNode(Gauge):
     def __exit__(self, *_):
         self.cluster.close()
         self._nodes.close()
+
+
+class AlteredNode(WatchedNode):
+    """`code` runs in the node's process before the node starts."""
+
+    def __init__(self, code, workers=2, memory=20_000 * MB):
+        python, _, _, _, *arguments = NodeOptions(sys.executable, workers, memory).command("127.0.0.1")
+        script = f"import os, resource, runpy, threading\n{code}\nrunpy.run_module('treefold', run_name='__main__')"
+        self.key = secrets.token_hex(32)
+        self._nodes = NodeGroup([Launch("node", [python, "-P", "-c", script, *arguments])], self.key)
+        self.address, (self.pid,) = self._nodes.address, self._nodes.pids
+        self.cluster = self.connect()
+
+    def __exit__(self, kind, *rest):
+        try:
+            assert kind or self.cluster.map_reduce(abs, operator.add, range(5), timeout=20) == 10
+        finally:
+            super().__exit__()
+
+
+TELL_WHEN_DUE = """
+import struct
+from treefold._node.runtime import Runtime
+def tick_in_time(runtime, real=Runtime._tick_in_time, fd=os.open({path!r}, os.O_WRONLY)):
+    real(runtime)
+    os.pwrite(fd, struct.pack("d", runtime._timer.when()), 0)
+Runtime._tick_in_time = tick_in_time
+"""
+
+
+def punctual_node(due, **options):
+    """It keeps in the file `due` when it means to measure its workers next, for `workloads.filled`."""
+    due.write_bytes(bytes(8))
+    return AlteredNode(TELL_WHEN_DUE.format(path=str(due)), **options)
 
 
 def own_growth_bytes(call):

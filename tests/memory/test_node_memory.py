@@ -11,8 +11,16 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.memory.gauge import MB, WatchedNode, wait_until
-from tests.memory.workloads import assorted_jobs, dense_job, distinct_model, own_add, promised_peak, streaming_job
+from tests.memory.gauge import MB, WatchedNode, punctual_node, wait_until
+from tests.memory.workloads import (
+    assorted_jobs,
+    dense_job,
+    distinct_model,
+    filled,
+    own_add,
+    promised_peak,
+    streaming_job,
+)
 
 either_op = pytest.mark.parametrize("op", [operator.add, own_add])
 
@@ -109,12 +117,12 @@ def test_an_item_is_not_charged_for_the_arrays_that_it_has_freed(make):
         assert node.cluster.map_reduce(shot, operator.add, range(2), timeout=120) == 2 * (1 + make(1)[0])
 
 
-def test_a_worker_that_leaks_is_replaced():
+def test_a_worker_that_leaks_is_replaced(tmp_path):
     def fn(item):
-        vars(builtins).setdefault("leaked", []).append(np.ones(20 * MB // 8))
+        vars(builtins).setdefault("leaked", []).append(filled(20 * MB, due))
         return item
 
-    with WatchedNode(workers=3, memory=600 * MB) as node, node.watching():
+    with punctual_node(due := tmp_path / "due", workers=3, memory=600 * MB) as node, node.watching():
         assert node.cluster.map_reduce(fn, operator.add, range(200)) == sum(range(200))
     assert node.peak_bytes <= 600 * MB
 
@@ -165,10 +173,10 @@ def test_a_node_that_is_too_small_sits_the_job_out():
 
 
 @pytest.mark.parametrize("partial_bytes", [600 * MB, 5000 * MB])
-def test_a_partial_that_cannot_fit_fails_by_name_within_the_limit(partial_bytes):
-    with WatchedNode(workers=4, memory=1000 * MB) as node, node.watching():
+def test_a_partial_that_cannot_fit_fails_by_name_within_the_limit(partial_bytes, tmp_path):
+    with punctual_node(due := tmp_path / "due", workers=4, memory=1000 * MB) as node, node.watching():
         with pytest.raises(treefold.OutOfMemory, match=r"item \d needs .* and the node has \d+ MB"):
-            node.cluster.map_reduce(lambda item: np.ones(partial_bytes // 8), operator.add, range(8))
+            node.cluster.map_reduce(lambda item: filled(partial_bytes, due), operator.add, range(8))
         assert node.cluster.map_reduce(abs, operator.add, range(4)) == 6
     assert node.peak_bytes <= 1000 * MB
 

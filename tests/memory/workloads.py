@@ -4,6 +4,7 @@ import contextlib
 import math
 import operator
 import os
+import struct
 import time
 
 import numpy as np
@@ -20,6 +21,20 @@ def own_add(left, right):
 def distinct_model(nbytes, seed=0):
     """Whole numbers, so that sums are exact, and no two blocks alike, since a node would hold those once."""
     return np.arange(nbytes // 8, dtype=float) + seed / 2
+
+
+def filled(nbytes, due):
+    """Ones, made at full speed except while a `punctual_node` is late for its measurement.
+
+    An item can fill the headroom in 4 ms, and no system promises the node a core so soon.
+    """
+    array, step = np.empty(nbytes // 8), 1 << 18
+    with open(due, "rb") as file:
+        for start in range(0, len(array), step):
+            while time.monotonic() > struct.unpack("d", os.pread(file.fileno(), 8, 0))[0]:
+                time.sleep(0.0002)
+            array[start : start + step] = 1
+    return array
 
 
 def dense_job(cluster, model, partial_bytes, items, op=operator.add, seconds=0.02):

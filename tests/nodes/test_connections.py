@@ -14,8 +14,7 @@ import psutil
 import pytest
 
 import treefold
-from tests.memory.gauge import WatchedNode, wait_until
-from tests.nodes.test_limits import AlteredNode
+from tests.memory.gauge import AlteredNode, WatchedNode, wait_until
 from treefold._core.messages import Peer
 from treefold._driver import links
 from treefold._wire.handshake import credentials

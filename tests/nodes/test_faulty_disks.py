@@ -13,8 +13,8 @@ import pytest
 
 import treefold
 from tests.core.test_sharing_a_node import Node
-from tests.memory.gauge import MB, wait_until
-from tests.nodes.test_limits import FULL_DISK, AlteredNode
+from tests.memory.gauge import MB, AlteredNode, wait_until
+from tests.nodes.test_limits import FULL_DISK
 from treefold._call import spool
 
 COUNT, SIZE = 24, 20 * MB // 8
@@ -56,7 +56,8 @@ Scheduler._lacks_room = lambda *_, **__: True
 """
 ALWAYS_OVER_ITS_PEAK = """
 from treefold._core.node.peak import Peak
-Peak.surplus_bytes = lambda *_: 1
+from treefold._node import values
+Peak.surplus_bytes, values.DISK_PATIENCE_S = lambda *_: 1, 600
 """
 
 

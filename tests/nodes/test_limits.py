@@ -4,9 +4,7 @@ import contextlib
 import errno
 import operator
 import os
-import secrets
 import signal
-import sys
 import threading
 import time
 
@@ -15,37 +13,16 @@ import psutil
 import pytest
 
 import treefold
-from tests.memory.gauge import MB, WatchedNode, wait_until
+from tests.memory.gauge import MB, AlteredNode, WatchedNode, wait_until
 from tests.memory.workloads import dense_job, distinct_model
 from tests.sharing.gates import Gates
 from tests.sharing.test_sharing import other_driver, states
 from treefold._core.messages import Peer
-from treefold._launch.group import NodeGroup
-from treefold._launch.launch import Launch
-from treefold._launch.supervised import NodeOptions
 from treefold._node.arena import Gaps
 from treefold._system import file_stamps
 from treefold._system.file_stamps import stamp_at
 from treefold._wire.handshake import credentials
 from treefold._wire.pool import dial_node
-
-
-class AlteredNode(WatchedNode):
-    """`code` runs in the node's process before the node starts."""
-
-    def __init__(self, code, workers=2, memory=20_000 * MB):
-        python, _, _, _, *arguments = NodeOptions(sys.executable, workers, memory).command("127.0.0.1")
-        script = f"import os, resource, runpy, threading\n{code}\nrunpy.run_module('treefold', run_name='__main__')"
-        self.key = secrets.token_hex(32)
-        self._nodes = NodeGroup([Launch("node", [python, "-P", "-c", script, *arguments])], self.key)
-        self.address, (self.pid,) = self._nodes.address, self._nodes.pids
-        self.cluster = self.connect()
-
-    def __exit__(self, kind, *rest):
-        try:
-            assert kind or self.cluster.map_reduce(abs, operator.add, range(5), timeout=20) == 10
-        finally:
-            super().__exit__()
 
 
 def limited(name, most, **options):

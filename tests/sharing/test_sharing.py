@@ -16,8 +16,8 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.memory.gauge import MB, WatchedNode, wait_until
-from tests.memory.workloads import dense_job, distinct_model, own_add
+from tests.memory.gauge import MB, WatchedNode, punctual_node, wait_until
+from tests.memory.workloads import dense_job, distinct_model, filled, own_add
 from tests.sharing.gates import Gates
 
 OTHER_DRIVER = """
@@ -164,27 +164,28 @@ def test_two_jobs_with_one_model_send_it_once(tmp_path):
         assert 200 * MB <= sum(job.report.driver_model_bytes_sent for job in jobs) < 201 * MB
 
 
-def hog(item):
+def hog(due):
     held = []
     while True:
-        held.append(np.ones(MB))
+        held.append(filled(8 * MB, due))
 
 
 @pytest.mark.parametrize(
     ("fn", "error"),
     [
-        (lambda item: os.kill(os.getpid(), signal.SIGSEGV), treefold.WorkerCrashed),
-        (lambda item: os.killpg(0, signal.SIGKILL), treefold.WorkerCrashed),
+        (lambda _: os.kill(os.getpid(), signal.SIGSEGV), treefold.WorkerCrashed),
+        (lambda _: os.killpg(0, signal.SIGKILL), treefold.WorkerCrashed),
         (hog, treefold.OutOfMemory),
     ],
     ids=["segfault", "kills its group", "memory hog"],
 )
-def test_a_bad_job_harms_no_other(fn, error):
-    with WatchedNode(workers=4, memory=1000 * MB) as node, node.connect() as other, node.watching():
+def test_a_bad_job_harms_no_other(fn, error, tmp_path):
+    due = tmp_path / "due"
+    with punctual_node(due, workers=4, memory=1000 * MB) as node, node.connect() as other, node.watching():
         good = node.cluster.submit(lambda item: time.sleep(0.1) or np.ones(5 * MB), operator.add, range(60))
         wait_until(lambda: any(job["items_done"] for job in node.status()["jobs"]))
         with pytest.raises(error):
-            other.map_reduce(fn, operator.add, range(8))
+            other.map_reduce(fn, operator.add, [due] * 8)
         assert (good.result() == 60).all()
         (report,) = good.report.nodes
     assert (report.worker_crashes, report.items_mapped) == (0, 60)
@@ -192,7 +193,7 @@ def test_a_bad_job_harms_no_other(fn, error):
 
 
 def test_a_hog_is_stopped_and_not_the_larger_task_beside_it(tmp_path):
-    gates, starts = Gates(tmp_path), tmp_path / "starts"
+    gates, starts, due = Gates(tmp_path), tmp_path / "starts", tmp_path / "due"
 
     def fn(item):
         held = np.ones(500 * MB // 8)
@@ -200,12 +201,12 @@ def test_a_hog_is_stopped_and_not_the_larger_task_beside_it(tmp_path):
             print(item, file=file)
         return held[gates.enter(item)]
 
-    with WatchedNode(workers=2, memory=1000 * MB) as node, contextlib.closing(node.connect()) as other:
+    with punctual_node(due, workers=2, memory=1000 * MB) as node, contextlib.closing(node.connect()) as other:
         gates.open([0, 1])
         good = node.cluster.submit(fn, operator.add, range(3))
         wait_until(lambda: 2 in gates.arrived() and node.status()["jobs"][0]["items_done"] == 2)
         starts.write_text("")
-        bad = other.submit(lambda item: Gates(tmp_path / "hog").open_all() or hog(item), operator.add, range(1))
+        bad = other.submit(lambda item: Gates(tmp_path / "hog").open_all() or hog(due), operator.add, range(1))
         wait_until(lambda: (tmp_path / "hog").exists() and node.status()["jobs"][1]["running"] == 0)
         gates.open_all()
         assert good.result() == 3
