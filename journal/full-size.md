@@ -104,3 +104,9 @@ A stream now wins, but both aims are still missed. Smaller chunks for the plain 
   The node and its workers each spent about 3 s in the kernel. A profile on one machine shows that to be the zeroing of new pages, for the model and for the first results. The emulated network took most of half a core.
 - **With more cores the map loses half as much.** 16 machines of 8 cores, with 64,000 shots, took 11.0 s or **0.29 floors**: 0.2; 114.5; 5.1. That changed the size too, so it does not prove the same for 300.
   Of the 5.1 s, 1.3 passed after the last section had arrived, while the caller added the sections.
+
+## On the final code
+
+7. Shares, stealing after a loss, the calling-off of rounds and the choice of workers have changed since 68faf528. Does the user's job keep its answers and its figures on 300 machines, healthy and with 30 destroyed?
+
+8. Do smaller chunks shorten the plain round? Its pipeline is as deep as the tree of 1,500 pieces, and one machine cannot give 300 nodes a link and cores each.
