@@ -55,6 +55,6 @@ Without faults, 306 sparse reductions under seven ops also had the tree's bits.
 
 A script of three rounds that reads its items' output was killed at four points, for each of eleven ways to write. Of the 44 restarts, 28 gave an uninterrupted run's answer and 12 were refused.
 Four saw later rounds' output with no error, as a plain loop that is run again would. Two of those had a SQLite table, and started afresh.
-The other two had resumed, and then listed a folder that all rounds share. That is [now refused](files-that-items-left.md#later-rounds-files).
+The other two had resumed, and then listed a folder that all rounds share. That is open: `tests/known_bugs/checkpoints/resumed_round_finds_later_rounds_files.py`.
 
 Not tried: full or faulty disks, file systems without extended attributes, and a crawl of the two minutes after which the driver feeds a node.

@@ -156,7 +156,8 @@ A script that listed a folder after a resumed round found 16 files where an unin
 | Move later files aside, and put them back round by round | Not built. A kill meanwhile would hide them. |
 | Refuse if a later call has left any file anywhere | Not built. Every inversion would have to list all its outputs in `ignore_files=`, and lose their check. |
 | Compare the outputs' folders with what they held as the call ended | Not built. A script of one call that saves its image there would never resume. |
-| **Compare them with what they held as the next call began** | Built. As with a shared log, the second round warns, and the restart is refused until the later files are listed. |
+| Compare them with what they held as the next call began | Built in c34406aa, and taken out. It refused all of three ordinary scripts that list nothing: two saved a model of each round beside the first call's outputs, and one kept its checkpoints there. It also refused rounds with names of their own in one folder, which the rules set out to resume. |
+| **Leave them, and say so** | Chosen. The restarted script sees what the plain loop would see if it were run again. |
 
-A script that searches other rounds' own folders still finds what the earlier run left, as it would with a plain loop.
+So a script that lists a folder finds what the earlier run left.
 So does one that reads the file to which its stderr is appended. No saved value depends on either: what items read or list is compared as an input.

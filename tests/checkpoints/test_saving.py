@@ -53,7 +53,7 @@ class Call:
     def files(self, done):
         return [{"read": [], "named": []}]
 
-    def obstacle(self, files, entry, is_finished):
+    def obstacle(self, files, is_finished):
         return None
 
     def first_changed(self, facts, files):

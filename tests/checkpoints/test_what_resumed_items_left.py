@@ -85,27 +85,11 @@ def picking(place):
     return pick
 
 
-def test_a_finished_call_whose_folder_has_a_later_rounds_files_resumes_only_if_those_are_ignored(call, caplog):
-    call(picking("picks/0-"))
-    restart()
-    assert call(picking("picks/0-"))[1]
-    call(picking("picks/1-"))
-    assert "several calls add to" in caplog.text
-    restart()
-    with pytest.raises(treefold.InputChanged, match=r"has gained \S+/picks/1-0.*ignore_files=.*folder of its own"):
-        call(picking("picks/0-"))
-    assert [call(picking(f"picks/{step}-"), ignore_files=["picks/1-*"])[1] for step in "01"] == [True, True]
-
-
-def test_rounds_with_folders_of_their_own_resume_although_the_script_and_a_library_add_files(call, monkeypatch):
-    def round_(step):
-        return lambda shot: picking(f"round{step}/pick")(shot) + picking(f"kernels/{step}-")(shot)
-
-    monkeypatch.setenv("NUMBA_CACHE_DIR", os.path.abspath("kernels"))
-    for resumes in (False, True, True):
+def test_rounds_with_names_of_their_own_resume_although_the_script_adds_files_beside_them(call):
+    for resumes in (False, True):
         for step in range(2):
-            assert call(round_(step))[1] == resumes
-            Path(f"round{step}/summary").write_text("done")
+            assert call(picking(f"picks/{step}-"))[1] == resumes
+            Path(f"picks/model{step}").write_text("done")
         restart()
 
 

@@ -20,9 +20,7 @@ from treefold._call.packed_job import PackedJob
 from treefold._checkpoint.contents import StatesOnNodes
 from treefold._checkpoint.data_files import DataFiles, FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, loaded_class
-from treefold._checkpoint.folder import Entry
 from treefold._checkpoint.identity import TIMES, Identity, types_in
-from treefold._checkpoint.output_folders import new_paths
 from treefold._checkpoint.script import script
 from treefold._core.tree import Span, floor_power_of_two
 from treefold._evidence.notes import is_of_uses, uses_in
@@ -178,17 +176,13 @@ class CheckpointedJob(PackedJob):
     def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
         return self._data_files.first_changed(files, reads_times=TIMES in facts)
 
-    def obstacle(self, files: list[FileList], entry: Entry, *, is_finished: bool) -> Obstacle | None:
-        paths = new_paths(entry) if is_finished and self.is_watched else []
-        return self._data_files.obstacle(files, is_finished=is_finished, new_paths=paths)
+    def obstacle(self, files: list[FileList], *, is_finished: bool) -> Obstacle | None:
+        return self._data_files.obstacle(files, is_finished=is_finished)
 
-    def note_delivery(self, entry: Path) -> list[str]:
-        """It gives the files and folders that it is the second call to add to."""
+    def note_delivery(self) -> list[str]:
+        """It gives the files that it is the second call to add to."""
         self._data_files.skipped_writes.finish()
-        folders = self._data_files.output_folders()
-        if new := folders - script.calls_that_added.keys():  # A restart stops at the first call that has used one.
-            script.unlisted.append((entry, new))
-        script.calls_that_added.update(paths := self._data_files.added_to | folders)
+        script.calls_that_added.update(paths := self._data_files.added_to)
         return sorted(path for path in paths if script.calls_that_added[path] == 2)
 
     def bad_items(self) -> dict[int, str]:

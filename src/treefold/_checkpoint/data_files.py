@@ -12,12 +12,10 @@ from typing import NamedTuple
 from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, flush_maps, has_the_same_content
 from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among
 from treefold._checkpoint.left_files import LeftFiles
-from treefold._checkpoint.output_folders import folders_of
 from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._evidence.states import (
-    ADDED,
     AT_THE_END,
     ATTRIBUTES,
     BLANK,
@@ -182,14 +180,8 @@ class DataFiles:
             self.added_to = self._left_files.added_to(_uses_in(lists))
             self.skipped_writes.adopt([*_uses_in(lists)], entry)
 
-    def output_folders(self) -> set[str]:
-        outputs = {use.name for use in self._known if use.how in (LEFT, ADDED) and not self._is_vouched_for}
-        return folders_of(each for each in outputs if not self._ignored.matches(each))
-
-    def obstacle(
-        self, lists: list[FileList], *, is_finished: bool = False, new_paths: Iterable[str] = ()
-    ) -> Obstacle | None:
-        """For a save whose inputs are the same, as far as anybody can tell. `new_paths` lie beside its outputs."""
+    def obstacle(self, lists: list[FileList], *, is_finished: bool = False) -> Obstacle | None:
+        """For a save whose inputs are the same, as far as anybody can tell."""
         uses = [] if self._is_vouched_for else [*_uses_in(lists)]
         if paths := self._left_files.some_changed(uses):
             return Obstacle(
@@ -207,12 +199,6 @@ class DataFiles:
             return Obstacle(
                 f"{first_few(paths)} has grown since the saved call ended, as by later rounds' rows",
                 "list it in ignore_files=[...] if the script does not go by what it holds",
-            )
-        if uses and (paths := [each for each in new_paths if not self._ignored.matches(each)]):
-            return Obstacle(
-                f"a folder of the saved call's outputs has gained {first_few(paths)} since the next call began",
-                "list the new files in ignore_files=[...] if the script does not go by what that folder holds. "
-                "Otherwise give each round a folder of its own",
             )
         if peer := next((use.name for use in uses if use.how == REMOTE), ""):
             return Obstacle(

@@ -29,14 +29,11 @@ _ENTRY, _INDEX = re.compile(r"job-[0-9a-f]{16}"), re.compile(r"(\d+)\.index")
 _NAMED = re.compile(r"([0-9a-f]{32})\.(value|files)")
 ENDED, EXITED = "ended", "exited"
 """The script will not ask again, or has called `sys.exit`, and so may. That file has a digest of its command."""
-LISTINGS = "listings"
-"""See `output_folders`."""
 _FORMAT, _LOCK, _MOST_TRIES = "format", "lock", 100
 _HOLDER = re.compile(r"held-by-[0-9a-f-]{36}")
 """With a boot id. It stands for a lock that other machines may not see."""
 _OURS = re.compile(
-    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|outputs|{ENDED}|{EXITED}|{LISTINGS})"
-    rf"(\.[0-9a-f]{{8}}\{files.UNFINISHED})?"
+    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|outputs|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?"
 )
 """No other name is ever removed."""
 _AS_A_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -149,15 +146,6 @@ class Entry:
                 return decode(loaded.data, loaded.arrays, find_class, stand_ins=stand_ins)
         except Exception as error:  # Anybody can make a checksum.
             raise Unreadable(f"{self.path / part.file} cannot be loaded: {error}") from None
-
-    def listings(self) -> list[tuple[str, list[str]]]:
-        try:
-            with self.open(LISTINGS) as file:
-                return [*files.read(file, self.path / LISTINGS).data]
-        except FileNotFoundError:
-            return []
-        except OSError as error:
-            raise files.failure(self.path / LISTINGS, error) from None
 
     def names(self) -> list[str]:
         with self._opened() as folder:
@@ -282,7 +270,6 @@ class Entry:
 
     def _keep_only(self, wanted: set[str]) -> None:
         self._sound &= wanted
-        wanted = wanted and wanted | {LISTINGS}
         with contextlib.suppress(OSError):
             # If this is cut short, no index names a missing file, and the newest is the last to go.
             for name in sorted({*self.names()} - wanted, key=lambda name: (not _INDEX.fullmatch(name), name)):

@@ -5,14 +5,13 @@ import contextlib
 import os
 import sys
 import time
-from collections import Counter, deque
+from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
 
 from treefold._checkpoint.folder import ENDED, EXITED, CheckpointFolder, Entry
-from treefold._checkpoint.output_folders import note_names
 from treefold._python.main_frame import MainFrame
 
 
@@ -39,9 +38,7 @@ class _Script:
         self.skipped_writes: dict[str, SkippedWrite] = {}
         """By real path."""
         self.calls_that_added = Counter[str]()
-        """By real path, how many finished calls' items have added to a file or a folder."""
-        self.unlisted = deque[tuple[Path, set[str]]]()
-        """The entries of finished calls that no other has followed yet, each with the folders of its outputs."""
+        """By real path, how many finished calls' items have added to a file."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False
@@ -51,9 +48,6 @@ class _Script:
 
     def begin_call(self) -> None:
         self.is_cut_short, self._main = True, MainFrame()
-        with contextlib.suppress(IndexError):
-            while True:
-                note_names(*self.unlisted.popleft())
         with contextlib.suppress(OSError):
             self._command = self._command or blake3(ascii((os.getcwd(), sys.orig_argv)).encode()).hexdigest().encode()
 

@@ -68,7 +68,7 @@ class Saver(Merger):
         """A call is finished only when its caller has the result."""
         (script.finished.add if has_result else script.finished.discard)(self.work.path)
         script.is_cut_short = not has_result
-        if has_result and (paths := self._call.note_delivery(self.work.path)):
+        if has_result and (paths := self._call.note_delivery()):
             self.say(
                 f"several calls add to {first_few(paths)}, so a later run resumes only if that is in ignore_files="
             )

@@ -19,10 +19,3 @@ def cache_starts(folders: dict[str, str], temp_folders: Iterable[str]) -> Iterat
         yield from (f"{each}/" for each in caches)
     yield from (f"{folder}/{each}" for folder in temp_folders for each in _IN_TEMP_FOLDERS)
     yield from _LOCKS
-
-
-def own_cache_starts(temp_folder: str) -> tuple[str, ...]:
-    """By this process's variables."""
-    variables = os.environ.copy()  # To read one by name would count as a use.
-    folders = {name: os.path.realpath(variables[name]) for name in VARIABLES if variables.get(name)}
-    return tuple(cache_starts(folders, [os.path.realpath(temp_folder)]))

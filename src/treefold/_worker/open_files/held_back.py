@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import os
 import sys
 import tempfile
 import weakref
@@ -41,7 +42,9 @@ def outputs_among(handles: list[Handle]) -> list[Handle]:
     """Libraries can make their caches again."""
     if not (written := [each for each in handles if not each.only_reads() and each.is_open()]):
         return []
-    spared = cache_folders.own_cache_starts(tempfile.gettempdir())
+    variables = os.environ.copy()  # To read one by name would count as a use.
+    folders = {name: os.path.realpath(variables[name]) for name in cache_folders.VARIABLES if variables.get(name)}
+    spared = tuple(cache_folders.cache_starts(folders, [os.path.realpath(tempfile.gettempdir())]))
     return [each for each in written if not each.path().startswith(spared)]
 
 
