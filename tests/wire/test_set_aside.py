@@ -1,5 +1,6 @@
 """Which evicted blocks a node keeps on disk, and when they give way."""
 
+import time
 from collections import deque
 from concurrent.futures import Future
 
@@ -82,7 +83,7 @@ def test_blocks_wait_for_the_disk_only_in_free_memory(aside, disk, room):
 @pytest.mark.parametrize(("name", "value"), [("DISK_SHARE", 0), ("is_in_memory", bool)])
 def test_nothing_goes_to_a_disk_that_is_short_or_is_memory(aside, disk, monkeypatch, name, value):
     monkeypatch.setattr(set_aside, name, value)
-    assert evict(aside, disk) == [] and not aside.clear()
+    assert evict(aside, disk) == [] and not aside.excuses(0)
 
 
 def test_inputs_that_alone_exceed_the_caches_share_are_not_kept(aside, disk):
@@ -91,8 +92,12 @@ def test_inputs_that_alone_exceed_the_caches_share_are_not_kept(aside, disk):
     assert evict(aside, disk) == []
 
 
-def test_the_disk_is_given_back_once(aside, disk):
-    assert evict(aside, disk) and aside.clear() and not aside.clear()
+def test_every_task_that_began_before_the_disk_was_given_back_is_excused(aside, disk):
+    assert evict(aside, disk)
+    began_at = time.monotonic()
+    assert aside.excuses(began_at) and aside.excuses(began_at)
+    assert evict(aside, disk) == []
+    assert aside.excuses(began_at) and not aside.excuses(time.monotonic())
 
 
 def test_a_disk_that_hangs_is_waited_for_once(aside, disk, monkeypatch):

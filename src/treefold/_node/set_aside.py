@@ -6,9 +6,11 @@ No job depends on it. A block that comes back late, or without its digest, is fe
 import errno
 import os
 import threading
+import time
 from collections.abc import Container, Iterable
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
+from math import inf
 from typing import IO
 
 from .._core.blocks import BlockKey, digest
@@ -40,6 +42,7 @@ class SetAside:
         self._last: dict[DriverId, _Inputs] = {}
         self._unwritten: dict[BlockKey, tuple[_Inputs, Segment]] = {}
         self._is_writing = False
+        self._cleared_at = -inf
 
     def job_ended(self, driver: DriverId, keys: Iterable[BlockKey]) -> None:
         large = {key for key in keys if key[1] >= LEAST_BYTES}
@@ -57,13 +60,19 @@ class SetAside:
                 self._unwritten = {key: each for key, each in self._unwritten.items() if each[0] is not inputs}
                 self._disk.submit(lambda: inputs.file and inputs.file.close())
 
-    def clear(self) -> bool:
-        """True if that frees any of the disk."""
+    def clear(self) -> None:
         with self._lock:
             had_any = any(each.nbytes for each in self._last.values())
             for driver in list(self._last):
                 self.forget(driver)
-        return had_any
+            if had_any:
+                self._cleared_at = inf
+                self._disk.submit(lambda: setattr(self, "_cleared_at", time.monotonic()))
+
+    def excuses(self, began_at: float) -> bool:
+        """A task that began then has found a disk full, and gets it back. True if these files may have filled it."""
+        self.clear()
+        return began_at < self._cleared_at
 
     def evicted(self, key: BlockKey, segment: Segment, busy: Container[DriverId]) -> None:
         """A caller that is `busy` with a job has new inputs, so an inversion's old models are not written."""

@@ -351,7 +351,7 @@ class Tasks:
             self._scheduler.retire(process.id)  # The signal may have ended a program of fn's, so it does not count.
         if has_failed and _tells_of_a_full_disk(message):
             self._scheduler.found_a_full_disk(process.id)
-            if self._values.free_the_disk():
+            if self._values.free_the_disk(process.began_at):
                 self._scheduler.retire(process.id)  # It runs again, and this does not count.
         if isinstance(message, Raised):
             if message.other_files:

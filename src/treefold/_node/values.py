@@ -47,9 +47,9 @@ class Values:
         self._spills = 0
         """How many have a thread."""
 
-    def free_the_disk(self) -> bool:
-        """True if any inputs had been set aside on it."""
-        return self._blocks.set_aside.clear()
+    def free_the_disk(self, since: float) -> bool:
+        """True if any inputs have lain aside on it since then."""
+        return self._blocks.set_aside.excuses(since)
 
     def allocate(self, job: JobId, value: ValueId, nbytes: int, storage: Storage) -> Segment | None:
         """For another thread. While the system refuses, the job sheds workers. None if the value is not wanted."""
