@@ -253,7 +253,7 @@ None gave wrong bits or lost a save. All twelve pass now.
 | 600001917 | A deadlock. A node fell silent in a whole round, with a piece and the persisted items that it was made of. Their repair is another job, which waited for the first one's memory. A job gives way after 5 s with nothing to run, but never during a round, and only striped rounds were called off. Lost large packets, which we suspected, only silenced the node. | If a job reads persisted items, a whole round that has lost a piece is called off once it stands still |
 | 508001524, 550001921 | An `imap` on links of 9 and 12 kB/s began up to 64 small pulls, and gave them up after 2 s. Their bytes filled the caller's link for up to 16 s, so the round behind them seemed to stand still. | Each pull that is given up puts off that verdict by 0.5 s |
 | 350002374 | Items were replaced without a second opinion | [A stall is no opinion](second-opinions.md#a-witness-that-stalls-seed-350002374) |
-| 575002472 | A needless `WorkerCrashed` | [A late node is probed](attempts.md#a-success-that-every-node-forgot-seed-575002472) |
+| 575002472 | A needless `WorkerCrashed` | [The driver remembers sound items](attempts.md#a-success-that-every-node-forgot-seed-575002472) |
 | 800002017 | Nothing. We stopped it after 16 minutes, and suspected a busy loop. It has 986 nodes, whose gathered pieces take 10 to 12 simulated minutes to reach the caller. A simulated second costs 1.2 s, mostly in the nodes' ticks, and the seed is played twice. | None. Both plays pass at 8c6dbd41, in about 26 core-minutes. It is number 66,593 of the mix, so start it first. |
 
 We weighed two wider rules and built neither. To call off every job's stalled whole round would help only jobs that it does not wait for.
