@@ -20,6 +20,7 @@ import treefold
 from treefold._checkpoint.call import CheckpointedJob
 from treefold._checkpoint.data_files import DataFiles
 from treefold._checkpoint.script import script
+from treefold._driver.saver import Saver
 from treefold._evidence import signatures
 from treefold._evidence.made_files import MadeFiles
 from treefold._evidence.states import LEFT, PARTS, Use, state_of
@@ -68,6 +69,21 @@ def test_a_finished_call_whose_file_has_grown_resumes_only_if_that_is_ignored(ca
     assert call(round_(0), ignore_files=["rows"])[1]
     with pytest.raises(treefold.InputChanged, match=r"this job reads \S+/rows"):
         call(rows)
+
+
+def test_a_call_that_ended_in_its_last_merges_is_unfinished_so_its_file_may_have_grown(call, monkeypatch):
+    def save_and_never_merge(self, _merge):
+        self.work.save()
+        if self.work.saved == [(0, 4)]:
+            raise treefold.JobError("cut short")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Saver, "_merge", save_and_never_merge)
+        with pytest.raises(treefold.JobError, match="cut short"):
+            call(round_(0))
+    restart()
+    round_("of another program")(0)
+    assert call(round_(0)) == (0, True)
 
 
 def test_a_saved_call_that_read_an_earlier_rounds_rows_resumes(call):

@@ -81,6 +81,10 @@ class _Match:
     def size(self) -> int:
         return ranges.size(ranges.union(part.span for part in self.parts()))
 
+    def is_finished(self) -> bool:
+        """A call that stopped in its last merges has all its items, but never returned."""
+        return self.size() == self.count and (self.newest.is_finished or self.newest.count != self.count)
+
     def is_outdated(self) -> bool:
         return next(self.entry.indexes([]), None) != self.saves[0]
 
@@ -210,7 +214,7 @@ class FinishedWork(Parts[Stored]):
             differences = [changed] if changed else job.differences(index.facts)
         if differences:
             self._nearest.append((len(differences) - bool(match.files), -index.saved_at, differences))
-        elif obstacle := job.obstacle(match.files, is_finished=match.size() == job.count):
+        elif obstacle := job.obstacle(match.files, is_finished=match.is_finished()):
             self._blocked.append((index, match.entry, obstacle))
             match.items.clear()
         return None if differences else match
