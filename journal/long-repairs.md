@@ -46,7 +46,7 @@ All 452 results of 575 calls had the right bits, and it had 278 links and 226 re
 |---|---|
 | `goes_on_without_the_lost`, twice in one episode | Four of six nodes were away. The other four workers were busy throughout, and a link ended 1.4 s too late. |
 | The same, twice in another | A new job's broadcast took 3 s beside a node that was cut off, and another job needed a repair. They mapped on, and ended 5 and 1.5 s too late. |
-| The same, with five nodes killed | One job ended 0.4 s too late, and two ended in time with the errors that they were drawn for. But two callers' jobs got no core for 7 and 11 s, while a third caller's had one or both. That is not traced. |
+| The same, with five nodes killed | One job ended 0.4 s too late, and two ended in time with the errors that they were drawn for. But two callers' jobs got no core for 7 and 11 s, while a third caller's had one or both. [Two causes](soak-after-a-loss.md) of that were found later. |
 | `only_changes_travel` | The check was wrong. The node had been restarted between the two calls, while a chain grew. The record passes the mended check. |
 
 So the first check still takes a job's end as its only sign of progress, and is not kept on so few cores. We found no replacement that is as strict.

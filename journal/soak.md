@@ -284,3 +284,5 @@ All runs had three cores, which other tests shared, on a machine with a load ave
 
 No check was changed. `goes_on_without_the_lost` takes the end of a job as its only sign of progress, so it will accuse again when the survivors have more than 10 s of work.
 The short soak has no churn, chains or long jobs. Of these causes only the lack of processor time and the lag can reach it.
+
+[Later runs](soak-after-a-loss.md) account for the seconds after a loss.
