@@ -122,7 +122,8 @@ def test_a_failed_call_resumes_with_the_trees_bits(cluster, tmp_path, name, subm
         if progress.items_saved >= 64 and flag.exists():
             reported.append(progress.items_saved)
             if (items := treefold.read_checkpoint(tmp_path / "saved").items).start == 0 and len(items) >= 64:
-                flag.write_text("")
+                with contextlib.suppress(FileNotFoundError):  # A submitted job's last update may come after its error.
+                    os.truncate(flag, 0)
 
     failing, reported = failing_at(fn, flag := tmp_path / "flag", 100), []
     flag.write_text("wait")
