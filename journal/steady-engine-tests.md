@@ -57,4 +57,5 @@ A worker fills huge pages at up to 20 GB/s here, so the headroom lasts about 4 m
 | The node's loop asks the kernel for time slices of 0.1 ms. Not kept. | 6 of 32 | 1,391 |
 | **The item waits while the node's measurement is overdue** | 0 of 36 | 986 |
 
-The last is a change of the tests only. The node still chooses when to measure, and the item grows at full speed until then: a node that measured every 25 ms failed 5 of 6 runs. The tests no longer see how late a measurement is, or how long its decision takes.
+The last is a change of the tests only. The node still chooses when to measure, and the item grows at full speed until then: a node that measured every 25 ms failed 5 of 6 runs.
+At first the item waited however late the node was, which let a node pass whose loop slept 0.1 s in each tick. Beyond 30 ms it now waits only while a thread of the node is runnable. So the tests still miss shorter sleeps, and a loop that computes for too long.

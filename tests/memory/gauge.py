@@ -153,14 +153,14 @@ import struct
 from treefold._node.runtime import Runtime
 def tick_in_time(runtime, real=Runtime._tick_in_time, fd=os.open({path!r}, os.O_WRONLY)):
     real(runtime)
-    os.pwrite(fd, struct.pack("d", runtime._timer.when()), 0)
+    os.pwrite(fd, struct.pack("dq", runtime._timer.when(), os.getpid()), 0)
 Runtime._tick_in_time = tick_in_time
 """
 
 
 def punctual_node(due, **options):
     """It keeps in the file `due` when it means to measure its workers next, for `workloads.filled`."""
-    due.write_bytes(bytes(8))
+    due.touch()
     return AlteredNode(TELL_WHEN_DUE.format(path=str(due)), **options)
 
 

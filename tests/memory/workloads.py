@@ -6,6 +6,7 @@ import operator
 import os
 import struct
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -23,15 +24,26 @@ def distinct_model(nbytes, seed=0):
     return np.arange(nbytes // 8, dtype=float) + seed / 2
 
 
+def _waits_for_a_core(due_at, pid):
+    """Even an idle core takes a while to wake. A node that sleeps for longer is late by its own fault."""
+    late_s = time.monotonic() - due_at
+    return late_s > 0 and (late_s < 0.03 or any(map(_is_runnable, Path(f"/proc/{pid}/task").iterdir())))
+
+
+def _is_runnable(thread):
+    with contextlib.suppress(OSError):
+        return (thread / "stat").read_bytes().rpartition(b") ")[2].startswith(b"R")
+
+
 def filled(nbytes, due):
-    """Ones, made at full speed except while a `punctual_node` is late for its measurement.
+    """Ones, made at full speed except while a `punctual_node` lacks a core for a measurement that is due.
 
     An item can fill the headroom in 4 ms, and no system promises the node a core so soon.
     """
     array, step = np.empty(nbytes // 8), 1 << 18
     with open(due, "rb") as file:
         for start in range(0, len(array), step):
-            while time.monotonic() > struct.unpack("d", os.pread(file.fileno(), 8, 0))[0]:
+            while _waits_for_a_core(*struct.unpack("dq", os.pread(file.fileno(), 16, 0))):
                 time.sleep(0.0002)
             array[start : start + step] = 1
     return array
