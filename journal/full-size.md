@@ -110,3 +110,34 @@ A stream now wins, but both aims are still missed. Smaller chunks for the plain 
 7. Shares, stealing after a loss, the calling-off of rounds and the choice of workers have changed since 68faf528. Does the user's job keep its answers and its figures on 300 machines, healthy and with 30 destroyed?
 
 8. Do smaller chunks shorten the plain round? Its pipeline is as deep as the tree of 1,500 pieces, and one machine cannot give 300 nodes a link and cores each.
+
+Each row is one call at 3f345e7c, on a fourth set of machines, with the losses of the last table. Every answer was right, and every figure is worse.
+
+| Call | Overhead, s | Floors | At 68faf528, on set C | Broadcast; map; from the last round's first start, s | Pieces a node |
+|---|---|---|---|---|---|
+| Plain | 28.7 | 0.75 | 0.72 | 13.5; 114.8; 9.1 | 5.0 |
+| `stream` | 21.1 | 0.55 | 0.41 | 0.7; 124.6; 4.4 | 1.5 |
+| Plain, 30 destroyed | 68.6 | 1.79 | 1.15 | 26.9; 124.7; 25.7 | 4.8 |
+| `stream`, 30 destroyed | 36.8 | 0.96 | 0.84 | 0.4; 136.6; 8.5 | 1.9 |
+
+- **The streams lost about 4 s in the map,** and match set B's figures. Some machines lagged: in the healthy one, three nodes' workers were busy for 73 to 92 s, against a median of 112.
+- **The early losses doubled the plain broadcast.** All 14 were known by 6.1 s. One node had the model at 16.7 s, and all others between 25.1 and 28.6. We did not trace why.
+- **The last loss cost the plain call 15.6 s** before its round began again, and the stream 4.3 s. Each was noticed within about 3 s, and left only 128 shots without a copy.
+  In the plain call, three nodes then mapped for 1.7, 8.2 and 10.3 s. That would fit costly shots, which take up to 12 s, but the report does not say which they were.
+
+**We do not know whether the code or the machines made the difference.** We ran 68faf528 on these machines too, as a healthy stream and plain with the losses, but lost its logs:
+their copy failed, probably for the size of the reports beside them, and we gave the machines back without noticing. Only the times of our own waits are left.
+By those, the stream was right and took 141 s with its check and the next model, where 3f345e7c would take about 137. It was the nodes' first large call, though.
+The plain call's round began at about 145 s, against 152, and 33 s later it had no checked answer yet. That hints at the machines, and is no measurement.
+
+### Smaller chunks
+
+The caller alone chooses the round's chunks, so a script replaced `stripe_bytes` and `enlarge_chunks` there. Five plain calls of 60,000 shots of 0.3 s ran on the 270 nodes that were left, with the same model and image. All were right.
+
+| Chunks, KiB | Which calls | Pieces | The round, s |
+|---|---|---|---|
+| 1,024, as the code chooses | First; fourth | 805; 475 | 8.26; 7.86 |
+| 256 | Second; fifth | 445; 449 | 6.91; 6.85 |
+| 64 | Third | 441 | 7.37 |
+
+The caller's link needs 6.4 s. So 256 KiB gains about a second, or 0.03 floors. The full job has three times the pieces, each of whose chunks costs processor time, and was not tried. The code is unchanged.
