@@ -80,3 +80,61 @@ before the loss, not after, adds 0.005 to 0.12 models to the bound, and changed 
 
 db763c4 mends the late redial, and a deadlock that fits the stalled round (see [recovery.md](recovery.md)). A 6-minute soak of it, with the seed that had
 failed, kept all 26 checks over 1,389 calls. It is too short to show that either case is gone, and the engine's author ran it.
+
+## The source of 11871469
+
+A reader who wrote none of the code recorded calls under faults, and judged them with a checker that imports nothing of treefold.
+Six client processes used five nodes of two workers and 1 GB at 500 Mbit/s, and a seventh used three nodes on its loopback. All shared four cores of an overloaded machine.
+Nodes were killed, powered off, paused, cut off, reset, slowed and drained, and their packets damaged. Callers were killed, paused and cut off.
+
+Four runs of 9 minutes (seeds 24999, 10563, 18057 and 100) had **5,745 calls, of which 3,913 overlapped one of 850 faults. No promise was broken.**
+Files of inputs that nodes had set aside were also overwritten or cut, 275 times.
+
+| Promise | Times checked |
+|---|---|
+| A call finishes while its caller and a node survive | 5,278 |
+| The result has the tree's bits: `map_reduce`, `submit`, `accumulate`, `stream`, `out=`, `checkpoint=`, `on_error`, reads of a `Persisted`, and kept values of `imap` | 3,775 |
+| Of those: two callers whose inputs push each other out of the cache | 572 |
+| Of those: a class that only sqlite3 holds has the caller's attributes | 53 |
+| `imap` yields each value once, in order, up to an error | 212 |
+| An exception or a crash is raised with its item's index | 223 |
+| An input reaches a node once, by the report, with 2 MB allowed for each fault | 2,647 |
+| Only bad items are replaced | 2,647 |
+| Of those: jobs drawn with or without a sick node, a bad item and one that fails once | 496 |
+| Attempts do not overlap while both nodes answer | 164 |
+| One partial a node without `rebalance`, and inputs that are too large are refused, both after the faults | 8 and 4 |
+| `out=` is not written after the call, is as it was after a failure, and is old, new or marked after a kill | 257, 67 and 3 |
+| A save has each of its items once, and what was reported saved, or a finished round, is resumed | 145 and 112 |
+| Items' files are whole after a call with a checkpoint | 48 |
+| A drain ends well, and nothing of a closed caller stays on the nodes | 37 and 4 |
+
+Two restarts were refused for a file that items wrote in place, as [the manual](../docs/long-jobs.md#files-that-items-write) allows.
+The three longest calls took 61 to 66 s. Each had `on_error` and a bad item while four of the five nodes were dead, and its verdict seems to have waited a minute for them.
+195 calls ended with their killed callers, so the record cannot show that they would have finished.
+Not tried: GPUs, heads, Slurm, Dask, Ray, priorities, limits on memory, callers of different accounts and separate machines.
+
+On 8c6dbd41, two minutes of the same workload gave two wrong answers, both from the class that sqlite3 holds.
+
+### Found by reading the changes since 8c6dbd41
+
+| Program | What happened | Outcome |
+|---|---|---|
+| A class that no item uses differs between runs, and is a logging filter or runs in a thread | Every restart began afresh | Mended in b955c10e |
+| The same, held by tqdm, `weakref.finalize`, yaml or `warnings.showwarning` | Every restart begins afresh, where 8c6dbd41 resumed | A [known issue](../docs/known-issues.md#jobs-that-fail-or-do-not-resume) |
+| A script saves each round's model, or a later checkpoint, beside the first call's outputs | Every restart was refused | 28523f17 takes that refusal out |
+| Four items at once find a disk that set-aside inputs have filled, with `retries=0` | The job failed, or `on_error` replaced three sound items | Mended in 70b57ae8 |
+| Items leave empty markers, and a node is paused and killed | 12 of 12 restarts were refused, and none of 8 at 8c6dbd41. With a shared lock file it was 7 of 13, and none of 7. | A known issue |
+
+The last row comes from 94 runs of 70b5fcc7 in which a node was paused, woken briefly and killed while items wrote files. No restart resumed over a torn file,
+and none of the 14 that only used `tempfile` and renamed was refused.
+
+### Tests that changed
+
+- **The four tests of growing items are narrower.** d808de42 made the item wait whenever its node was late to measure it. With a sleep of 0.1 s in each of the node's ticks,
+  the test of a partial that cannot fit then failed none of 4 runs, where the old one failed 3. Since 103abb95 it fails 5 of 12, and the old one 7. Both pass 12 of 12 without the sleep.
+  A node that is up to 30 ms late, or has any runnable thread, is still excused.
+- **A repeat that puts back the same bytes** is now tested only with a close that is seen. The old row was not wrong: the product now refuses that case, and a new test goes through the orders of two attempts' steps.
+- **The simulator's limit for a sweep** was wrong, since one worker could not do the items in it. It is looser by their total time, for sweeps only.
+- **The row of classes that a library hands over** was not wrong when 8c6dbd41 narrowed it. 61883114 restores it whole.
+- Seed 508001524 left the known bugs and is in no test. It passes.
+- The other changes keep or tighten their assertions.
