@@ -236,12 +236,22 @@ def only_bad_items_replaced(history: History) -> Findings:
 def saves_are_kept(history: History) -> Findings:
     """Calls with one seed and one input file are one job, which was repeated after its driver was killed."""
     saved: dict[tuple[int, str], int] = {}
+    began: dict[tuple[int, str], float] = {}
     for call in sorted((call for call in history.calls if call.spec["saved"]), key=lambda call: call.start):
         job = call.spec["seed"], call.spec["file"]
-        if (before := saved.get(job, 0)) and call.report:
+        since = began.setdefault(job, call.start)
+        if (before := saved.get(job, 0)) and call.report and not _a_mark_has_changed(history, call, since):
             resumed, notes = call.report["items_resumed"], call.report["checkpoint_notes"]
             yield _unless(resumed >= before, call, f"it resumed {resumed} items of {before} that were saved: {notes}")
         saved[job] = max(before, call.later.get("saved", {}).get("items", 0))
+
+
+def _a_mark_has_changed(history: History, call: Call, since: float) -> bool:
+    """Items look for the marks of some faults, so those are inputs, and a job rightly starts afresh if one differs."""
+    marks = dict.fromkeys(IN_FN, " is sick") | {"one mount lost": " lacks a mount"}
+    made = tuple(marks[fault["kind"]] for fault in history.faults_during(since, call.stop) if fault["kind"] in marks)
+    notes = call.report["checkpoint_notes"] if call.report else []
+    return any(note.startswith("starting afresh") and note.endswith(made) for note in notes)
 
 
 def outputs_are_there(history: History) -> Findings:

@@ -311,6 +311,10 @@ PLANTED = {
     "a good item replaced": ("only_bad_items_replaced", lambda r: r.plain["report"].update(bad_items={"3": "OSError"})),
     "a bad item not listed": ("only_bad_items_replaced", lambda r: r.replaced["report"].update(bad_items={})),
     "a save lost": ("saves_are_kept", lambda r: r.resumed["report"].update(items_resumed=0)),
+    "a save lost for a mark that no fault made": (
+        "saves_are_kept",
+        lambda r: r.resumed["report"].update(items_resumed=0, checkpoint_notes=["starting afresh: host5 is sick"]),
+    ),
     "output lost": ("outputs_are_there", lambda r: r.outputs.update(missing=[3])),
     "a link that fails": ("chains_grow", lambda r: r.link.update(error=error("InputChanged"))),
     "a value of an earlier link": ("chains_grow", lambda r: r.link.update(chain=CHAIN | {"links": 3})),
