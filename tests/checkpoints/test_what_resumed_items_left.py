@@ -196,6 +196,13 @@ def test_a_repeat_that_puts_back_all_that_was_written_costs_no_save(tmp_path):
     assert not data_files().obstacle(first.save())
 
 
+@pytest.mark.xfail(reason="an empty file may be one that the repeat has yet to fill", strict=True)
+def test_a_repeat_that_leaves_the_same_empty_marker_costs_no_save(tmp_path):
+    for task in (Task(tmp_path / "done"), repeat := Task(tmp_path / "done")):
+        task.open().close()
+    assert not data_files().obstacle(repeat.save())
+
+
 def steps_of_an_item(task, files, *, removes):
     """It fills in its header last. No close is seen."""
     if removes:
