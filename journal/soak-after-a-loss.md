@@ -54,3 +54,11 @@ A call counted as finished once all its items were saved. At seed 3000004 its ca
 
 At seed 3000006 the kill came 0.18 s after the last save, in a call with `out=`, and the restart was refused. **That is not mended.** The save is kept, and the error names `ignore_files=`.
 Nothing on disk says whether a call has returned. A marker would narrow the gap, but a kill just after the return would still be refused.
+
+## The closing run
+
+Seed 3000003 ran for 30 minutes at 3f345e7c: 991 calls, 195 faults and 763 results, all with the right bits. It kept 38 checks, and **failed `saves_are_kept`** in one of four restarts.
+
+That check was wrong. The soak makes a node sick by a file that items look for. Workers had read it, it was gone two seconds before the save, and the restart began afresh and named it, as the manual says.
+The check now passes over a restart whose every difference is such a file, on a host that had that fault during the job. A second reader confirmed the cause, and tightened our first version, which excused any host.
+The same record passes with that check. The soak was not run again.

@@ -248,10 +248,13 @@ def saves_are_kept(history: History) -> Findings:
 
 def _a_mark_has_changed(history: History, call: Call, since: float) -> bool:
     """Items look for the marks of some faults, so those are inputs, and a job rightly starts afresh if one differs."""
-    marks = dict.fromkeys(IN_FN, " is sick") | {"one mount lost": " lacks a mount"}
-    made = tuple(marks[fault["kind"]] for fault in history.faults_during(since, call.stop) if fault["kind"] in marks)
+    marks = dict.fromkeys(IN_FN, "is sick") | {"one mount lost": "lacks a mount"}
+    hosts = {address: host for each in history.events["hosts"] for host, address in each["addresses"].items()}
+    faults = [each for each in history.faults_during(since, call.stop) if each["kind"] in marks and each["at"] >= since]
+    made = tuple(f"/{hosts[node]} {marks[fault['kind']]}" for fault in faults for node in fault["nodes"])
     notes = call.report["checkpoint_notes"] if call.report else []
-    return any(note.startswith("starting afresh") and note.endswith(made) for note in notes)
+    reasons = (note.partition("saved in ")[2].split(", ") for note in notes if note.startswith("starting afresh"))
+    return any(all(each.endswith(made) for each in differences) for differences in reasons)
 
 
 def outputs_are_there(history: History) -> Findings:
