@@ -141,3 +141,14 @@ The caller alone chooses the round's chunks, so a script replaced `stripe_bytes`
 | 64 | Third | 441 | 7.37 |
 
 The caller's link needs 6.4 s. So 256 KiB gains about a second, or 0.03 floors. The full job has three times the pieces, each of whose chunks costs processor time, and was not tried. The code is unchanged.
+
+### The harder target, on one machine
+
+These ran one at a time on the source of 3f345e7c, by [the same script](closing-timings.md#the-harder-target) and `python -m benchmarks.large_image --rows 90`. Every answer was right.
+The times are disturbed: other work shared the 32 cores, with a load of over 40.
+
+| Job | Cores | Seconds | Remarks |
+|---|---|---|---|
+| 1,200 processes, as 200 nodes of 4 workers; the ideal is 10 s | 24 | 18.6; 15.3; 16.1 | All 800 workers had items in each result. A call of one item took 108, 28 and 31 ms. |
+| A model of 30 GB in six fields: new; all changed; unchanged | 9 | 27.8; 14.8; 2.0 | A node's peak was 30.1 GB, or 36.1 while the model was replaced. |
+| An image of 45 GB from Windows | 24 | 54.6 | The round took 49.5 s, and 2.7 GB were spilled. |
