@@ -50,7 +50,7 @@ The loop's own sum takes about 0.5 ms, and cannot be shared out. So a local node
 **The profile.** No step dominated. On busy cores a value took 10 ms of the caller's processor time, 7.6 of the node's and 4.3 of the worker's. It was encrypted, sent, received, decrypted into new pages and copied again.
 Each run of two values had a round of its own, with orders, a status and new threads, and the next began only after that. 16 numbers were 16 rounds.
 
-`python -m benchmarks.imap_sizes` at two commits in turn, three times each on a 32-core machine, in ms. The host kept the first's cores waiting for 5 to 53 s a run, and the second's for 1 to 9.
+`python -m benchmarks.imap_sizes`, which is now part of `benchmarks.calls`, at two commits in turn, three times each on a 32-core machine, in ms. The host kept the first's cores waiting for 5 to 53 s a run, and the second's for 1 to 9.
 
 | Case | 05ff9fd5 | e80f0cc9 |
 |---|---|---|

@@ -68,6 +68,7 @@ On idle machines of 32 cores (AMD EPYC).
 So the spills were gone, and the job no quicker: its round took 23 s for 14. The profile above, on busy cores, had hidden that. Two runs of 45 GB were cut off after about 55 s, by a limit that we had set too low.
 A node makes one frame at a time, asked each of its pieces for every chunk, and added zeros into a new buffer at each level. It now skips the pieces that a chunk misses, merges in one buffer, and adds zeros once.
 That round then took 21 s, on another machine, so it was not the main cause, which is still unknown. More pieces also raise the round's period from 8 to 32, which is the next thing to try.
+That comparison misled us: [in turn on one machine](final-timings.md#the-round-of-20-gb-had-not-slowed), the old and the new round take the same time.
 At 45 GB some nodes have 256 items, or about 14 GB, which probably is why a little is still spilled.
 
 | `benchmarks.storage`, one run each | 5 GB | 10 GB | 20 GB |
