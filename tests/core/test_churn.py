@@ -178,6 +178,7 @@ def test_a_lone_flow_that_crawls_is_tried_from_one_other_node(slow, most_s):
         475070039,
         500000227,
         550001921,
+        108002392,
         600001917,
     ],
 )

@@ -29,7 +29,6 @@ from .suspects import Suspects
 
 MOST_JUDGED = 64  # items in one decision, since each costs time for every node
 LARGE_PARTIAL_BYTES = 8 << 20
-MOST_REPEATED = 32  # maps with stand-ins that a node repeats in its status, before orders go just to acknowledge them
 
 
 class Attempts:
@@ -104,7 +103,7 @@ class Attempts:
     def heard(self, member: Member, status: Status, now: float) -> None:
         self._clock_offsets[member] = min(now - status.clock, self._clock_offsets.get(member, inf))
         self.stand_ins.note(status.maker, status.stand_ins)
-        if len(status.stand_ins) > MOST_REPEATED:
+        if status.stand_ins:  # Their pieces wait for orders that acknowledge them.
             self._roster.touched.add(member.id)
         self._second_opinions.heard(member, status, now)
         for failure in status.failed:

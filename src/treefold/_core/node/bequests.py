@@ -52,7 +52,7 @@ class Bequeathing:
     def _copies(self) -> list[Copy]:
         """None of a piece with stand-ins that the driver has not heard of, since `bad_items` would lack them."""
         folding, covered, copies = self._job.folding, self._taken, []
-        untold = ranges.union(each.span for each in folding.evidence.unheard)
+        untold = folding.evidence.untold()
         for span in sorted(folding.shelf.pieces, key=length, reverse=True):
             if not (ranges.contains(covered, span) or ranges.intersect([span], untold)):
                 covered = ranges.union(covered, [span])

@@ -18,6 +18,10 @@ class Evidence:
         self.maker, self._work = maker, work
         self.unheard: list[StandIns] = []
 
+    def untold(self) -> ranges.Ranges:
+        """The maps whose stand-ins the driver is not known to have heard of."""
+        return ranges.union(each.span for each in self.unheard)
+
     def obey(self, orders: Orders) -> None:
         if orders.delivered:  # one of those is a probe's last resort
             self._work.sound = ranges.subtract(self._work.sound, orders.delivered) or self._work.sound[:1]

@@ -64,6 +64,7 @@ class Folding:
     def obey(self, orders: Orders) -> None:
         self.backlog.obey(orders)
         self.evidence.obey(orders)
+        self.shelf.serve_the_told(self.evidence.untold())
         self._want_copies(orders.copies)
         if orders.round != self.shelf.round:
             self.shelf.set_round(orders.round)
@@ -425,7 +426,7 @@ class Folding:
                     self._merges.append(combining(child, side))
 
     def _publish(self, partial: Partial) -> None:
-        self.shelf.publish(partial)
+        self.shelf.publish(partial, self.evidence.untold())
         self._mergeable = ranges.subtract(self._mergeable, [partial.span])
         for span in [*self._unpaired] if self.backlog.piece_items else ():  # a short last span may be waiting for it
             above = self.backlog.parent(span)

@@ -23,6 +23,7 @@ class Shelf:
         self._job, self._count, self._backlog, self._ledger, self._commands = job, count, backlog, ledger, commands
         self._apart = apart
         self.pieces: dict[Span, Partial] = {}
+        self._withheld: set[Span] = set()
         self.round: Round | None = None
         self.sum_wanted: Span | None = None
         self.borrowed: dict[Span, Partial] = {}
@@ -37,12 +38,18 @@ class Shelf:
     def is_in_striped_round(self) -> bool:
         return bool(self.round and self.round.chunk_bytes)
 
-    def publish(self, partial: Partial) -> None:
+    def publish(self, partial: Partial, untold: ranges.Ranges) -> None:
+        """Nobody gets a piece with `untold` stand-ins, or a result could reach the driver before their list."""
         if partial.span in self.pieces or self._is_delivered(partial.span):
             self._ledger.discard(partial.value)
         else:
             self.pieces[partial.span] = partial
-            self._commands.append(Publish(self._job, partial.span, partial.value, partial.form.makers))
+            self._withheld.add(partial.span)
+            self._serve(partial, untold)
+
+    def serve_the_told(self, untold: ranges.Ranges) -> None:
+        for span in sorted(self._withheld):
+            self._serve(self.pieces[span], untold)
 
     def release(self, surplus: list[Span]) -> None:
         """Lets go of the pieces of delivered goals, and of any that was made before its goal was cut."""
@@ -50,7 +57,8 @@ class Shelf:
             span for span in self.pieces if span in surplus or self._is_delivered(span) or self._backlog.is_cut(span)
         ]:
             self._released += [self.pieces.pop(span).value for span in spans]
-            self._commands.append(Withdraw(self._job, spans))
+            self._commands.append(Withdraw(self._job, [span for span in spans if span not in self._withheld]))
+            self._withheld.difference_update(spans)
             self._backlog.changes += 1
         useless = [span for span in self.borrowed if ranges.touching(self._backlog.delivered, span)]
         self._released += [self.borrowed.pop(span).value for span in useless]
@@ -89,6 +97,11 @@ class Shelf:
     def next_merge(self) -> Step | None:
         """Only one may run at a time, because finishing one drops its borrowed operands."""
         return self._round_merge() or self._wanted_sum() or self._last_merge() or self._merge_for_the_driver()
+
+    def _serve(self, piece: Partial, untold: ranges.Ranges) -> None:
+        if not ranges.intersect([piece.span], untold):
+            self._withheld.remove(piece.span)
+            self._commands.append(Publish(self._job, piece.span, piece.value, piece.form.makers))
 
     def _merge_for_the_driver(self) -> Step | None:
         step = self.drivers_merge.step
