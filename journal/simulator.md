@@ -224,7 +224,7 @@ The profile is flat. Nodes' decisions are half of it and the driver's a quarter,
 
 ### How many have run
 
-**No run of 100,000 seeds on one commit has been clean yet:** [five failed in the last](#all-100000-on-one-commit), and have since been mended. These runs came before that one.
+**No run of 100,000 seeds on one commit has been clean yet:** [five failed in the first](#all-100000-on-one-commit), and [two in the second](#the-second-100000). These runs came before those.
 
 | Code | Seeds | Failed |
 |---|---|---|
@@ -259,6 +259,15 @@ None gave wrong bits or lost a save. All twelve pass now.
 We weighed two wider rules and built neither. To call off every job's stalled whole round would help only jobs that it does not wait for.
 To begin with one pull would spare a slow link the abandoned bytes, but cost every `imap` round trips at its start.
 With the first two mends, the first 3,031 seeds with `persist` and 1,668 with `imap` pass.
+
+### The second 100,000
+
+The mends change the course of other seeds, so each full run has found new failures.
+
+| Code | Seeds | Failed |
+|---|---|---|
+| d808de42 | 83,500 | 108002392: [a stand-in went unlisted](bugs/result-overtook-its-stand-ins.md). 16818677 mends it, and changes only jobs with `on_error`. |
+| 16818677 | All 21,443 with `on_error`, and the 13,063 others that had yet to run | 175002658, **which is open.** A job of two items, one of them bad, has not ended after 900 s. Its nodes had crashed or had workers that could not be killed. It fails at d808de42 too. |
 
 ### Sweeps
 
