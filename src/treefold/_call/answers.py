@@ -25,6 +25,7 @@ from treefold._partials.plain_data import PlainData
 from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
 from treefold._system import appending
+from treefold._system.accounts import owners_of
 
 _first_imports: dict[bytes, tuple[tuple[str, bytes], ...]] = {}
 """For all calls, since a loop's import would have lasted as long as this process."""
@@ -63,6 +64,8 @@ class Answers:
         match question:  # These need no lock, and some take minutes.
             case ("find", path, how, *_):
                 return to_message(lambda _: find(path, how))
+            case ("owners", path):
+                return to_message(lambda _: owners_of(path))
             case ("wrote", number, places):
                 return to_message(lambda _: inputs.pages.note_writes(number, places))
             case ("changed", span, places):

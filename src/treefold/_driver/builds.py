@@ -1,6 +1,7 @@
 """What the driver knows of its nodes' software. pip may change that between any two jobs."""
 
 import asyncio
+import functools
 import os
 import sys
 import time
@@ -12,11 +13,14 @@ from operator import attrgetter
 from .._core.messages import NodeId
 from .._core.timings import HANDSHAKE_S, NO_NODES_S, QUESTION_S
 from .._pack.packages import differences
+from .._system.accounts import owners_of
 from .._system.interpreter import Interpreter, installation, this_interpreter
 from .._system.machine import are_same_builds, core_versions
 from .._system.waiting import seconds_until
 from .._wire.protocol import AskVersions, Versions, Welcome, checksum_of
 from .links import Link
+
+_owners_of = functools.lru_cache(maxsize=1)(owners_of)  # Every call asks every node.
 
 
 def python_to_ask_for(node: Welcome) -> Interpreter | None:
@@ -24,7 +28,7 @@ def python_to_ask_for(node: Welcome) -> Interpreter | None:
     if node.python:
         is_shared = node.python.is_shared
     else:
-        is_shared = node.installation == installation() and are_same_builds(core_versions(), node.versions)
+        is_shared = node.installation.startswith(installation()) and are_same_builds(core_versions(), node.versions)
     return None if is_shared else this_interpreter()
 
 
@@ -35,7 +39,8 @@ def is_undecided(node: Welcome) -> bool:
 
 def ask_for_builds(link: Link, folders: list[str]) -> None:
     known, link.builds_asked_at = checksum_of(link.facts.versions), time.monotonic()
-    link.send(AskVersions([*map(os.fsencode, folders)], known, python_to_ask_for(link.facts), link.builds_asked_at))
+    python, owners = python_to_ask_for(link.facts), _owners_of(*folders)
+    link.send(AskVersions([*map(os.fsencode, folders)], known, python, link.builds_asked_at, owners))
 
 
 def mismatches(node: Welcome, requirements: dict[str, str]) -> str:

@@ -13,6 +13,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._libraries.row import InstancesOf, Recipe
+from treefold._system.accounts import callers_accounts
 from treefold._system.file_stamps import times_at
 from treefold._system.memory_maps import memory_maps
 
@@ -78,7 +79,10 @@ def _set_attributes(obj: Any, held: dict[str, Any]) -> None:
 
 def load(path: str, kind: Any, name: str | None, uses_errno: bool, content: bytes) -> tuple[Any, bytes]:
     """In a worker. It also gives the state that the library had when it was first loaded."""
-    library = kind(path if os.path.exists(path) else name, use_errno=uses_errno)
+    name = path if os.path.exists(path) and not callers_accounts.stranger_at(path) else name
+    if name and "/" in str(name) and (stranger := callers_accounts.stranger_at(str(name))):
+        raise OSError(f"{name} belongs to another account on this node, {stranger}")
+    library = kind(name, use_errno=uses_errno)
     here, address = _place_of(library)
     if _content_of(here) != content:
         raise OSError(f"{here} is another build than the caller's {path}. To use each node's own, load it inside fn.")

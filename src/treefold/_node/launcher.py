@@ -75,7 +75,10 @@ class Launcher:
 
     def start(self, process: WorkerProcess, python: str, gpus: list[str], *, is_frugal: bool) -> None:
         try:
-            zygote = self._serving.get(python) or self._start_zygote(python)
+            zygote = self._serving.get(python)
+            if not zygote or zygote.python.changes != self._pythons[python].changes:
+                zygote = self._start_zygote(python)
+                self._end_replaced_zygotes()
             fds = [*process.its_fds, *self._block_fds, *process.client.storage.fds]
             zygote.tell(Fork(process.id, gpus, is_frugal), fds)
         except OSError:
@@ -103,9 +106,13 @@ class Launcher:
         if zygote := self._serving.pop(python, None):
             zygote.process.kill()
 
+    def _end_replaced_zygotes(self) -> None:
+        for zygote in self._alive.difference(self._serving.values(), self._zygote_of.values()):
+            zygote.process.kill()
+
     def find_orphans(self) -> None:
         workers, orphans = {process.pid: process.id for process in self.processes.values()}, defaultdict(list)
-        for pid in (pid for zygote in self._serving.values() for pid in children_of(zygote.process.pid)):
+        for pid in (pid for zygote in self._alive for pid in children_of(zygote.process.pid)):
             if pid not in workers:
                 orphans[worker_of(pid)].append(pid)
         # The headroom covers one import's tracer, so that a job which just fits does not fail for it.
@@ -184,6 +191,7 @@ class Launcher:
         if not (process := self.processes.pop(worker, None)):  # The zygote has died meanwhile.
             return
         folder = self._zygote_of.pop(worker).folder
+        self._end_replaced_zygotes()
         self._on_exit(process, process.close(code))
         # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
         self._chores.submit(sweep, f"{folder}/{worker}")

@@ -1,7 +1,9 @@
 """Which Python a caller's workers run in: the caller's own if this machine has it, and otherwise the node's."""
 
 import json
+import math
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -13,15 +15,17 @@ from dataclasses import dataclass, field
 from .._core.timings import START_PYTHON_S
 from .._libraries.arithmetic import processor
 from .._partials.fingerprints import fingerprints
+from .._system.accounts import Accounts, account_name
 from .._system.environment import VARIABLES_AT_START
-from .._system.interpreter import Interpreter, account_name, owners_of
+from .._system.interpreter import Interpreter
 from .._system.machine import THREAD_VARIABLES, are_same_builds, core_versions, is_same_build, versions_in
 from .._system.threads import Threads
 from .._wire.protocol import VERSION, AskVersions, Versions, WorkersPython, checksum_of
 from .footprint import charged_bytes
 
-MOST_KNOWN, MOST_TRIALS_AT_ONCE = 1024, 2
+MOST_KNOWN, MOST_TRIALS_AT_ONCE, MOST_TURNS = 1024, 2, 8
 RETRY_TIMES = 10  # a trial that has failed stands for so many times as long as it took
+_THEN_RUN = [shutil.which("nice", path=os.defpath) or "nice", "-n0"]  # `env` takes a path with a `=` for a variable.
 _OF_AN_INSTALLATION = ("PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "PYTHONNOUSERSITE", "VIRTUAL_ENV", "CONDA_PREFIX")
 
 
@@ -39,7 +43,7 @@ class Python:
 
     def command(self, module: str) -> list[str]:
         """`Popen` waits until its program is loaded, and a caller's may lie on a file system that hangs."""
-        return ["/usr/bin/env"] * bool(self.changes) + [self.executable, "-Pu", "-m", f"treefold._worker.{module}"]
+        return _THEN_RUN * bool(self.changes) + [self.executable, "-Pu", "-m", f"treefold._worker.{module}"]
 
     @property
     def variables(self) -> dict[bytes, bytes]:
@@ -52,16 +56,16 @@ class Python:
             name: value for name, value in self._changed({**os.environb}).items() if name != b"TREEFOLD_KEY"
         } | pinned
 
-    def versions(self, more_folders: Iterable[bytes] = ()) -> dict[str, str]:
-        """On its path and then in `more_folders`, as a worker looks."""
-        return self._on_disk(more_folders) | self.builds
+    def versions(self, more_folders: Iterable[bytes] = (), owners: Iterable[str] = ()) -> dict[str, str]:
+        """On its path and then in `more_folders`, as a worker looks. The caller has those `owners` for them."""
+        return self._on_disk(Accounts(owners).searchable(map(os.fsdecode, more_folders))) | self.builds
 
     def is_outdated(self) -> bool:
         return not are_same_builds(self.builds, {"python": self.builds["python"]} | self._on_disk(()))
 
-    def _on_disk(self, more_folders: Iterable[bytes]) -> dict[str, str]:
+    def _on_disk(self, more_folders: Iterable[str]) -> dict[str, str]:
         with self._scanning:  # or after an install every caller would start a scan of its own
-            return versions_in([*self.path, *map(os.fsdecode, more_folders)])
+            return versions_in([*self.path, *more_folders])
 
     def _changed(self, variables: dict[bytes, bytes]) -> dict[bytes, bytes]:
         kept = {name: value for name, value in variables.items() if os.fsdecode(name) not in self.changes}
@@ -74,11 +78,34 @@ class _Refusal:
     until: float = 0.0
 
 
+class _Trial:
+    def __init__(self, python: Python, triers: Threads) -> None:
+        self.python, self._began = python, Future[float]()
+        self._outcome = triers.submit(self._run)
+
+    def outcome(self) -> Python | _Refusal:
+        """The wait for its turn, behind other callers' Pythons, does not count against it."""
+        try:
+            self._began.result(MOST_TURNS * START_PYTHON_S)
+            return self._outcome.result(START_PYTHON_S)
+        except TimeoutError:
+            why = f"did not start there within {START_PYTHON_S:.0f} s"
+            return _Refusal(why if self._began.done() else "waits there behind other Pythons that hang", math.inf)
+
+    def _run(self) -> Python | _Refusal:
+        self._began.set_result(began := time.monotonic())
+        try:
+            why = _describe(self.python)
+        except (OSError, ValueError, LookupError, subprocess.TimeoutExpired) as error:
+            why = f"does not start there ({error})"
+        return _Refusal(why, began + RETRY_TIMES * (time.monotonic() - began)) if why else self.python
+
+
 class Pythons:
     def __init__(self) -> None:
         self.own = Python(sys.executable, {}, sys.path, core_versions(), processor())
         self._chosen: dict[str, Python] = {}
-        self._trials: dict[str, Future[Python | _Refusal]] = {}
+        self._trials: dict[tuple[str, str], _Trial] = {}
         self._lock, self._triers = threading.Lock(), Threads(MOST_TRIALS_AT_ONCE, "treefold-python")
 
     def __getitem__(self, key: str) -> Python:
@@ -86,7 +113,7 @@ class Pythons:
 
     def answer(self, question: AskVersions) -> Versions:
         python, why = self.choose(question.python)
-        versions = python.versions(question.folders)
+        versions = python.versions(question.folders, question.owners)
         where = WorkersPython(os.fsencode(python.executable), why, is_shared=question.python is None)
         news = None if checksum_of(versions) == question.known else versions
         return Versions(news, where, python.processor, question.asked_at)
@@ -100,6 +127,8 @@ class Pythons:
         if isinstance(found, Python) and own_fits and not are_same_builds(callers.builds, found.builds):
             found = _Refusal("has other builds there")
         python, why = (found, "") if isinstance(found, Python) else (self.own, found.why)
+        if why and own_fits and (changes := _library_path_for(callers)):
+            python = tried if isinstance(tried := self._tried(key, sys.executable, changes), Python) else python
         with self._lock:
             if own_fits or not why:  # A job that is under way must never get workers of another version of Python.
                 self._chosen[key] = python
@@ -113,51 +142,48 @@ class Pythons:
             return _Refusal(f"is closed to the node's account, {account_name(os.geteuid())}")
         except (OSError, ValueError):
             return _Refusal("is missing there")
-        if strangers := _strangers(executable, callers):
-            return _Refusal(f"belongs to another account there, {min(strangers)}")
-        try:
-            found = (trial := self._trial(callers)).result(START_PYTHON_S)
-            if found.is_outdated() if isinstance(found, Python) else time.monotonic() > found.until:
-                found = self._trial(callers, outdated=trial).result(START_PYTHON_S)
-        except TimeoutError:
-            return _Refusal(f"did not start there within {START_PYTHON_S:.0f} s")
+        accounts = Accounts(callers.owners)
+        if stranger := accounts.stranger_at(executable):
+            return _Refusal(f"belongs to another account there, {stranger}")
+        for folder in map(os.fsdecode, callers.parts):
+            if stranger := accounts.stranger_at(folder):
+                return _Refusal(f"imports from {folder}, which belongs to another account there, {stranger}")
+        return self._tried(callers.key, executable, _changes_for(callers))
+
+    def _tried(self, caller: str, executable: str, changes: dict[str, str | None]) -> Python | _Refusal:
+        found = (trial := self._trial(caller, Python(executable, changes))).outcome()
+        if found.is_outdated() if isinstance(found, Python) else time.monotonic() > found.until:
+            found = self._trial(caller, Python(executable, changes), outdated=trial).outcome()
         return found
 
-    def _trial(self, callers: Interpreter, outdated: object = None) -> Future[Python | _Refusal]:
+    def _trial(self, caller: str, python: Python, outdated: object = None) -> _Trial:
         with self._lock:
-            trial = self._trials.pop(key := callers.key, None)
-            if trial is None or trial is outdated:
-                trial = self._triers.submit(_try, callers)
+            trial = self._trials.pop(key := (caller, python.executable), None)
+            if trial is None or trial is outdated or trial.python.changes != python.changes:
+                trial = _Trial(python, self._triers)
             self._trials[key] = trial
             if len(self._trials) > MOST_KNOWN:
                 del self._trials[oldest := next(iter(self._trials))]
-                self._chosen.pop(oldest, None)
+                self._chosen.pop(oldest[0], None)
         return trial
 
 
-def _strangers(path: str, callers: Interpreter) -> set[str]:
-    return owners_of(path) - {*callers.owners, account_name(0), account_name(os.geteuid())}
+def _folders_of(callers: Interpreter, variable: str) -> list[str]:
+    """As they are now. The loader of a process never looks again at a folder that was missing once."""
+    return Accounts(callers.owners).searchable(filter(os.path.isdir, map(os.fsdecode, callers.folders[variable])))
+
+
+def _library_path_for(callers: Interpreter) -> dict[str, str | None]:
+    first, nodes = _folders_of(callers, name := "LD_LIBRARY_PATH"), filter(None, [os.environ.get(name)])
+    return {name: ":".join([*first, *nodes])} if first else {}
 
 
 def _changes_for(callers: Interpreter) -> dict[str, str | None]:
-    folders = {
-        name: [path for path in map(os.fsdecode, paths) if os.path.isdir(path) and not _strangers(path, callers)]
-        for name, paths in callers.folders.items()
-    }
-    folders["PATH"] = [os.path.dirname(os.fsdecode(callers.executable)), *os.get_exec_path()]
-    folders.setdefault("LD_LIBRARY_PATH", []).extend(filter(None, [os.environ.get("LD_LIBRARY_PATH")]))
     changes: dict[str, str | None] = dict.fromkeys(_OF_AN_INSTALLATION)
-    changes |= {name: ":".join(paths) for name, paths in folders.items()}
+    changes |= {name: ":".join(_folders_of(callers, name)) for name in changes.keys() & callers.folders.keys()}
+    changes["PATH"] = ":".join([os.path.dirname(os.fsdecode(callers.executable)), *os.get_exec_path()])
+    changes |= _library_path_for(callers)
     return changes if changes["PYTHONUSERBASE"] else changes | {"PYTHONNOUSERSITE": "1"}
-
-
-def _try(callers: Interpreter) -> Python | _Refusal:
-    began, python = time.monotonic(), Python(os.fsdecode(callers.executable), _changes_for(callers))
-    try:
-        why = _describe(python)
-    except (OSError, ValueError, LookupError, subprocess.TimeoutExpired) as error:
-        why = f"does not start there ({error})"
-    return _Refusal(why, began + RETRY_TIMES * (time.monotonic() - began)) if why else python
 
 
 def _describe(python: Python) -> str:

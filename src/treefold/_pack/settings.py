@@ -3,6 +3,7 @@
 import contextlib
 import decimal
 import functools
+import itertools
 import locale
 import os
 import pickle
@@ -22,6 +23,7 @@ from treefold._libraries.row import Library
 from treefold._pack.moment import environment
 from treefold._pack.pickling import DeferredCall
 from treefold._python.notes import add_note
+from treefold._system.accounts import callers_accounts
 from treefold._system.cores import BINDING_VARIABLES
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.machine import THREAD_VARIABLES
@@ -33,6 +35,7 @@ _NODES_OWN_VARIABLES = re.compile(
     "|".join(THREAD_VARIABLES + BINDING_VARIABLES)
     + r"|TREEFOLD_.*|TMPDIR|PYTHONHASHSEED|HOSTNAME|SLURM_(PROCID|NODEID|LOCALID)|SLURMD_.*|.*_VISIBLE_DEVICES"
 )
+_LEAD_TO_CODE = ("PATH", "PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "LD_LIBRARY_PATH", "LD_PRELOAD")
 NOWHERE = "/proc/self/task"
 """Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
 missing_folder: list[str] = []
@@ -91,7 +94,7 @@ def current_folder() -> str | None:
 def _set_folder(_: Any, path: str | None) -> None:
     missing_folder.clear()
     try:
-        os.chdir(path or "")
+        os.chdir(path if path and not callers_accounts.stranger_at(path) else "")  # Programs import from it.
     except OSError:
         os.chdir(NOWHERE)
         missing_folder.extend([path] if path else [])  # In a folder that has been removed, a loop finds nothing either.
@@ -100,7 +103,14 @@ def _set_folder(_: Any, path: str | None) -> None:
 def explain_missing_folder(error: BaseException) -> None:
     """In a worker."""
     if missing_folder and isinstance(error, OSError):
-        add_note(error, f"This node lacks the caller's working folder, {missing_folder[0]}, so relative paths fail.")
+        folder = with_its_stranger(missing_folder[0])
+        add_note(error, f"This node lacks the caller's working folder, {folder}, so relative paths fail.")
+
+
+def with_its_stranger(folder: str) -> str:
+    """For a message."""
+    stranger = callers_accounts.stranger_at(folder)
+    return f"{folder} (that path belongs to another account there, {stranger})" if stranger else folder
 
 
 def _set_locale(_: Any, name: str) -> None:
@@ -217,6 +227,13 @@ def inherited_variables() -> dict[str, str | None]:
 def with_absences(variables: dict[str, str | None]) -> dict[str, str | None]:
     """In a worker: a job's variables, and None for those of the table that only the node has."""
     return dict.fromkeys(map(os.fsdecode, filter(_LIBRARY_VARIABLES.match, VARIABLES_AT_START))) | variables
+
+
+def without_strangers(variables: dict[str, str | None]) -> dict[str, str | None]:
+    """In a worker: the caller's, without the paths by which a program would find another account's code."""
+    paths = {name: value.split(":") for name, value in variables.items() if value and name in _LEAD_TO_CODE}
+    kept = {name: itertools.filterfalse(callers_accounts.stranger_at, each) for name, each in paths.items()}
+    return variables | {name: ":".join(each) for name, each in kept.items()}
 
 
 def digests_of_variables() -> dict[str, bytes]:

@@ -4,13 +4,13 @@ import contextlib
 import functools
 import hashlib
 import os
-import pwd
 import site
 import sys
-from pathlib import PurePath
+from pathlib import Path
 
 import msgspec
 
+from treefold._system.accounts import owners_of
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.machine import core_versions, installs
 
@@ -23,6 +23,8 @@ class Interpreter(msgspec.Struct, array_like=True):
     """Its `core_versions`."""
     owners: list[str]
     """Of those paths and of the folders above them. On another machine, a stranger may have taken the same names."""
+    parts: list[bytes] = msgspec.field(default_factory=list)
+    """The folders that it imports from as it starts, whatever its variables say."""
 
     @property
     def key(self) -> str:
@@ -31,43 +33,45 @@ class Interpreter(msgspec.Struct, array_like=True):
 
 @functools.cache
 def this_interpreter() -> Interpreter:
-    def listed(name: bytes) -> list[str]:
-        return [os.path.abspath(each) for each in os.fsdecode(VARIABLES_AT_START.get(name, b"")).split(":") if each]
-
     folders = {
-        "PYTHONPATH": [folder for folder, _ in installs(listed(b"PYTHONPATH"))],  # The user's own modules travel.
-        "PYTHONHOME": listed(b"PYTHONHOME"),
+        "PYTHONPATH": [folder for folder, _ in installs(_listed(b"PYTHONPATH"))],  # The user's own modules travel.
+        "PYTHONHOME": _listed(b"PYTHONHOME"),
         "PYTHONUSERBASE": _user_base(),
-        "LD_LIBRARY_PATH": listed(b"LD_LIBRARY_PATH"),
+        "LD_LIBRARY_PATH": _listed(b"LD_LIBRARY_PATH"),
     }
-    executable = sys.executable or ""
-    owners = owners_of(executable).union(*(owners_of(path) for paths in folders.values() for path in paths))
+    executable, parts = sys.executable or "", _installed_in()
+    owners = owners_of(executable, *parts, *(path for paths in folders.values() for path in paths))
     encoded = {name: [*map(os.fsencode, paths)] for name, paths in folders.items()}
-    return Interpreter(os.fsencode(executable), encoded, core_versions(), sorted(owners))
+    return Interpreter(os.fsencode(executable), encoded, core_versions(), owners, [*map(os.fsencode, parts)])
 
 
 @functools.cache
 def installation() -> bytes:
-    """It is the same for `python` and `python3` of one environment, and differs between two that share a binary."""
+    """It is the same for `python` and `python3` of one environment, and differs between two that share a binary.
+
+    It ends with the loader's path. So a node's workers will do for a caller if the node's begins with the caller's.
+    """
     executable = sys.executable or ""
-    return os.fsencode("\0".join(map(os.path.realpath, [os.path.dirname(executable), executable, *_user_base()])))
+    python = map(os.path.realpath, [os.path.dirname(executable), executable, *_user_base()])
+    return os.fsencode("".join(f"{each}\0" for each in [*python, "", *_listed(b"LD_LIBRARY_PATH")]))
 
 
-def owners_of(path: str) -> set[str]:
-    """The accounts that decide what it leads to."""
-    ways = map(PurePath, (path, os.path.realpath(os.path.dirname(path)), os.path.realpath(path)))
-    found = set()
-    for step in {step for way in ways for step in (way, *way.parents)}:
-        with contextlib.suppress(OSError):
-            found.add(os.lstat(step).st_uid)
-    return {*map(account_name, found)}
+def _listed(variable: bytes) -> list[str]:
+    return [os.path.abspath(each) for each in os.fsdecode(VARIABLES_AT_START.get(variable, b"")).split(":") if each]
 
 
-@functools.cache
-def account_name(uid: int) -> str:
-    with contextlib.suppress(KeyError):  # a container's user may have no name
-        return pwd.getpwuid(uid).pw_name.encode(errors="replace").decode()
-    return str(uid)
+def _installed_in() -> list[str]:
+    """With the folders that `.pth` files add, as an editable install does."""
+    folders = [sys.base_prefix]
+    for folder in [*site.getsitepackages(), *filter(None, [site.USER_SITE])]:
+        for file in Path(folder).glob("*.pth") if folder in sys.path else ():
+            with contextlib.suppress(OSError):
+                lines = os.fsdecode(file.read_bytes()).splitlines()
+                folders += sorted(
+                    {os.path.abspath(os.path.join(folder, each.rstrip())) for each in lines} & {*sys.path}
+                )
+        folders += [folder] * (folder in sys.path)
+    return folders
 
 
 def _user_base() -> list[str]:

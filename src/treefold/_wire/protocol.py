@@ -116,6 +116,8 @@ class AskVersions(Message):
     python: Interpreter | None = None
     """The caller's, unless the node runs in the same."""
     asked_at: float = 0.0
+    owners: list[str] = field(default_factory=list)
+    """Of the `folders`, on the caller's machine."""
 
 
 class Versions(Message):

@@ -8,6 +8,7 @@ from typing import Any
 
 from treefold._pack.packages import is_library_module
 from treefold._python.frames import callers_globals
+from treefold._system.accounts import callers_accounts
 
 _LOADERS = (
     (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
@@ -17,16 +18,22 @@ _LOADERS = (
 
 
 class CallersFolders:
-    """Python finds a module in them only if the caller has it."""
+    """Python finds a module in them only if the caller has it, and it passes the test of owners."""
 
     def __init__(self, caller_has: Callable[[str], bool]) -> None:
         self._caller_has, self._folders = caller_has, set[str]()
+        self._added: set[str] = set()
+        """Those that are on the search path."""
 
     def add_to_search_path(self, folders: Sequence[str]) -> None:
         """Those that it has already are the node's own."""
-        self.add(new := [each for each in dict.fromkeys(folders) if each not in sys.path])
         if not isinstance(sys.path, _SearchPath):
             sys.path = _SearchPath(sys.path)
+        # A child of `multiprocessing` and `importlib.metadata` search the path without our finder.
+        usable = {*callers_accounts.searchable(self._added | {*folders}.difference(sys.path))}
+        sys.path[:] = [each for each in sys.path if each in usable or each not in self._added]
+        self.add(new := [each for each in dict.fromkeys(folders) if each in usable and each not in sys.path])
+        self._added = usable
         sys.path.extend(new)
         sys.path.callers_first = dict(zip(sys.path, folders[:1], strict=False))
 
@@ -72,4 +79,9 @@ class _Finder(machinery.FileFinder):
 
     def find_spec(self, name: str, target: ModuleType | None = None) -> machinery.ModuleSpec | None:
         spec = super().find_spec(name, target)
-        return spec if spec and self._caller_has(name) else None
+        return spec if spec and not _is_a_strangers(spec) and self._caller_has(name) else None
+
+
+def _is_a_strangers(spec: machinery.ModuleSpec) -> bool:
+    paths = filter(None, [spec.origin, spec.cached, *(spec.submodule_search_locations or ())])
+    return any(map(callers_accounts.stranger_at, paths))

@@ -21,12 +21,12 @@ from typing import Any, ClassVar, cast
 
 from treefold._errors import EnvironmentMismatch
 from treefold._pack.packages import is_library_module, top_of
-from treefold._pack.settings import NOWHERE, missing_folder
+from treefold._pack.settings import NOWHERE, missing_folder, with_its_stranger
 from treefold._pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, glob_under_way
+from treefold._system.accounts import account_name
 from treefold._system.file_stamps import server_of
-from treefold._system.interpreter import account_name
 from treefold._tracing import tracing
 from treefold._worker.checks import import_guard, untraced_programs
 from treefold._worker.checks.births import behind_links, birth_of, birth_of_contents, inode_of
@@ -343,8 +343,8 @@ class Looks:
     def _describe(self, path: str, how: str) -> str:
         cause = "lacks" if missing_folder else "has other files in"
         return (
-            f"fn or op looked at {path!r}, which {how}: it {cause} the caller's working folder, {self._folder}. "
-            "Run from a folder that the nodes share, or pass what the files hold."
+            f"fn or op looked at {path!r}, which {how}: it {cause} the caller's working folder, "
+            f"{with_its_stranger(self._folder)}. Run from a folder that the nodes share, or pass what the files hold."
         )
 
 

@@ -18,8 +18,9 @@ from treefold._libraries.row import Library, WorkerFacts
 from treefold._libraries.table import TABLE
 from treefold._pack.modules import ModuleFile
 from treefold._pack.packages import is_user_spec, top_of
-from treefold._pack.settings import LIBRARIES, Settings, apply_settings
+from treefold._pack.settings import LIBRARIES, NOWHERE, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
+from treefold._system.accounts import callers_accounts
 from treefold._tracing import tracing
 from treefold._worker.checks import builds, generators, import_checks, import_guard, rival_writers
 from treefold._worker.checks.callers_folders import CallersFolders
@@ -147,6 +148,9 @@ class _Finder(importlib.abc.MetaPathFinder):
 
     def _spec(self, name: str, file: ModuleFile, path: Any) -> ModuleSpec:
         origin, folders = file.path, file.folders
+        if any(map(callers_accounts.stranger_at, filter(None, [origin, *(folders or ())]))):
+            # A module may load or start what lies beside it.
+            origin, folders = origin and NOWHERE + origin, folders and [NOWHERE + each for each in folders]
         if origin and not os.path.exists(origin):
             # If the node has installed it elsewhere, its data files are there too.
             with contextlib.suppress(OSError):
@@ -212,7 +216,7 @@ def _on_disk(path: str, file: ModuleFile) -> str:
     folder = os.path.dirname(file.path or "")
     sent = {os.path.dirname(path) + each.removeprefix(folder): content for each, content in file.libraries}
     sent[path] = file.content
-    if all(_holds(each, content) for each, content in sent.items()):
+    if all(not callers_accounts.stranger_at(each) and _holds(each, content) for each, content in sent.items()):
         return path
     root = tempfile.mkdtemp()
     for each, content in sent.items():

@@ -9,7 +9,7 @@ from threadpoolctl import ThreadpoolController
 
 from treefold._libraries import table as libraries
 from treefold._pack.manifest import Manifest
-from treefold._pack.settings import swap_variables, with_absences
+from treefold._pack.settings import swap_variables, with_absences, without_strangers
 from treefold._system.machine import THREAD_VARIABLES
 from treefold._worker.loading.environ import reads
 from treefold._worker.loading.importer import finder
@@ -25,7 +25,7 @@ class JobVariables:
     def __init__(self, manifest: Manifest, secrets: bytes) -> None:
         variables, secret_settings = pickle.loads(secrets) if secrets else ({}, {})
         manifest.settings.update(secret_settings)
-        self._manifest, self._values = manifest, with_absences(variables)
+        self._manifest, self._values = manifest, with_absences(without_strangers(variables))
         self._settled = set(self._values)
 
     @property
@@ -41,7 +41,7 @@ class JobVariables:
             JobVariables._in_force, JobVariables._undo = self._manifest, swap_variables(self._values)
 
     def add(self, variables: dict[str, str | None]) -> None:
-        new = {name: value for name, value in variables.items() if name not in self._settled}
+        new = {name: value for name, value in without_strangers(variables).items() if name not in self._settled}
         self._values |= new
         self._settled |= new.keys()
         JobVariables._undo = swap_variables(new) | JobVariables._undo
