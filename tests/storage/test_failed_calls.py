@@ -262,15 +262,15 @@ def test_the_caller_stages_for_nodes_that_do_not_see_the_folder(cluster, zarr, t
 
 
 def test_a_full_disk_names_the_path(cluster, zarr, tmp_path, monkeypatch):
-    array, write = new_array(zarr, tmp_path), staging._write
+    array, write = new_array(zarr, tmp_path), staging.write_new
     hide_the_folder_from_nodes(monkeypatch)
 
     def write_to_a_full_disk(path, data):
         with open("/dev/full", "wb", buffering=0) as full:
             os.close(write(path, data))
-            full.write(data)
+            full.writelines(data)
 
-    monkeypatch.setattr(staging, "_write", write_to_a_full_disk)
+    monkeypatch.setattr(staging, "write_new", write_to_a_full_disk)
     with pytest.raises(OSError, match=f"No space left on device: '{tmp_path}'") as raised:
         cluster.map_reduce(window, operator.add, SHOTS, out=array)
     assert_untouched(raised.value, array, tmp_path)

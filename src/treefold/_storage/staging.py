@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from treefold._core.grid import Box, Stage
 from treefold._libraries.zarr_arrays import encoder_for
+from treefold._system.durable_files import sync_and_close, write_new
 
 _OPEN_FILES = 8  # a sync of the first then commits the others too
 _GLANCE = 64
@@ -29,7 +30,7 @@ def stage_box(stage: Stage, box: Box, numbers: NDArray[Any]) -> list[int]:
     try:
         for number, (within, unit) in enumerate(box.parts(stage.unit)):
             if not (stage.skips_zeros and is_zero(numbers[within.slices])):
-                unsynced.append(_write(stage.path_of(number), encode(unit.slices, numbers[within.slices])))
+                unsynced.append(write_new(stage.path_of(number), [encode(unit.slices, numbers[within.slices])]))
                 written.append(number)
             if len(unsynced) == _OPEN_FILES:
                 _sync(unsynced)
@@ -40,25 +41,6 @@ def stage_box(stage: Stage, box: Box, numbers: NDArray[Any]) -> list[int]:
     return written
 
 
-def write_synced(path: bytes, data: bytes) -> None:
-    _sync([_write(path, memoryview(data))])
-
-
-def _write(path: bytes, data: memoryview) -> int:
-    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
-    try:
-        while data:
-            data = data[os.write(descriptor, data) :]
-    except BaseException:
-        os.close(descriptor)
-        raise
-    return descriptor
-
-
 def _sync(descriptors: list[int]) -> None:
     while descriptors:
-        descriptor = descriptors.pop(0)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_and_close(descriptors.pop(0))

@@ -5,7 +5,6 @@ change nothing, even where a lock does not reach across machines.
 """
 
 import contextlib
-import errno
 import fcntl
 import functools
 import itertools
@@ -21,9 +20,9 @@ from numpy.typing import NDArray
 from treefold._core.grid import Box, Stage
 from treefold._errors import JobError
 from treefold._libraries import zarr_arrays
-from treefold._storage.staging import is_zero, stage_box, write_synced
+from treefold._storage.staging import is_zero, stage_box
 from treefold._storage.target import MARK, Target
-from treefold._system.file_stamps import opened
+from treefold._system.durable_files import exists, is_folder, sync_and_close, sync_folder, write_new
 from treefold._system.threads import Threads
 
 STAGE_PREFIX = ".treefold-"
@@ -96,7 +95,7 @@ class ZarrFolder(Target):
             for number, (_, unit) in enumerate(box.parts(self.unit)):
                 place = tuple(at // edge for at, edge in zip(unit.start, self.unit, strict=True))
                 parent = os.path.dirname(path := os.path.join(self._folder, zarr_arrays.key_of(self._fresh, place)))
-                if number in paths or os.path.exists(path):
+                if number in paths or self.retrying(functools.partial(exists, path)):
                     if parent not in folders:
                         self.retrying(functools.partial(os.makedirs, parent, exist_ok=True))
                     while parent not in folders:
@@ -118,7 +117,7 @@ class ZarrFolder(Target):
 
     def _write_metadata(self, mark: dict[str, Any]) -> None:
         def write(data: bytes) -> str:
-            write_synced(os.fsencode(path := self._new_path()), data)
+            sync_and_close(write_new(path := self._new_path(), [data]))
             return path
 
         self._fresh.metadata.attributes.pop(MARK, None)
@@ -132,7 +131,7 @@ class ZarrFolder(Target):
 
         def rename() -> None:
             # Over a network, one that has failed may have happened.
-            if not (next(attempts) and os.path.isdir(self._stage) and not os.path.lexists(source)):
+            if not (next(attempts) and is_folder(self._stage) and not exists(source, follow=False)):
                 os.replace(source, target)
 
         with self._unless_swept():
@@ -143,7 +142,7 @@ class ZarrFolder(Target):
         try:
             yield
         except FileNotFoundError:
-            if os.path.isdir(self._stage):
+            if is_folder(self._stage):
                 raise
             raise JobError(
                 f"what was staged for {self.name} has gone: the Zarr array {self._folder} has been removed or made"
@@ -151,15 +150,7 @@ class ZarrFolder(Target):
             ) from None
 
     def _sync(self, folder: str) -> None:
-        def sync() -> None:
-            with opened(os.fsencode(folder)) as descriptor:
-                try:
-                    os.fsync(descriptor)
-                except OSError as error:
-                    if error.errno != errno.EINVAL:  # as where a folder needs no sync
-                        raise
-
-        self.retrying(sync, folder)
+        self.retrying(functools.partial(sync_folder, folder), folder)
 
 
 def _remove(stage: str) -> None:
@@ -168,5 +159,4 @@ def _remove(stage: str) -> None:
         os.rename(stage, swept := os.path.join(os.path.dirname(stage), STAGE_PREFIX + secrets.token_hex(8)))
         stage = swept
     for _ in range(_SWEEPS):
-        if os.path.lexists(stage):
-            shutil.rmtree(stage, ignore_errors=True)
+        shutil.rmtree(stage, ignore_errors=True)
