@@ -10,6 +10,7 @@ from treefold._call.inputs import PackedInputs, kept_outputs
 from treefold._call.item_answers import ItemAnswers
 from treefold._call.late_files import LateFiles
 from treefold._call.late_globals import LateGlobals
+from treefold._call.set_ups import SetUpRecord, of_earlier_calls
 from treefold._errors import NotSerializable
 from treefold._pack.held_classes import held_by_libraries
 from treefold._pack.identity import Space, globals_of
@@ -26,6 +27,7 @@ from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
 from treefold._system import appending
 from treefold._system.accounts import owners_of
+from treefold._system.file_changes import Writer
 
 _first_imports: dict[bytes, tuple[tuple[str, bytes], ...]] = {}
 """For all calls, since a loop's import would have lasted as long as this process."""
@@ -55,6 +57,7 @@ class Answers:
         self._bundles: dict[str, list[int]] = {}
         self.at_submit: GlobalsAtSubmit | None = None
         self._first_writers: dict[tuple[str, str], object] = {}
+        self._set_ups = SetUpRecord()
         self._called_at = time.monotonic()
         self.lock = threading.RLock()
         self.items = ItemAnswers(inputs, self.lock)
@@ -134,6 +137,14 @@ class Answers:
     def first_to_keep_open(self, path: str, place: str, writer: object) -> object:
         kept_outputs.add(path)
         return self.first_to_write(path, place, writer)
+
+    def set_up(self, function: str, writer: Writer, news: list[tuple[str, str, int]]) -> str:
+        at_risk = self._set_ups.add(function, writer, news)
+        kept_outputs.update(of_earlier_calls.keys() & {function})
+        return at_risk
+
+    def set_up_earlier(self, function: str) -> dict[str, int]:
+        return self._set_ups.earlier.get(function, {})
 
     def other_variables(self, theirs: tuple[tuple[str, bytes], ...]) -> set[str]:
         return differing_variables(dict(theirs))

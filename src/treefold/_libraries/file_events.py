@@ -14,9 +14,9 @@ from collections.abc import Callable
 from typing import Any
 
 from treefold._libraries.row import WorkerFacts
+from treefold._system.file_stamps import opened
 
 _CREATES = os.O_RDWR | os.O_TRUNC
-_HDF5_HEAD_BYTES = 24  # They hold no data, and include the flags that say that the file is open.
 
 
 def adapt_h5py(h5py: Any, worker: WorkerFacts) -> None:
@@ -34,7 +34,7 @@ def adapt_h5py(h5py: Any, worker: WorkerFacts) -> None:
         """HDF5 keeps other processes out, unless its locks are turned off or the file system has none."""
         file = open_file(*args, **options)
         if file.get_intent() & h5py.h5f.ACC_RDWR and os.path.isfile(file.name) and not _is_locked(file.name):
-            worker.after_opening_unlocked(file.name, _HDF5_HEAD_BYTES)
+            worker.after_opening_unlocked(file.name)
         return file
 
     @functools.wraps(open_object, updated=())
@@ -52,11 +52,12 @@ def adapt_h5py(h5py: Any, worker: WorkerFacts) -> None:
 def _is_locked(path: bytes) -> bool:
     import fcntl  # Other systems lack it.
 
-    with contextlib.suppress(OSError), open(path, "rb") as file:
+    with contextlib.suppress(OSError), opened(path) as file:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
             return True
+        fcntl.flock(file, fcntl.LOCK_UN)
     return False
 
 

@@ -24,7 +24,7 @@ class WorkerFacts(NamedTuple):
     """It puts those of these names that exist into the globals of the user's functions that are running."""
     before_emptying: Callable[[str | bytes], None]
     before_updating_a_file: Callable[[str | bytes], None]
-    after_opening_unlocked: Callable[[bytes, int], None]
+    after_opening_unlocked: Callable[[bytes], None]
     before_updating_a_chunk: Callable[[str, str], None]
     """These four raise if that would undo another worker's write. A chunk has a name, and its store a place."""
 

@@ -15,6 +15,11 @@ SAVERS = (
     | {"write_text", "write_bytes", "to_csv", "to_json", "to_pickle"}
 )
 """Code that names one of these is taken to write output, through Python or not."""
+STREAM_SIGNATURES = (
+    *(b"\x1f\x8b\x08", b"BZh", b"\xfd7zXZ", b"\x28\xb5\x2f\xfd", b"\x04\x22\x4d\x18"),
+    *(b"PK\x03\x04", b"PAR1", b"ARROW1", b"Obj\x01"),
+)
+"""How files begin that take one writer at a time: gzip, bzip2, xz, Zstandard and LZ4; zip, Parquet, Arrow and Avro."""
 _BUFFERING = frozenset({"gzip", "bz2", "lzma", "compression", "zipfile", "tarfile", "lz4", "scipy.io._netcdf"})
 """Their objects around one of Python's files complete it only as they are closed."""
 _PASSING_ON = ("_io", "io", "codecs", "logging", "tempfile", "tqdm", "scipy.io._fortran")

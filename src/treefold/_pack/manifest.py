@@ -35,7 +35,7 @@ class Manifest(NamedTuple):
     unsent_classes: Descriptions
     ignored_files: IgnoredFiles
     kept_outputs: list[str]
-    """The files that workers of the caller's earlier calls have emptied and kept open."""
+    """Of the caller's earlier calls: the files that were emptied and kept open, and the caches that set up outputs."""
     persistence: Persistence
     out: Any = None
     """A `_storage.parts.Expected`, if the call has `out=`."""

@@ -10,7 +10,7 @@ from typing import Any, Literal, NamedTuple
 import blake3
 
 from treefold._pack.settings import current_folder
-from treefold._system.file_stamps import mounts_beneath, place_of
+from treefold._system.file_stamps import mounts_beneath, opened, place_of
 
 Look = Literal["stat", "lstat", "read", "list", "write", "run", "digest", "inode"]
 
@@ -62,7 +62,7 @@ def find(path: str, look: Look) -> Found:
 
 def _digest(path: str) -> bytes:
     hasher = blake3.blake3()
-    with open(path, "rb", buffering=0) as file:
-        while chunk := file.read(1 << 20):
+    with opened(os.fsencode(path)) as file:
+        while chunk := os.read(file, 1 << 20):
             hasher.update(chunk)
     return hasher.digest()

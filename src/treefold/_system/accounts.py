@@ -56,17 +56,15 @@ def _is_free_to_take(path: str) -> bool:
     return not os.path.exists(path) and bool([*_steps_to(path)][-1].st_mode & stat.S_IWOTH)
 
 
-def _steps_to(
-    path: str, lstat: Callable[[str], os.stat_result] = os.lstat, readlink: Callable[[str], str] = os.readlink
-) -> Iterator[os.stat_result]:
-    """Each folder and link on the way, as far as they exist. A worker wraps `os.lstat` to check user code's looks."""
-    yield lstat("/")
+def _steps_to(path: str) -> Iterator[os.stat_result]:
+    """Each folder and link on the way, as far as they exist."""
+    yield os.lstat("/")
     with contextlib.suppress(OSError, ValueError):
         names = (path if os.path.isabs(path) else f"{os.getcwd()}/{path}").split("/")
         folder, links = "/", 0
         while names and links <= _MOST_LINKS:
-            yield (status := lstat(step := os.path.normpath(os.path.join(folder, names.pop(0)))))
+            yield (status := os.lstat(step := os.path.normpath(os.path.join(folder, names.pop(0)))))
             if stat.S_ISLNK(status.st_mode):
-                names[:0], links = (target := readlink(step)).split("/"), links + 1
+                names[:0], links = (target := os.readlink(step)).split("/"), links + 1
                 step = "/" if os.path.isabs(target) else folder
             folder = step

@@ -6,10 +6,12 @@ import functools
 import os
 import re
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 from blake3 import blake3
+
+from treefold._system.spared_locks import opened as opened
 
 LATER_BYTES_PER_S = 50e6
 """How fast a long job has its large files digested, in case their times should change."""
@@ -19,15 +21,6 @@ _WITH_ONE_LOCK = ("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs"
 _SHARING_LOCKS = {"lustre": {"flock"}} | {kind: {"local_lock=none", "local_lock=posix"} for kind in ("nfs", "nfs4")}
 """The options of a mount, as the kernel shows them, with which its server keeps the locks."""
 _MOUNTS, _BOOT_ID = Path("/proc/self/mountinfo"), Path("/proc/sys/kernel/random/boot_id")
-
-
-@contextlib.contextmanager
-def opened(path: bytes) -> Iterator[int]:
-    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)  # on this machine the path may be a pipe's
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
 
 
 def server_of(status: os.stat_result) -> str:
@@ -82,9 +75,12 @@ def _parse_mounts(table: str) -> list[tuple[list[str], list[str]]]:
     return [(mount.split(), source.split()) for mount, _, source in halves]
 
 
+def disk_of(status: os.stat_result) -> str:
+    return server_of(status) or f"{boot_id()} {status.st_dev}"
+
+
 def place_of(status: os.stat_result) -> str:
-    disk = server_of(status) or f"{boot_id()} {status.st_dev}"
-    return f"{disk} {status.st_ino}"
+    return f"{disk_of(status)} {status.st_ino}"
 
 
 def stamp_of(status: os.stat_result) -> str:

@@ -18,6 +18,7 @@ if IS_SUPPORTED:  # Elsewhere only `return_freed_memory` is called.
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _MFD_CLOEXEC = 1
+_AT_EMPTY_PATH, _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS = 0x1000, 0x2000, 0x7FF
 _PUNCH_HOLE_KEEP_SIZE, _SYNC_FILE_RANGE_WRITE = 3, 2
 _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
@@ -34,6 +35,14 @@ def adopt_orphans() -> None:
 
 def die_with_parent() -> None:
     _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def refresh_status(fd: int) -> None:
+    """A network's client asks its server about the file, as it does when that is opened. It takes glibc 2.28."""
+    if hasattr(_libc, "statx"):
+        _libc.statx(
+            fd, b"", _AT_EMPTY_PATH | _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, ctypes.create_string_buffer(256)
+        )
 
 
 def memfd_create(name: str) -> int:

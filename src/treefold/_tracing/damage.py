@@ -16,7 +16,7 @@ WRITES |= dict.fromkeys(("splice", "copy_file_range"), (2, 3))
 WRITES |= dict.fromkeys(("pwrite", "pwritev", "pwritev2"), (0, 3))
 """Which arguments are the descriptor and the offset."""
 _NO_REPLACING, _KEEP_SIZE = 1, 1
-_HOLDS_NO_DATA = re.compile(r"/__pycache__/|([./_-]lock|/lock\.mdb|-shm)$|^/dev/shm/sem\.", re.IGNORECASE)
+HOLDS_NO_DATA = re.compile(r"/__pycache__/|([./_-]lock|/lock\.mdb|-shm)$|^/dev/shm/sem\.", re.IGNORECASE)
 
 
 def is_precious(path: str, free_starts: tuple[str, ...]) -> bool:
@@ -74,7 +74,7 @@ class Damage:
         """A program may not remove or empty a lock file either, since one such as `uv.lock` holds data."""
         if path in self.own or not is_precious(path, self._free_starts):
             return False
-        return not (_HOLDS_NO_DATA.search(path) and self._is_ours(thread))
+        return not (HOLDS_NO_DATA.search(path) and self._is_ours(thread))
 
     def _is_ours(self, thread: int) -> bool:
         return os.path.exists(f"/proc/{self._importer}/task/{thread}")
@@ -86,7 +86,7 @@ class Damage:
     def _opened(self, thread: int, path: str, flags: int) -> str:
         if flags & os.O_CREAT:
             self._note_made(path)
-        if _HOLDS_NO_DATA.search(path):
+        if HOLDS_NO_DATA.search(path):
             if flags & os.O_EXCL:  # Another worker may give the lock up before the call.
                 self.own.add(path)
             return path if flags & os.O_TRUNC and self._must_stay(thread, path) and os.path.getsize(path) else ""

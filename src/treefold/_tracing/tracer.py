@@ -15,12 +15,13 @@ import signal
 import time
 import weakref
 from collections.abc import Callable, Collection, Sequence
-from typing import Any, NoReturn, Protocol
+from typing import Any, NoReturn, Protocol, cast
 
 from treefold._tracing.any_write import AnyWrite
 from treefold._tracing.damage import Damage
 from treefold._tracing.interruptions import STOP_SIGNALS, Interruptions, shield
 from treefold._tracing.late_cut import LateCut
+from treefold._tracing.set_up import SetUp
 from treefold._tracing.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, ptrace, put_bytes
 
 REQUEST, ANSWERED, MESSAGE_BYTES = 0x7F01D, b"!", 1 << 16
@@ -35,7 +36,7 @@ _IDLE_S = 0.5  # Another import often follows.
 _KEPT_S = 10.0  # So does another call, with its trial of `op`. To start a tracer costs more than a tiny job.
 _HELD_S, _TICKS_OF_WORK = 1.0, 3
 
-_Guard = Damage | AnyWrite
+_Guard = Damage | AnyWrite | SetUp
 Orders = tuple[Any, ...]
 """For a guard: a key that stands for it, its class, and that one's arguments."""
 
@@ -83,6 +84,9 @@ class SystemCallTracer:
         self._held: dict[int, tuple[AnyWrite, float, int]] = {}
         """Other threads that are about to write. With each: since when, and the guarded thread's CPU time then."""
         self._kept_until = 0.0
+        self._set_up: SetUp | None = None
+        """The one that is under way. It follows every thread, since a library may leave its files to any."""
+        self._writes: Any = None
         self._arriving: set[int] = set()
         """Those that are about to ask for something."""
         self._newborn: dict[int, int] = {}
@@ -126,6 +130,29 @@ class SystemCallTracer:
         self._threads[thread] = guard
         return self._orders[outer] if outer else None
 
+    def follow(self, thread: int, orders: Orders, earlier: dict[str, int]) -> bool:
+        """Begins a `SetUp`, unless the thread has a guard."""
+        if self._threads[thread]:
+            return False
+        self.guard(thread, orders)
+        self._set_up = cast("SetUp", self._threads[thread])
+        self._set_up.earlier = earlier
+        self._stop_the_others(thread)
+        return True
+
+    def note_writes(self, thread: int, observer: Observer) -> None:
+        self._writes = observer
+        self._observers.insert(0, observer)
+
+    def take_changes(self, thread: int, key: object) -> list[tuple[str, Any]]:
+        """As many as fit an answer: of the set-up with that key, or else of `note_writes`."""
+        changes = getattr(self._guards.get(key) if key else self._writes, "changes", {})
+        batch, nbytes = [], 0
+        while changes and nbytes < MESSAGE_BYTES // 2:
+            batch.append(changes.popitem())
+            nbytes += len(pickle.dumps(batch[-1]))
+        return batch
+
     def resume(self, thread: int, orders: Orders | None) -> None:
         """A thread that an import has started stays guarded after it."""
         self.guard(thread, orders if orders and (orders[0] in self._guards or orders[1] is Damage) else None)
@@ -148,12 +175,17 @@ class SystemCallTracer:
         if not (ended := self._guards.pop(key, None)):
             return []
         threads = {*map(int, os.listdir(f"/proc/{thread}/task"))}
+        if frees_all := ended is self._set_up:
+            self._set_up = None
         for each, guard in self._threads.items():
-            if not guard or (guard is ended and (each not in staying if each in threads else _is_of_a_pool(each))):
+            is_freed = guard is ended and (
+                frees_all or (each not in staying if each in threads else _is_of_a_pool(each))
+            )
+            if is_freed or not guard:
                 self._threads[each] = None
                 if each != thread and not self._is_watching:
                     ptrace(_INTERRUPT, each, 0)
-        if isinstance(ended, AnyWrite):
+        if isinstance(ended, AnyWrite | SetUp):
             self._kept_until = time.monotonic() + _KEPT_S
         self.resume(thread, outer)
         return ended.refusals()
@@ -199,7 +231,11 @@ class SystemCallTracer:
             return guard.refuses(thread, call, arguments)
         if (beside := self._guard_beside(thread)) and beside.changed_by(thread, call, arguments):
             self._held[thread] = beside, time.monotonic(), _cpu_ticks(beside.thread)
-        return False
+            return False
+        return bool((set_up := self._set_up_beside(thread)) and set_up.refuses(thread, call, arguments))
+
+    def _set_up_beside(self, thread: int) -> SetUp | None:
+        return self._set_up if self._set_up and self._set_up.thread != thread else None
 
     def _judge_the_held(self) -> None:
         """Another thread's write waits until the guarded code has ended. If that waits for it, it is that code's."""
@@ -286,6 +322,7 @@ class SystemCallTracer:
         elif (
             self._threads[thread]
             or self._guard_beside(thread)
+            or self._set_up_beside(thread)
             or any(
                 thread in each for each in (self._arriving, self._refused, self._awaited, self._interruptions.going_on)
             )

@@ -47,9 +47,7 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
     try:
         if not IS_SUPPORTED:
             raise OSError("that takes Linux's ptrace")
-        variables = {name: folder for name in VARIABLES if (folder := tracing.variable(name))}
-        temp_folders = [tempfile.tempdir or "/tmp", os.fsdecode(VARIABLES_AT_START.get(b"TMPDIR") or b"/tmp")]
-        outer = [tracing.ask("guard", (key, AnyWrite, variables, temp_folders, _logs()))]
+        outer = [tracing.ask("guard", (key, AnyWrite, *cache_places(), _logs()))]
     except OSError as error:
         refuse_unless_vouched_for(what, error, remedy)
     if not outer:
@@ -61,6 +59,13 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
         _flush()
         for path, _ in tracing.ask("end_guard", key, [], *outer):
             raise refusal(path) from None
+
+
+def cache_places() -> tuple[dict[str, str], list[str]]:
+    """The variables and the temporary folders that say where libraries keep their caches."""
+    variables = {name: folder for name in VARIABLES if (folder := tracing.variable(name))}
+    temp_folders = [tempfile.tempdir or "/tmp", os.fsdecode(VARIABLES_AT_START.get(b"TMPDIR") or b"/tmp")]
+    return variables, temp_folders
 
 
 def lift() -> None:

@@ -113,10 +113,11 @@ class Runner:
             import_checks.during_a_task(self._ask),
         ):
             yield
-        self._rivals.after_a_task(self.open_files.new_outputs, self.open_files.has_output)
+        self._rivals.after_a_task(self.open_files)
 
     def load(self) -> CheckedJob:
         if not self._checked:
+            self._rivals.set_ups.begin_another_copy()
             job = LoadedJob(self._manifest, self._variables, Inputs(self._buffers, self._flags), self._ask, self.builds)
             self._copies.loaded.append(job)
             if self._keep and self._manifest.persistence.keeps:
@@ -140,6 +141,8 @@ class Runner:
         span, self._replaced, self.bad_items = task.span, list(task.replaced), {}
         if task.spans:
             return {span: self.merge(dict(zip(task.spans, operands, strict=True)), span)}
+        self._copy_for().job.enter()
+        self._rivals.before_mapping(span)
         page = operands[0]()[0] if operands else None
         if task.doubted:
             (checked := self._copy_for(span)).try_again(span, page, [*task.doubted.items()])

@@ -22,7 +22,7 @@ from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit, callers_globals
 from treefold._python.objects import ATOMS, needs_a_token
-from treefold._worker.checks import generators, import_guard, new_folders
+from treefold._worker.checks import generators, import_guard, new_folders, rival_writers
 from treefold._worker.checks.fills import FillLog
 from treefold._worker.loading.repeated_calls import RepeatedCalls
 
@@ -97,7 +97,10 @@ class CachedValues:
         if not (names := self._lazy.unfilled(owner)):
             return get()
         before = dict(attributes(owner))
-        with generators.filling(f"{type(owner).__name__}.{min(names)}", [owner]):
+        with (
+            rival_writers.in_a_set_up(name := f"{type(owner).__name__}.{min(names)}"),
+            generators.filling(name, [owner]),
+        ):
             result = get()
         now = attributes(owner)
         for name in names:
@@ -184,7 +187,10 @@ def _compute(cache: Any, function: Any, arguments: tuple[Any, ...], keywords: di
             return calls.repeat(cache, key, Cached.of(cache, arguments, keywords), compute)
         finally:
             add_to_recursion_limit(-_FRAMES_OF_A_FILL)
-    with generators.filling(getattr(cache, "__name__", ""), (*arguments, *keywords.values())):
+    with (
+        rival_writers.in_a_set_up(getattr(cache, "__qualname__", "function")),
+        generators.filling(getattr(cache, "__name__", ""), (*arguments, *keywords.values())),
+    ):
         before, value = new_folders.last(), function(*arguments, **keywords)
         if CachedValues.current and new_folders.is_named_by(value, before):
             CachedValues.current.compute_again(cache, CacheEntry(arguments, keywords, value), compute)

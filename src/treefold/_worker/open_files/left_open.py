@@ -59,6 +59,15 @@ class LeftOpen:
         fed = [each.output for each in self._pipelines if each.is_open() and each.may_have_output()]
         return self.lost or next(iter(self._unfinished_files() + fed), "")
 
+    def unfinished_files(self) -> dict[str, bool]:
+        """With each path: whether an archive or a compressor is known to write it."""
+        paths = self._unfinished_files()
+        return {held.path: bool(held.layers) for held in self._buffered.values() if held.path in paths}
+
+    def unused_files(self) -> set[str]:
+        """Those that hold only what a compressor begins with."""
+        return {held.path for held in self._buffered.values() if not held.has_output()}
+
     def _unfinished_files(self) -> list[str]:
         self._buffered = {each: held for each, held in self._buffered.items() if each.is_open()}
         streams = _flushed_streams() if self._buffered else ()

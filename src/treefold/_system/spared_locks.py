@@ -1,0 +1,99 @@
+"""Opens the user's files without dropping the user's locks.
+
+Closing any descriptor of a file releases all of the process's `fcntl` locks on it, and SQLite's are of that kind. So
+ours stays open, and serves again, while the process has another through which it has locked the file or may write it.
+"""
+
+import contextlib
+import os
+import stat
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from treefold._system.libc import refresh_status
+from treefold._system.waiting import renew_after_fork
+
+_LOOK_AGAIN_S = 0.1
+_File = tuple[int, int]
+
+
+class _Spared:
+    def __init__(self) -> None:
+        self._lock, self._idle = threading.RLock(), dict[int, _File]()
+        self._closer: threading.Thread | None = None
+
+    def take(self, path: bytes) -> int | None:
+        file = _file_of(path) if self._idle else None
+        with self._lock:
+            for fd in [fd for fd, its in self._idle.items() if its == file == _file_of(fd)]:
+                del self._idle[fd]
+                return fd
+        return None
+
+    def close_when_harmless(self, fd: int) -> None:
+        if not ((file := _file_of(fd)) and _may_be_locked({file}, fd)):
+            os.close(fd)
+            return
+        with self._lock:
+            self._idle[fd] = file
+            if not (self._closer and self._closer.is_alive()):
+                self._closer = threading.Thread(target=self._close_the_rest, name="treefold-locks", daemon=True)
+                self._closer.start()
+
+    def _close_the_rest(self) -> None:
+        while self._closer is threading.current_thread():
+            time.sleep(_LOOK_AGAIN_S)
+            with self._lock:
+                locked = _may_be_locked({*self._idle.values()})
+                for fd in [fd for fd, file in self._idle.items() if file not in locked]:
+                    if self._idle.pop(fd) == _file_of(fd):  # The user's code may have closed it.
+                        os.close(fd)
+                if not self._idle:
+                    self._closer = None
+
+
+_spared = _Spared()
+renew_after_fork(_spared, "_lock")
+
+
+@contextlib.contextmanager
+def opened(path: bytes) -> Iterator[int]:
+    """For reading, from its start."""
+    if (descriptor := _spared.take(path)) is None:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)  # on this machine the path may be a pipe's
+    else:
+        os.lseek(descriptor, 0, os.SEEK_SET)
+        refresh_status(descriptor)
+    try:
+        yield descriptor
+    finally:
+        _spared.close_when_harmless(descriptor)
+
+
+def _file_of(name: int | bytes) -> _File | None:
+    """Only of a regular file."""
+    with contextlib.suppress(OSError):
+        if stat.S_ISREG((status := os.stat(name)).st_mode):
+            return status.st_dev, status.st_ino
+    return None
+
+
+def _may_be_locked(files: set[_File], own: int = -1) -> set[_File]:
+    """Another thread may take a lock at any moment, so a descriptor that can write is enough."""
+    try:
+        descriptors = {*map(int, os.listdir("/proc/self/fd"))} - {own}
+    except FileNotFoundError:  # off Linux
+        return set()
+    except OSError:
+        return files
+    return {file for fd in descriptors if (file := _file_of(fd)) and file in files and _writes_or_locks(fd)}
+
+
+def _writes_or_locks(fd: int) -> bool:
+    try:
+        facts = Path(f"/proc/self/fdinfo/{fd}").read_bytes().split()
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)
+    return b"POSIX" in facts or int(facts[3], 8) & os.O_ACCMODE != os.O_RDONLY

@@ -1,0 +1,77 @@
+"""In a tracer: what a cached call or `setup` does to files. See `_worker/checks/set_ups`."""
+
+import contextlib
+import os
+import stat
+from collections.abc import Iterator, Sequence
+
+from treefold._system.file_changes import DESTROYED, MADE, WRITTEN
+from treefold._tracing.any_write import AnyWrite
+from treefold._tracing.damage import HOLDS_NO_DATA, entry_in
+from treefold._tracing.system_calls import flags_of_an_open, width_of_a_path
+
+_CHANGING_NAMES = ("open", "creat", "truncate", "ftruncate", "unlink", "rmdir", "rename", "mkdir")
+
+
+class SetUp:
+    def __init__(self, thread: int, variables: dict[str, str], temp_folders: list[str], private: list[str]) -> None:
+        """No other worker has the `private` paths."""
+        self.thread, self._private = thread, tuple(f"{os.path.realpath(each)}/" for each in private)
+        self._writes = AnyWrite(thread, variables, temp_folders, ())
+        self.earlier: dict[str, int] = {}
+        """What became of the paths that the same code made in the caller's earlier calls."""
+        self.changes: dict[str, tuple[int, float]] = {}
+        """With each: when the data were last written that its removal took away, or 0."""
+        self._refused = ""
+
+    def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
+        paths = self._writes.changed_by(thread, call, arguments) if call.startswith(_CHANGING_NAMES) else []
+        for path in paths:
+            if f"{path}/".startswith(self._private) or HOLDS_NO_DATA.search(path):
+                continue
+            if not (how := _effect_on(path, thread, call, arguments)):
+                continue
+            written_at = 0.0 if path in self.changes else _written_at(path)
+            if how & DESTROYED and written_at and self._has_earlier_output(path, is_removed=not how & MADE):
+                self._refused = self._refused or path
+                return True
+            before, removed = self.changes.get(path, (0, 0.0 if how & MADE or os.path.isdir(path) else written_at))
+            self.changes[path] = before | how, removed
+        return False
+
+    def refusals(self) -> list[tuple[str, bool]]:
+        return [(self._refused, True)] if self._refused else []
+
+    def _has_earlier_output(self, path: str, *, is_removed: bool) -> bool:
+        """It may write its own file again in a folder of outputs. But a removal may be the first of a whole tree's."""
+        known = [self.earlier[each] for each in with_its_folders(path) if each in self.earlier]
+        return any(how & WRITTEN for how in (known if is_removed else known[:1]))
+
+
+def with_its_folders(path: str) -> Iterator[str]:
+    while path:
+        yield path
+        path = path.rpartition("/")[0]
+
+
+def _effect_on(path: str, thread: int, call: str, arguments: Sequence[int]) -> int:
+    if call.startswith(("open", "creat")):
+        if (flags := flags_of_an_open(thread, call, arguments)) & os.O_TRUNC and not flags & os.O_EXCL:
+            return MADE | DESTROYED
+        return 0 if os.path.lexists(path) else MADE
+    if call.endswith("truncate"):
+        return (
+            MADE | DESTROYED if not arguments[1] or (_written_at(path) and arguments[1] < os.path.getsize(path)) else 0
+        )
+    if call.startswith("rename") and path != entry_in(thread, arguments[: width_of_a_path(call)]):
+        return MADE | DESTROYED
+    return MADE if call.startswith("mkdir") else DESTROYED
+
+
+def _written_at(path: str) -> float:
+    """0 if it holds nothing."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        status = os.lstat(path)
+        if os.listdir(path) if stat.S_ISDIR(status.st_mode) else stat.S_ISREG(status.st_mode) and status.st_size:
+            return status.st_mtime
+    return 0.0
