@@ -1,4 +1,4 @@
-"""Workers' output is queued, and dropped only while the caller is silent."""
+"""Workers' output is queued, and never dropped."""
 
 import logging
 import operator
@@ -58,21 +58,22 @@ def fn(_, caller=os.getpid()):
     os.kill(caller, signal.SIGSTOP)
     for line in range(10_000):
         print("line", line, "." * 1000)
-    pathlib.Path("printed").touch()
+        if line == 3000:
+            pathlib.Path("printed").touch()
 
 with treefold.Cluster.local(1, 1) as cluster:
     cluster.map_reduce(fn, max, range(1))
 """
 
 
-def test_a_silent_caller_holds_no_worker_and_is_told_what_it_lost(tmp_path):
+def test_a_silent_caller_loses_no_line(tmp_path):
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen([sys.executable, "-c", PAUSED], cwd=tmp_path, text=True, **pipes) as caller:
         try:
             while not (tmp_path / "printed").exists() and caller.poll() is None:
                 time.sleep(0.05)
+            time.sleep(2)  # Time to drop the rest, which nothing would announce.
         finally:
             os.kill(caller.pid, signal.SIGCONT)
-        out, errors = caller.communicate(timeout=100)
-    dropped = [int(each.replace(",", "")) for each in re.findall(r"([\d,]+) lines of output were dropped", errors)]
-    assert sum(dropped) > 0 and out.count("line") + sum(dropped) == 10_000
+        out, _ = caller.communicate(timeout=100)
+    assert [int(line.split()[1]) for line in out.splitlines()] == [*range(10_000)]

@@ -885,7 +885,7 @@ def test_it_loses_nothing_wherever_it_is_given_up(tmp_path, folder, write):
         assert {*written(folder)} == {*range(41 if write is in_a_thread else 40)}
 
 
-def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, folder):
+def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, folder, caplog):
     def write(item):
         node = psutil.Process().parent().ppid()
         if len([*tmp_path.glob(f"done * {node}")]) == 2:
@@ -902,13 +902,14 @@ def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, fold
         os.kill(node := int(next(tmp_path.glob("third *")).name.split()[-1]), signal.SIGSTOP)
         try:
             (tmp_path / "go").touch()
-            assert job.result() == 28
+            while "The call waits until that node answers" not in caplog.text:
+                assert not job.done()
+                time.sleep(0.05)
+            assert not job.done()
         finally:
             os.kill(node, signal.SIGCONT)
-        wait_until(
-            lambda: not any(each.lost or each.unfinished for each in [*cluster._session.links._outputs.values()])
-        )
-    assert {*written(folder)} == {*range(8)}
+        assert job.result() == 28
+        assert {*written(folder)} == {*range(8)}
 
 
 def test_a_node_that_refuses_a_dial_at_the_jobs_end_has_lost_nothing(tmp_path, folder, monkeypatch):

@@ -47,6 +47,7 @@ from .._report.notebook import text_html
 from .._report.progress import Sink, progress_sink
 from .._report.report import Report
 from .._report.status import format_status
+from .._report.whole_lines import take_turns
 from .._report.words import count, first_few
 from .._system.machine import raise_descriptor_limit
 from .._system.waiting import seconds_until
@@ -226,7 +227,7 @@ class Cluster:
             self._session.flush_output(BRIEF_S if is_brief else seconds_until(call.deadline))
             deliver = job.result()
             self._session.links.check_output(job.id, has_ended=True)
-            self._session.printing.check_handlers(job.id)
+            self._session.printing.finish(job.id, call.tally.called_at, call.deadline)
             return deliver()
 
     @shows_options(progress=False)
@@ -437,6 +438,7 @@ class Cluster:
         packed, admit, policy = launch.packed, launch.admit, launch.policy
         session, loop, jobs, blocks = self._session, self._loop, self._jobs, packed.blocks
         job, tally, deadline, is_submitted = call.job, call.tally, call.deadline, call.is_submitted
+        take_turns()
 
         def make_run() -> Run:
             coordinator = Coordinator(admit, time.monotonic(), policy, deadline=deadline, link_rate=session.link_rate)

@@ -223,10 +223,18 @@ class Links:
     ) -> None:
         """From another thread, once the call has ended. The user may read those files next, or write to them."""
         began = asked_at = time.monotonic()
+        named: set[NodeId] = set()
 
         def is_awaited(link: Link) -> bool:
             if (told := self._outputs.get(link.facts.node)) and call in told.unfinished:
-                return not self._is_closed and now < link.heard_at + CLOSING_S
+                if now > link.heard_at + CLOSING_S and link.facts.node not in named:
+                    named.add(link.facts.node)
+                    self._listener.warn(
+                        f"fn left {told.unfinished[call]} open on node {link.facts.address}, which is silent. The "
+                        "call waits until that node answers again"
+                    )
+                is_gone = link.facts.node in self._ended and now > link.heard_at + CLOSING_S
+                return not (self._is_closed or is_gone)
             is_heard = not link.silent and bool(link.control or now < began + DIAL_S)
             is_there = self.by_node.get(link.facts.node) is link
             return call in link.open_files and is_there and is_heard and now < began + CLOSING_S
@@ -252,7 +260,7 @@ class Links:
                     " or list it in ignore_files=."
                 )
             if unfinished:
-                self._listener.warn(f"fn left {unfinished} open, which is incomplete until its node answers again")
+                raise JobError(f"fn left {unfinished} open, which is incomplete until its node answers again")
 
     def ask_for_a_sign_of_life(self, links: list[Link]) -> None:
         """A node without a job says nothing unasked."""

@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import functools
 import logging
+import math
 import os
 import queue
 import select
@@ -11,7 +12,9 @@ import sys
 import threading
 import time
 import traceback
+from collections import deque
 from collections.abc import Callable
+from typing import Any
 
 from .._errors import JobError, JobTimeout
 from .._report.output import OutputPrinter
@@ -19,7 +22,7 @@ from .._system.waiting import Latch, seconds_until
 from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output, size_of
 
-BRIEF_S, _STUCK_S = 1.0, 3.0
+BRIEF_S, _STUCK_S, DEADLOCK_S = 1.0, 3.0, 120.0
 MOST_WAITING_BYTES = 16 << 20
 IMPATIENT = (KeyboardInterrupt, JobTimeout)
 """After these, the caller waits only briefly for a reader."""
@@ -30,7 +33,10 @@ class Printing:
         self._printer, self._pid, self._has_printed = OutputPrinter(), os.getpid(), False
         self._actions: queue.SimpleQueue[Callable[[], None] | Latch | None] = queue.SimpleQueue()
         self._ended = Latch()
-        self._taken_bytes = self._shown_bytes = self._taken_records = self._handled_records = 0
+        self._taken_bytes = self._shown_bytes = self._flushed_bytes = 0
+        self._held_up: deque[tuple[int, Callable[[], None]]] = deque()
+        """What goes on once so many bytes have been shown."""
+        self._room = threading.Lock()
         self._flushes: set[Latch] = set()
         self._busy_since: float | None = None
         atexit.register(self._flush_at_exit)
@@ -39,52 +45,69 @@ class Printing:
     def show(self, node: str, output: Output | Logged) -> None:
         def show_it() -> None:
             self._shown_bytes += size_of(output)
+            self._go_on()
             if isinstance(output, Output):
                 self._printer.write(node, output.stream, output.text.decode(errors="surrogateescape"))
             else:
-                try:
-                    self._printer.log(node, output.record)
-                finally:
-                    self._handled_records += 1
+                self._printer.log(node, output.record)
 
-        self._taken_records += isinstance(output, Logged)
         self._taken_bytes += size_of(output)
         self._put(show_it)
 
     def when_it_has_room(self, go_on: Callable[[], None]) -> None:
         """With so much waiting for the reader, workers wait too, as a loop would."""
-        if self._taken_bytes - self._shown_bytes < MOST_WAITING_BYTES:
-            go_on()
-        else:
-            self._put(go_on)
+        self._held_up.append((self._taken_bytes - MOST_WAITING_BYTES, go_on))
+        self._go_on()
+
+    def _go_on(self) -> None:
+        with self._room:
+            while self._held_up and self._held_up[0][0] <= self._shown_bytes:
+                self._held_up.popleft()[1]()
 
     def warn(self, text: str) -> None:
         self._put(functools.partial(logging.getLogger("treefold").warning, "treefold: %s", text))
 
-    def flush(self, timeout: float | None = BRIEF_S, *, is_last: bool = False) -> bool:
-        """Wait until what has come so far is out, and say whether it is. Only the last one waits for a stuck line."""
+    def flush(self, timeout: float | None = BRIEF_S, *, stuck_s: float = _STUCK_S) -> bool:
+        """Wait until what has come so far is out, and say whether it is. One line may take up to `stuck_s`."""
         if not self._has_printed or self._thread is threading.current_thread():
             return True
         self._flushes.add(flushed := Latch())
-        self._actions.put(self._printer.flush)
+        self._actions.put(self._flush_streams)
         self._actions.put(flushed)
         deadline = None if timeout is None else time.monotonic() + timeout
         while not (self._ended.is_set or flushed.is_set):
-            if (left_s := seconds_until(deadline)) == 0 or (not is_last and self._is_stuck()):
+            if (left_s := seconds_until(deadline)) == 0 or self._is_stuck(stuck_s):
                 return False
             flushed.wait(min(left_s or BRIEF_S, BRIEF_S))
         return True
 
-    def wait_for_handlers(self, call: str, deadline: float | None) -> None:
-        if self._handled_records < self._taken_records:
-            self.flush(seconds_until(deadline))
-        self.check_handlers(call)
+    def _flush_streams(self) -> None:
+        self._printer.flush()
+        self._flushed_bytes = self._shown_bytes
 
-    def has_handled_all(self, call: str) -> bool:
+    def finish(self, call: str, called_at: float, deadline: float | None) -> None:
+        """A call succeeds only once what has come so far is written and flushed."""
+        is_out = self._flushed_bytes == self._taken_bytes or _holds_a_handlers_lock()
+        is_out = is_out or self.flush(seconds_until(deadline), stuck_s=DEADLOCK_S)
+        self.check(call, called_at)
+        if not is_out and seconds_until(deadline) == 0:
+            raise JobTimeout("the job timed out while the caller was writing what its items had printed and logged")
+        if not is_out:
+            raise JobError(
+                f"a stream or a log handler has taken no line of the items' output for {DEADLOCK_S:.0f} s. It runs "
+                "in a thread of treefold's, so do not wait for a job while you hold a lock that it needs."
+            )
+
+    def has_handled_all(self, call: str, called_at: float) -> bool:
         """It waits for what has come so far, unless a handler is stuck."""
-        return self.flush(None) and call not in self._printer.errors
+        return self.flush(None) and call not in self._printer.errors and self._failure_since(called_at) is None
 
-    def check_handlers(self, call: str) -> None:
+    def _failure_since(self, moment: float) -> BaseException | None:
+        return failure[1] if (failure := self._printer.failure) and failure[0] >= moment else None
+
+    def check(self, call: str, called_at: float) -> None:
+        if (error := self._failure_since(called_at)) is not None:
+            raise JobError(f"the caller could not write what items had printed: {error!r}") from error
         if (error := self._printer.errors.get(call)) is not None:
             raise JobError(
                 f"a log handler or filter failed on a worker's record, with {error!r}. Yours run in the calling "
@@ -92,10 +115,10 @@ class Printing:
                 "fn, in setup=."
             ) from error
 
-    def _is_stuck(self) -> bool:
+    def _is_stuck(self, stuck_s: float) -> bool:
         """A stream or a log handler may want a lock that the waiting thread holds. A slow reader is not that."""
-        since = self._busy_since
-        return since is not None and time.monotonic() - since > _STUCK_S and not any(map(_is_full, (1, 2)))
+        since, streams = self._busy_since, (1, 2, sys.stdout, sys.stderr)
+        return since is not None and time.monotonic() - since > stuck_s and not any(map(_is_full, streams))
 
     def close(self) -> None:
         """What has come is still shown."""
@@ -108,7 +131,7 @@ class Printing:
 
     def _flush_at_exit(self) -> None:
         is_impatient = isinstance(getattr(sys, "last_value", None), IMPATIENT)
-        if self._pid == os.getpid() and not self.flush(BRIEF_S if is_impatient else None, is_last=True):
+        if self._pid == os.getpid() and not self.flush(BRIEF_S if is_impatient else None, stuck_s=math.inf):
             with contextlib.suppress(OSError):
                 os.write(2, b"treefold: nothing is reading the output, so the rest of the workers' is dropped\n")
 
@@ -131,8 +154,14 @@ class Printing:
         atexit.unregister(self._flush_at_exit)
 
 
-def _is_full(descriptor: int) -> bool:
+def _holds_a_handlers_lock() -> bool:
+    """Records cannot be handled before this thread's call returns. They stay queued until it lets go."""
+    locks = [getattr(each(), "lock", None) for each in vars(logging)["_handlerList"].copy()]
+    return any(getattr(each, "_is_owned", bool)() for each in locks)
+
+
+def _is_full(stream: Any) -> bool:
     try:
-        return not select.select([], [descriptor], [], 0)[1]
-    except OSError:
+        return not select.select([], [stream], [], 0)[1]
+    except (AttributeError, OSError, TypeError, ValueError):  # It has no descriptor.
         return False

@@ -96,7 +96,7 @@ class Run:
         """Empty if the job goes to all nodes."""
         self._connect_if_needed()
         if taker:
-            taker.follow(coordinator.members, functools.partial(printing.has_handled_all, self.id))
+            taker.follow(coordinator.members, functools.partial(printing.has_handled_all, self.id, tally.called_at))
             self._receiving.in_sections(packed, taker)
 
     @property
@@ -334,7 +334,7 @@ class Run:
         if packed.is_submitted:  # a caller that waits does it
             self._links.wait_for_open_files(self.id, self._deadline)
             self._links.check_output(self.id, has_ended=True)
-            self._printing.wait_for_handlers(self.id, self._deadline)
+            self._printing.finish(self.id, self.tally.called_at, self._deadline)
         return deliver(packed)
 
     def check_kinds(self, packed: PackedJob) -> None:
@@ -381,7 +381,7 @@ class Run:
     def _command(self, now: float) -> None:
         self._connect_if_needed()
         self._links.check_output(self.id, has_ended=False)
-        self._printing.check_handlers(self.id)
+        self._printing.check(self.id, self.tally.called_at)
         self._receiving.tell_progress(now)
         if self.coordinator.safekeeping.is_on:
             self.coordinator.safekeeping.drivers_memory = memory_bytes()

@@ -330,17 +330,20 @@ class Session:
                 self._overviews.pop(node).set_result(message)
 
     def _take_output(self, link: Link, output: Output | Logged) -> None:
-        def confirm() -> None:
-            with contextlib.suppress(RuntimeError):  # the cluster has been closed
-                self._loop.call_soon_threadsafe(link.send, Received(output.number))
-
         if output.number > self._last_output[link.facts.node]:
             self._last_output[link.facts.node] = output.number
             self.printing.show(link.facts.address, output)
         link.unconfirmed_bytes += size_of(output)
         if link.unconfirmed_bytes > OUTPUT_WINDOW_BYTES // 8:
-            link.unconfirmed_bytes = 0
-            self.printing.when_it_has_room(confirm)
+            self._confirm_output(link)
+
+    def _confirm_output(self, link: Link) -> None:
+        def confirm() -> None:
+            with contextlib.suppress(RuntimeError):  # the cluster has been closed
+                self._loop.call_soon_threadsafe(link.send, received)
+
+        received, link.unconfirmed_bytes = Received(self._last_output[link.facts.node]), 0
+        self.printing.when_it_has_room(confirm)
 
     def warn(self, text: str) -> None:
         self.printing.warn(text)
@@ -355,6 +358,8 @@ class Session:
         jobs = [job for job, run in self.runs.items() if not run.ended]
         staying = () if self.links.heads else self._staying()
         for link in links:
+            if link.unconfirmed_bytes:  # A node hands nothing over by itself while it keeps any.
+                self._confirm_output(link)
             link.send(Ping(jobs, has_other_nodes=all(nodes - {link.facts.node} for nodes in staying)))
 
     def _ping(self) -> None:

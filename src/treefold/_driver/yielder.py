@@ -21,7 +21,7 @@ LEAST_UNCOPIED_SHARE = 1 / 5
 class Yielder(Taker):
     def __init__(self, job: Job[Any]) -> None:
         super().__init__()
-        self._job, self._pid = job, os.getpid()
+        self._job, self._pid, self._count = job, os.getpid(), 0
         self._packed: PackedJob | None = None
         self._runs = runs = queue.SimpleQueue[tuple[list[Any], Callable[[int], None]] | None]()
         """Each has its values, the last first, and whom to tell once they are taken. None follows the job's end."""
@@ -29,7 +29,7 @@ class Yielder(Taker):
 
     def begin(self, packed: PackedJob) -> Agenda:
         """The coordinator adds the goals."""
-        self._packed = packed
+        self._packed, self._count = packed, packed.count
         return Agenda()
 
     def run(self, job: RunningJob) -> None:
@@ -61,11 +61,17 @@ class Yielder(Taker):
         while run := self._next_run():
             values, note_yielded = run
             yielded += len(values)
-            while values:
+            is_last = yielded == self._count
+            while len(values) > is_last:
                 if job._ended.is_set:
                     self._check_outcome()
                 yield values.pop()
             note_yielded(yielded)
+            if is_last:  # `zip` asks for nothing after the last value, so the job's files and output come first.
+                self._next_run()
+                self._check_outcome()
+                yield values.pop()
+                return
         self._check_outcome()
 
     def _next_run(self) -> tuple[list[Any], Callable[[int], None]] | None:

@@ -89,7 +89,8 @@ class Client:
         self._open_files = message
 
     def may_lose_output(self, job: JobId) -> bool:
-        return job in self.lost_output or bool(self._open_files and job in self._open_files.unfinished)
+        is_unfinished = bool(self._open_files and job in self._open_files.unfinished)
+        return is_unfinished or job in self.lost_output or not self.outbox.is_empty
 
     def _send_output(self, message: Output | Logged) -> None:
         if self.control:

@@ -9,28 +9,37 @@ from .._core.timings import KEEPALIVE_S
 from .._wire.protocol import OUTPUT_WINDOW_BYTES, Logged, Output, size_of
 
 MOST_KEPT_BYTES = 4 << 20
+UNREAD_S = 10.0
+"""Workers that have waited for so long give way to other callers, and their items are mapped again."""
 
 
 class Outbox:
-    """Workers wait for a driver that answers, so that their output cannot hold up the node's status. They do not wait
-    for a silent one, and what does not fit then is counted and dropped.
+    """Workers wait for a driver that answers, so that their output cannot hold up the node's status. For a silent one
+    they go on a little longer. Nothing is dropped.
     """
 
     def __init__(self, send: Callable[[Output | Logged], None], is_silent: Callable[[], bool]) -> None:
         self._send, self._is_silent = send, is_silent
         self._kept: deque[Output | Logged] = deque()
-        self._bytes = self._dropped_lines = 0
+        self._bytes = 0
         self._number = time.monotonic_ns()  # above those of a driver's earlier outbox
         self._waiting: list[Callable[[], None]] = []
+        self._waiting_since = 0.0
 
     @property
     def is_full(self) -> bool:
-        return self._bytes > OUTPUT_WINDOW_BYTES and not self._is_silent()
+        return self._bytes > (MOST_KEPT_BYTES if self._is_silent() else OUTPUT_WINDOW_BYTES)
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._kept
+
+    @property
+    def held_up_s(self) -> float:
+        """For how long workers have now been waiting for room."""
+        return time.monotonic() - self._waiting_since if self._waiting else 0.0
 
     def add(self, message: Output | Logged) -> None:
-        if self._bytes > MOST_KEPT_BYTES and self._is_silent():
-            self._dropped_lines += message.text.count(b"\n") if isinstance(message, Output) else 1
-            return
         self._number += 1
         message.number = self._number
         self._kept.append(message)
@@ -40,10 +49,6 @@ class Outbox:
     def received(self, number: int) -> None:
         while self._kept and self._kept[0].number <= number:
             self._bytes -= size_of(self._kept.popleft())
-        if self._dropped_lines and not self._is_silent():
-            count, self._dropped_lines = self._dropped_lines, 0
-            note = f"treefold: {count:,} lines of output were dropped while the caller was silent\n"
-            self.add(Output(2, note.encode()))
         self._wake()
 
     def send_again(self) -> None:
@@ -53,6 +58,7 @@ class Outbox:
     def when_it_has_room(self, go_on: Callable[[], None]) -> None:
         self._waiting.append(go_on)
         if len(self._waiting) == 1:
+            self._waiting_since = time.monotonic()
             self._look_later()
 
     def _look_later(self) -> None:

@@ -218,7 +218,10 @@ class WorkerProcess:
 
     def close(self, code: int) -> str:
         """Says how it ended."""
-        self.flush_output(ending=b"\n")  # Half a row must not run into another worker's.
+        if self.task:  # It does not count, and half a row of it must not pass for a whole one.
+            self._read_output(1)
+            self._unfinished_lines[1] = b""
+        self.flush_output(ending=b"\n")  # Its last words must not run into another worker's.
         if self._gauge:
             self._gauge.close()
         self._loop.remove_writer(self._socket)

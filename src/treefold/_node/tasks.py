@@ -42,6 +42,7 @@ from .disk import FULL_DISK, NoRoom
 from .footprint import activity
 from .job_transfers import JobTransfers
 from .launcher import Launcher
+from .outbox import UNREAD_S
 from .owners import Owners
 from .parcels import Parcels
 from .processes import WorkerProcess
@@ -194,9 +195,11 @@ class Tasks:
                 self._launcher.kill(process.id)
         if now >= self._sample_at:
             self._sample_at = now + SAMPLE_S
+            scheduler.unread = {it.client.id for it in self._jobs.values() if it.client.outbox.held_up_s > UNREAD_S}
             for process in self._processes.values():
                 if process.task:  # its clock runs even if its worker is never forked
                     signs = sum(map(activity, [process.pid, *process.orphans])) if process.pid else 0
+                    scheduler.workers.all[process.id].is_held_up = process.client.outbox.held_up_s > 0
                     scheduler.sampled(process.id, process.item(), signs, time.monotonic())
 
     def job_closed(self) -> None:

@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 import warnings
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from contextvars import Context, copy_context
 from dataclasses import dataclass, field
 from logging.handlers import BaseRotatingHandler
@@ -18,6 +18,7 @@ from treefold._report import log_contexts, loguru_files, workers_warnings
 from treefold._report.log_handlers import is_the_processes_own, is_watched, loggers_from, target_of
 from treefold._report.log_records import Assembler, SentRecord
 from treefold._report.progress import bars_hidden
+from treefold._report.whole_lines import between_lines, writing
 from treefold._report.written_files import before_writing
 from treefold._system.appending import append_with
 
@@ -49,13 +50,17 @@ class OutputPrinter:
         self._lock = threading.RLock()
         self._shown: dict[Hashable, _Shown] = {}  # oldest first
         self._assembler = Assembler()
+        self._unflushed: dict[int, Any] = {}
+        self.failure: tuple[float, BaseException] | None = None
+        """When a print last could not be written or flushed, and why. A print does not say whose it is."""
         self.errors: dict[str, BaseException] = {}
         """By call, the first that a handler or a filter has raised."""
 
     def write(self, node: str, stream: int, text: str) -> None:
         before_writing(file := sys.stdout if stream == 1 else sys.stderr)
         if file is not None and not is_watched(file):
-            with bars_hidden():  # It may lead to the console too.
+            with self._noting_failure(), bars_hidden(), between_lines(file):  # It may lead to the console too.
+                self._unflushed[id(file)] = file
                 _write_as_it_is(file, text)
             return
         text = text.encode(errors="surrogateescape").decode(errors="replace")
@@ -114,6 +119,18 @@ class OutputPrinter:
         with self._lock:
             while self._shown:
                 self._forget_oldest()
+        while self._unflushed:
+            _, file = self._unflushed.popitem()
+            with self._noting_failure(), between_lines(file):
+                if hasattr(file, "flush") and not getattr(file, "closed", False):
+                    file.flush()
+
+    @contextlib.contextmanager
+    def _noting_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self.failure = time.monotonic(), error
 
     def _fold(self, node: str, identity: Hashable, emit: _Emit) -> None:
         now_s = self._clock()
@@ -139,13 +156,12 @@ def _write_as_it_is(file: Any, text: str) -> None:
     if not is_the_processes_own(file):
         file.write(text.encode(errors="surrogateescape").decode(errors="replace"))
         return
-    with contextlib.suppress(BrokenPipeError, ValueError):  # It is closed, as under `| head`.
-        try:
-            file.write(text)
-        except UnicodeEncodeError:
-            file.flush()
-            file.buffer.write(text.encode(errors="surrogateescape"))
+    try:
+        file.write(text)
+    except UnicodeEncodeError:
         file.flush()
+        file.buffer.write(text.encode(errors="surrogateescape"))
+    file.flush()
 
 
 def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
@@ -153,8 +169,8 @@ def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
     if file is None:
         return
     encoding = getattr(file, "encoding", None) or "utf-8"
-    # A closed output, as under `| head`, must not fail the job.
-    with contextlib.suppress(OSError, ValueError), bars_hidden():
+    # A terminal that has gone keeps no rows, and must not fail the job.
+    with contextlib.suppress(OSError, ValueError), bars_hidden(), writing:
         file.write(f"[{origin}] {line}{suffix}\n".encode(encoding, "backslashreplace").decode(encoding))
         file.flush()
 
@@ -162,7 +178,7 @@ def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
 def _show(handler: logging.Handler, record: logging.LogRecord, context: Context, origin: str, suffix: str) -> None:
     tagged = copy.copy(record)
     vars(tagged).update(msg=f"[{origin}] {record.getMessage()}{suffix}", args=(), node=origin)
-    with bars_hidden():
+    with bars_hidden(), handler.lock or contextlib.nullcontext(), writing:
         context.copy().run(handler.handle, tagged)
 
 
@@ -175,7 +191,7 @@ def _handle_or_raise(handler: logging.Handler, record: logging.LogRecord) -> Non
             raise error
         usual(failed)
 
-    with handler.lock or contextlib.nullcontext():
+    with handler.lock or contextlib.nullcontext(), between_lines(getattr(handler, "stream", None)):
         usual, is_its_own = handler.handleError, "handleError" in vars(handler)
         vars(handler)["handleError"] = raise_it
         try:

@@ -184,13 +184,13 @@ class Dispatch:
     def end_waits_for(self, silent: list[NodeJob], jobs: Collection[NodeJob], now: float) -> None:
         """A worker that waits for a silent driver gives up its core and memory, if another job wants them.
 
-        So does one that hangs, since only its driver would stop it.
+        So does one that hangs, since only its driver would stop it. A driver that takes no output counts as silent.
         """
         for job in jobs:
             job.awaits_driver = job.awaits_driver and job in silent
         wanting = (job for job in jobs if job.is_queued or (job.may_map and job.folding.backlog.queue))
         for worker in self._workers.busy.values() if silent and any(job not in silent for job in wanting) else ():
-            is_waiting = worker.is_asking or worker.awaits_a_stream(now) or worker.hangs
+            is_waiting = worker.is_asking or worker.awaits_a_stream(now) or worker.hangs or worker.is_held_up
             if is_waiting and worker.job and worker.job in silent:
                 worker.job.awaits_driver = True
                 self._workers.end(worker)

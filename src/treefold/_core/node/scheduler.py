@@ -91,6 +91,8 @@ class Scheduler:
         )
         self._broken_serials = count(1)
         self.departure: Departure | None = None
+        self.unread: set[DriverId] = set()
+        """The drivers that have long had no room for output."""
         self._unaided: dict[JobId, NodeJob] = {}
         """The jobs whose drivers are too silent to see to a handover."""
 
@@ -405,7 +407,8 @@ class Scheduler:
         # A job that was forgotten and is back waits until its earlier tasks have stopped.
         stopping = {w.task.job for w in self.workers.busy.values() if w.task and w.job and not w.job.admitted}
         ready = [j for j in self.jobs.values() if self._can_load(j) and j.id not in stopping and j.driver not in lost]
-        ready = [job for job in ready if not (job.awaits_driver and job in silent)]
+        absent = [job for job in self.jobs.values() if job in silent or job.driver in self.unread]
+        ready = [job for job in ready if not (job.awaits_driver and job in absent)]
         for job in ready:
             job.folding.attend(self._heard_at[job.driver], now)
         self._gpus.note_jobs(self.jobs.values(), ready, silent)
@@ -419,7 +422,7 @@ class Scheduler:
             self._dispatch.prepare_workers(list(self.jobs.values()), now)
         ready = [job for job in ready if job.may_map]
         self._dispatch.stop_maps(ready, now)
-        self._dispatch.end_waits_for(silent, self.jobs.values(), now)
+        self._dispatch.end_waits_for(absent, self.jobs.values(), now)
         self.budget.leave_room_for_reuse()
         self.workers.interpreters.end_unused(now)
         self._reports.count_waiting(ready, now)

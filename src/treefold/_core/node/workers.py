@@ -61,6 +61,8 @@ class WorkerState:
     """How long it may take to end, if finished items' output is in its buffers."""
     is_asking: bool = False
     """It is waiting for an answer from its driver."""
+    is_held_up: bool = False
+    """Its driver had no room for output at the last sample."""
     waited_s: float = 0.0
     waited_at: float = -inf
     """For how long in all it has waited for streams, and when it was last seen to in this task."""
@@ -77,6 +79,8 @@ class WorkerState:
     def sample(self, item: int | None, activity: int, now: float) -> None:
         seconds = min(now - self.sampled_at, 2 * SAMPLE_S)  # a longer gap means that the node was paused
         is_same = self.activity is not None and item == self.item
+        if self.is_held_up and self.job and not self.ending:  # A wait for the caller's reader is no stall.
+            seconds, self.job.progress_at = 0.0, now
         self.item_s = self.item_s + seconds if is_same else 0.0
         self.idle_s = self.idle_s + seconds if is_same and activity == self.activity else 0.0
         self.stopping_s += seconds * self.ending
@@ -180,6 +184,7 @@ class WorkerTable:
         worker.stop_at, worker.is_to_stop = now + job.folding.sizing.longest_s(task), False
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
+        worker.is_held_up = False
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
         worker.waited_at = -inf
         worker.has_mapped |= task.kind == "map"

@@ -24,6 +24,7 @@ from treefold._worker.open_files.fed_programs import command_of
 LONGEST_WAIT_S = 20
 _futures: set[Future[Any]] = set()
 _processes: list[BaseProcess] = []
+_librarys_processes: set[int] = set()
 _programs = LeftPrograms()
 
 
@@ -32,6 +33,7 @@ def waiting_for_background_work() -> Iterator[None]:
     _install()
     _futures.clear()
     _processes.clear()
+    _librarys_processes.clear()
     before, programs_before = {*threading.enumerate()}, _programs.running()
     yield
     while (threads := [*filter(_is_the_tasks, {*threading.enumerate()} - before)]) or _futures:
@@ -45,7 +47,9 @@ def waiting_for_background_work() -> Iterator[None]:
 
 def _wait_for_processes(before: set[int]) -> None:
     began = time.monotonic()
-    while left := _programs.unattended(before) + [each.pid for each in _processes if _is_alive(each) and each.pid]:
+    while left := _programs.unattended(before | _librarys_processes) + [
+        each.pid for each in _processes if _is_alive(each) and each.pid
+    ]:
         if (waited_s := time.monotonic() - began) > LONGEST_WAIT_S:
             raise JobError(
                 f"fn left `{command_of(left[0])}` running, and it had not ended {LONGEST_WAIT_S} s later. It would be "
@@ -93,7 +97,9 @@ def _install() -> None:
     def start_and_note(self: BaseProcess) -> None:
         """Each has a pipe from the worker, so only this tells it from a pool's."""
         start(self)
-        if not (self.daemon or is_library_module(next(callers())[0]) or import_guard.current()):
+        if is_library_module(next(callers())[0]):
+            _librarys_processes.add(self.pid or 0)
+        elif not (self.daemon or import_guard.current()):
             _processes.append(self)
 
     BaseProcess.start = start_and_note  # type: ignore[method-assign]

@@ -9,8 +9,11 @@ import os
 import sys
 import tempfile
 import weakref
+from collections.abc import Iterator
 from typing import Any
 
+from treefold._errors import JobError
+from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._python.references import total_references
 from treefold._system.libc import flush_c_streams
@@ -19,7 +22,11 @@ from treefold._worker.checks import import_guard, rival_writers
 from treefold._worker.open_files.descriptors import is_new
 from treefold._worker.open_files.fed_programs import watch_pipe
 
+APPENDED_BYTES = 64 << 20
+"""A full buffer may end in mid-record, where another worker appends. Only the part that is used takes memory."""
 _open = open
+_failures: list[tuple[str, OSError]] = []
+"""Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
 _made_by_mkstemp: dict[int, os.stat_result] = {}
 
@@ -28,6 +35,9 @@ class _TrackedOpen:
     """An object, because a function would become a method if a class kept it."""
 
     def __call__(self, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
+        if "a" in mode and (arguments[0] if arguments else options.get("buffering", -1)) == -1:
+            arguments = APPENDED_BYTES, *arguments[1:]
+            options.pop("buffering", None)
         if mode.strip("rbt") and (guard := import_guard.under_way()):
             opened = import_guard.open_file(guard, _open, file, mode, *arguments, **options)
         else:
@@ -36,8 +46,6 @@ class _TrackedOpen:
             opened = _open(file, mode, *arguments, **options)
             if "r" in mode and "+" in mode:
                 rival_writers.after_opening_to_update(file, opened.fileno())
-        if "a" in mode and type(opened) is io.TextIOWrapper:
-            opened.reconfigure(line_buffering=True)  # A full buffer may end in mid-row, where another appends.
         if opened.writable():
             _written.add(opened)
             if type(file) is int and next(callers())[0] == "subprocess":
@@ -76,9 +84,26 @@ def is_from_mkstemp(fd: int, status: os.stat_result) -> bool:
 def flush_all() -> None:
     """A worker may be killed at any time after its task, and then nothing flushes them."""
     for file in filter(None, (*_buffered_logs(), sys.__stdout__, sys.__stderr__, *_written)):
-        with contextlib.suppress(OSError, ValueError):
-            file.flush()
-    flush_c_streams()
+        try:
+            with contextlib.suppress(BrokenPipeError, ValueError):  # Its program has ended, or it is closed.
+                file.flush()
+        except OSError as error:
+            _failures.append((str(getattr(file, "name", file)), error))
+    try:
+        with contextlib.suppress(BrokenPipeError):
+            flush_c_streams()
+    except OSError as error:
+        _failures.append(("a file of compiled code's", error))
+
+
+@around_users_code
+def flushing() -> Iterator[None]:
+    """A task counts only once what it has written is out."""
+    _failures.clear()
+    yield
+    flush_all()
+    for name, error in _failures:
+        raise JobError(f"fn left {name} open, and what items wrote to it could not be flushed: {error}") from error
 
 
 def _buffered_logs() -> list[Any]:

@@ -1,0 +1,189 @@
+"""A job succeeds only with all that its items have printed and appended, in whole records."""
+
+import contextlib
+import errno
+import functools
+import gzip
+import io
+import operator
+import os
+import subprocess
+import sys
+import textwrap
+import threading
+import time
+
+import pytest
+
+import treefold
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with treefold.Cluster.local(1, 2, "1GB") as cluster:
+        yield cluster
+
+
+def print_a_row(shot):
+    print(shot)
+    return shot
+
+
+CALLS = {
+    "map_reduce": lambda cluster, **more: cluster.map_reduce(print_a_row, max, range(4), **more),
+    "submit": lambda cluster, **more: cluster.submit(print_a_row, max, range(4), **more).result(),
+    "imap": lambda cluster, **more: [*zip(range(4), cluster.imap(print_a_row, range(4), **more), strict=False)],
+}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_result_waits_for_a_slow_stream(cluster, call):
+    class Slow(io.StringIO):
+        def write(self, text):
+            time.sleep(0 if self.tell() else 5)
+            return super().write(text)
+
+    with contextlib.redirect_stdout(Slow()) as rows:
+        CALLS[call](cluster)
+        assert sorted(rows.getvalue().split()) == [*"0123"]
+
+
+@pytest.mark.parametrize("call", CALLS)
+@pytest.mark.parametrize("step", ["write", "flush"])
+def test_a_print_that_cannot_be_written_fails_its_call_and_no_later_one(cluster, call, step):
+    def fail(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    full = type("Full", (), {"write": lambda *_: None, step: fail})()
+    with contextlib.redirect_stdout(full), pytest.raises(treefold.JobError, match="No space left"):
+        CALLS[call](cluster)
+    cluster._session.flush_output(None)
+    assert cluster.map_reduce(abs, max, range(4)) == 3
+
+
+def test_saved_items_rows_are_on_disk(cluster, tmp_path):
+    with open(rows := tmp_path / "rows", "a") as file, contextlib.redirect_stdout(file):
+        CALLS["map_reduce"](cluster, checkpoint=tmp_path / "saved", same_inputs=True)
+        assert sorted(rows.read_text().split()) == [*"0123"]
+
+
+def test_a_kept_file_that_cannot_be_flushed_fails_the_job(cluster):
+    @functools.cache
+    def rows():
+        return open("/dev/full", "ab")
+
+    with pytest.raises(treefold.JobError, match=r"/dev/full .* No space left"):
+        cluster.map_reduce(lambda _: rows().write(b"row\n"), operator.add, range(4))
+
+
+def test_files_are_closed_before_the_last_value_of_imap(cluster, tmp_path):
+    @functools.cache
+    def rows():
+        return gzip.open(tmp_path / f"{os.getpid()}.gz", "wt")
+
+    values = cluster.imap(lambda shot: rows().write(f"{shot}\n"), range(20))
+    for _ in range(20):
+        next(values)
+    written = [int(row) for path in tmp_path.iterdir() for row in gzip.decompress(path.read_bytes()).split()]
+    values.close()
+    assert sorted(written) == [*range(20)] and not cluster.last_report.error
+
+
+@pytest.mark.parametrize("mode", ["a", "ab"])
+def test_what_an_item_appends_stays_together(cluster, tmp_path, mode):
+    def append(shot):
+        with open(tmp_path / "picks", mode) as file:
+            for trace in range(20_000):
+                file.write(b"%d\n" % shot if "b" in mode else f"{shot}\n")
+                if trace == 10_000:
+                    subprocess.run(f"echo other >>{tmp_path}/picks", shell=True, check=True)
+
+    cluster.map_reduce(append, max, [7])
+    assert (tmp_path / "picks").read_text().split() == ["other"] + ["7"] * 20_000
+
+
+def test_a_killed_workers_half_line_is_no_row(cluster, tmp_path):
+    def die_once(shot):
+        print(shot, end=",", flush=True)
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(tmp_path / "died")
+            os._exit(1)
+        print("end")
+
+    with contextlib.redirect_stdout(io.StringIO()) as rows:
+        cluster.map_reduce(die_once, max, [7])
+    assert rows.getvalue() == "7,end\n"
+
+
+def test_a_workers_line_waits_for_the_end_of_the_scripts(cluster, tmp_path, monkeypatch):
+    def print_when_told(_):
+        while not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        print("worker")
+
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_LINE_S", 100)
+    with contextlib.redirect_stdout(io.StringIO()) as rows:
+        job = cluster.submit(print_when_told, max, [0])
+        print("script", end=",")
+        (tmp_path / "go").touch()
+        with contextlib.suppress(TimeoutError):
+            job.result(1)
+        print("end")
+        job.result()
+    assert rows.getvalue() == "script,end\nworker\n"
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_fork_inherits_no_lock_of_a_stream(cluster):
+    class Locked(io.StringIO):
+        def write(self, text):
+            with lock:
+                is_writing.set()
+                time.sleep(1)
+
+    lock, is_writing = threading.Lock(), threading.Event()
+    with contextlib.redirect_stdout(Locked()):
+        job = cluster.submit(print_a_row, max, [0])
+        assert is_writing.wait(100)
+        if not (child := os.fork()):
+            os._exit(lock.locked())
+        job.result()
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def test_unread_output_keeps_no_core_from_another_caller(tmp_path):
+    script = """
+        import os, secrets, sys, threading, treefold
+
+        key = secrets.token_hex(32)
+        secrets.token_hex = lambda size, make=secrets.token_hex: key if size == 32 else make(size)
+
+        class Unread:
+            def write(self, text):
+                has_begun.set()
+                threading.Event().wait()
+
+        def flood(_):
+            while True:
+                print("." * 50_000)
+
+        sys.stdout, has_begun = Unread(), threading.Event()
+        with treefold.Cluster.local(1, 1, "1GB") as first:
+            job = first.submit(flood, max, [0])
+            has_begun.wait()
+            address = first.status()[0]["address"]
+            with treefold.Cluster(address, key=key) as second:
+                print(second.map_reduce(abs, max, range(8), timeout=100), file=sys.__stdout__, flush=True)
+            os._exit(0)
+    """
+    done = subprocess.run([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path, capture_output=True)
+    assert done.stdout == b"7\n", done.stderr
+
+
+def test_a_librarys_idle_pool_is_not_waited_for(cluster):
+    joblib = pytest.importorskip("joblib")
+
+    def in_a_pool(shot):
+        return sum(joblib.Parallel(n_jobs=2)(joblib.delayed(abs)(-each) for each in range(shot)))
+
+    assert cluster.map_reduce(in_a_pool, operator.add, [4, 5]) == 16
