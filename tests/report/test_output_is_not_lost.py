@@ -1,6 +1,7 @@
 """A job succeeds only with all that its items have printed and appended, in whole records."""
 
 import contextlib
+import ctypes
 import errno
 import functools
 import gzip
@@ -74,6 +75,16 @@ def test_a_kept_file_that_cannot_be_flushed_fails_the_job(cluster):
 
     with pytest.raises(treefold.JobError, match=r"/dev/full .* No space left"):
         cluster.map_reduce(lambda _: rows().write(b"row\n"), operator.add, range(4))
+
+
+def test_a_c_stream_that_cannot_be_flushed_fails_the_job():
+    def write(_):
+        libc = ctypes.CDLL(None)
+        libc.fopen.restype = ctypes.c_void_p
+        libc.fputs(b"row\n", ctypes.c_void_p(libc.fopen(b"/dev/full", b"a")))
+
+    with treefold.Cluster.local(1, 1) as cluster, pytest.raises(treefold.JobError, match="No space left"):
+        cluster.map_reduce(write, max, [0])
 
 
 def test_files_are_closed_before_the_last_value_of_imap(cluster, tmp_path):

@@ -1,5 +1,6 @@
 """Workers' output is queued, and never dropped."""
 
+import asyncio
 import logging
 import operator
 import os
@@ -8,11 +9,15 @@ import signal
 import subprocess
 import sys
 import time
+from unittest import mock
 
 import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
+from treefold._core.node.workers import WorkerState
+from treefold._node.client import Client
+from treefold._wire.protocol import Output
 
 
 @pytest.mark.parametrize("is_cut", [False, True], ids=["steady", "connections break"])
@@ -77,3 +82,22 @@ def test_a_silent_caller_loses_no_line(tmp_path):
             os.kill(caller.pid, signal.SIGCONT)
         out, _ = caller.communicate(timeout=100)
     assert [int(line.split()[1]) for line in out.splitlines()] == [*range(10_000)]
+
+
+def test_a_node_hands_nothing_over_with_unconfirmed_output():
+    async def check():
+        client = Client("driver", "owner", mock.Mock(), 0, mock.Mock())
+        client.outbox.add(row := Output(1, b"row\n"))
+        assert client.may_lose_output("job")
+        client.outbox.received(row.number)
+        assert not client.may_lose_output("job")
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize("is_held_up", [False, True])
+def test_a_wait_for_the_reader_is_no_stall(is_held_up):
+    worker = mock.Mock(is_held_up=is_held_up, ending=False, sampled_at=0, stopping_s=0, activity=None)
+    for now in range(100):
+        WorkerState.sample(worker, item=0, activity=1, now=now)
+    assert (worker.idle_s == worker.item_s == 0) == is_held_up

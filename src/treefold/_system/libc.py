@@ -136,7 +136,8 @@ def same_bytes(a: npt.NDArray[np.uint8], b: npt.NDArray[np.uint8]) -> bool:
 
 
 def flush_c_streams() -> None:
-    _libc.fflush(None)
+    if _libc.fflush(None):
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
 
 
 def descriptors_of_c_streams() -> set[int]:

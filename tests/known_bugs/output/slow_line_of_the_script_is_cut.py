@@ -1,0 +1,21 @@
+"""A worker's line never lands inside one of the script's, even if that stays open for 7 s.
+
+--control ends the line at once.
+"""
+
+import contextlib
+import io
+import sys
+import time
+
+import treefold
+
+with treefold.Cluster.local(1, 1) as cluster, contextlib.redirect_stdout(io.StringIO()) as rows:
+    job = cluster.submit(lambda _: time.sleep(1) or print("worker"), max, [0])
+    print("script", end=",")
+    time.sleep(0 if "--control" in sys.argv else 7)
+    print("end")
+    job.result()
+got, expected = sorted(rows.getvalue().split()), ["script,end", "worker"]
+print(f"got {got}; expected {expected}")
+sys.exit(got != expected)
