@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import socket
 from collections.abc import Container
-from typing import cast
 
 from .._core.timings import DIAL_S
 from .._wire.channel import Channel
 from .._wire.handshake import Connection, connect
 from .._wire.protocol import Forwarded
+
+_READ_BYTES = 256 << 10
 
 
 def forward(caller: Connection, target: str, members: Container[str], loop: asyncio.AbstractEventLoop) -> None:
@@ -29,29 +30,20 @@ def forward(caller: Connection, target: str, members: Container[str], loop: asyn
 
 
 async def _join(caller: socket.socket, node: socket.socket) -> None:
-    near, far = _End(), _End()
-    near.other, far.other = far, near
-    await asyncio.get_running_loop().create_connection(lambda: near, sock=caller)
-    await asyncio.get_running_loop().create_connection(lambda: far, sock=node)
-    for end in (near, far):
-        end.transport.resume_reading()
+    with caller, node:
+        caller.setblocking(False)
+        node.setblocking(False)
+        try:
+            async with asyncio.TaskGroup() as directions:
+                directions.create_task(_copy(caller, node))
+                directions.create_task(_copy(node, caller))
+        except* (OSError, EOFError):
+            pass
 
 
-class _End(asyncio.Protocol):
-    other: "_End"
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
-        self.transport.pause_reading()
-
-    def data_received(self, data: bytes) -> None:
-        self.other.transport.write(data)
-
-    def pause_writing(self) -> None:
-        self.other.transport.pause_reading()
-
-    def resume_writing(self) -> None:
-        self.other.transport.resume_reading()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.other.transport.close()
+async def _copy(source: socket.socket, target: socket.socket) -> None:
+    loop = asyncio.get_running_loop()
+    while data := await loop.sock_recv(source, _READ_BYTES):
+        await loop.sock_sendall(target, data)
+        await asyncio.sleep(0)  # Neither call yields while its socket is ready.
+    raise EOFError
