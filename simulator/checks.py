@@ -46,7 +46,7 @@ def check_the_verdict(world: Cluster, run: Run) -> None:
     earlier, attempts.fatal = attempts.fatal, run.coordinator.in_order.failure
     failure = attempts.fatal.failure
     error = UserError() if failure.is_final else OSError() if failure.kind == "raised" else errors.WorkerCrashed()
-    if not _is_justified(world, run, error):
+    if not _is_justified(world, run, errors.JobError() if attempts.fatal.is_unsettled else error):
         raise Violation(f"needless error: {run.id} ends at {failure.span} with {error!r}")
     attempts.fatal = earlier
 
@@ -54,7 +54,7 @@ def check_the_verdict(world: Cluster, run: Run) -> None:
 def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
     """A sound item is replaced only if passing faults struck it as often as a bad one is tried.
 
-    Or if it has raised, and has failed on another node too, where there was one and `retries` allowed it.
+    Or if it has raised, and has failed on another node too, where there was one.
     """
     bad, unlucky = {*run.spec.bad_items}, sorted(run.bad_items - {*run.spec.bad_items})
     if not bad <= run.bad_items:
@@ -64,7 +64,7 @@ def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
         struck = [mishap for mishap in world.mishaps[job] if mishap.span[0] <= item < mishap.span[1]]
         if raised_on := {*world.garbled.get((job, item), ())}:
             has_failed_twice = len(raised_on | {mishap.node for mishap in struck}) > 1
-            if has_failed_twice or not run.spec.retries or item in world.unwitnessed[job]:
+            if has_failed_twice or item in world.unwitnessed[job]:
                 continue
         if sum(mishap.has_passed for mishap in struck) <= run.spec.retries:
             raise Violation(f"needless replacement: item {item} of {run.id}")
@@ -192,6 +192,16 @@ def _is_hopeless(world: Cluster, run: Run) -> bool:
     return are_all_tried or len(bad) == run.spec.count or _has_no_sound_node(world, run, its_own)
 
 
+def _has_no_witness(world: Cluster, run: Run) -> bool:
+    """No node at hand could show whether an item is bad: each has been sick, or has met only bad items."""
+    live = [member for member in run.coordinator.members.values() if member.live]
+    garbling = {node for (job, _), nodes in world.garbled.items() if job == run.id for node in nodes}
+    sick = garbling | {mishap.node for mishap in world.mishaps[run.id]}
+    is_bad = run.coordinator.attempts.fatal.failure.span[0] in run.spec.bad_items
+    are_unproven = all(world.hosts[each.id] in sick or (is_bad and not each.heard.work.returned) for each in live)
+    return are_unproven and not (_is_undisturbed(world, run) and len(live) == len(run.coordinator.members))
+
+
 def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
     """By the nodes' own lives, and not by the driver's links. One that has only just started may not be found yet.
 
@@ -244,6 +254,8 @@ def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
             if small and run.coordinator.attempts.fatal:  # the others are sick
                 return _has_no_sound_node(world, run, _mishaps_of_the_fatal_item(world, run), counts_small=False)
             return small == left
+        case errors.JobError() if (fatal := run.coordinator.attempts.fatal) and fatal.is_unsettled:
+            return _has_no_witness(world, run)
     return False
 
 

@@ -164,3 +164,9 @@ def test_a_long_item_at_the_end_begins_early_and_the_others_keep_their_order():
 def test_noise_in_the_costs_does_not_change_the_first_layout():
     noisy = Costs(1_200_000, np.random.default_rng(0).lognormal(0, 0.5, 1_200_000))
     assert noisy.is_known and one_span_each(noisy, TARGET) == one_span_each(Costs(1_200_000), TARGET)
+
+
+@pytest.mark.timeout(20)
+def test_orphans_are_shared_out_whatever_their_pace():
+    shares = spread([(0, 16)], Costs(16), [Load("a", 2, -1.0), Load("b", 2, -1.0)], -1.0, 0.1)
+    assert ranges.union(*shares.values()) == [(0, 16)]

@@ -10,6 +10,7 @@ from simulator.values import Violation
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
 from treefold._core.job.second_opinions import SecondOpinions
+from treefold._core.node.folding import Folding
 
 
 def raising_where(monkeypatch, raises):
@@ -29,7 +30,7 @@ def sick(*nodes):
 
 
 @pytest.mark.parametrize("rebalance", [True, False])
-@pytest.mark.parametrize("retries", [1, 2])
+@pytest.mark.parametrize("retries", [0, 1, 2])
 @pytest.mark.parametrize("nodes", [(0,), (0, 1, 2, 3, 4)], ids=str)
 def test_sick_nodes_cost_no_sound_item(nodes, retries, rebalance):
     dead = {3: "raises", 50: "errs", 200: "raises"}
@@ -46,11 +47,39 @@ def test_the_simulator_sees_a_stand_in_that_had_no_second_opinion(monkeypatch):
         play(healthy_job(2, 2, 40, 1.0, "even"), sick(0), on_error={}, partial_bytes=8, heal_at=2000)
 
 
-@pytest.mark.parametrize(("kind", "seconds"), [("pause", 8), ("kill", 30)])
+@pytest.mark.parametrize(("kind", "seconds"), [("pause", 8), ("pause", 40), ("kill", 30), ("kill", 100)])
 def test_the_only_other_node_is_waited_for(kind, seconds):
     away, falls_sick = Fault(kind, "map", 2.0, seconds, (1,), 0), Fault("garble_always", "map", 3.0, None, (0,), 0)
     world, _ = play(healthy_job(2, 2, 100, 1.0, "even"), away, falls_sick, on_error={}, partial_bytes=8, heal_at=2000)
     assert world.ended["job0"].bad_items == set()
+
+
+@pytest.mark.parametrize("kind", ["pause", "kill"])
+@pytest.mark.parametrize("falls_sick", [sick(0), Fault("garble_always", "map", 3.0, None, (0,), 0)])
+def test_a_sick_survivor_fails_the_job(kind, falls_sick):
+    away = Fault(kind, "map", 2.0, None, (1,), 0)
+    _, coordinator = play(
+        healthy_job(2, 2, 100, 1.0, "even"), away, falls_sick, on_error={}, partial_bytes=8, heal_at=2000
+    )
+    assert coordinator.attempts.fatal.is_unsettled
+
+
+def test_a_survivor_that_recovers_maps_its_failed_items_again():
+    away, falls_sick = Fault("pause", "map", 2.0, None, (1,), 0), Fault("garble_always", "map", 3.0, 30, (0,), 0)
+    world, coordinator = play(
+        healthy_job(2, 2, 100, 1.0, "even"), away, falls_sick, on_error={}, partial_bytes=8, heal_at=2000
+    )
+    assert (coordinator.attempts.fatal, world.ended["job0"].bad_items) == (None, set())
+
+
+@pytest.mark.parametrize("dead", [range(60), range(40, 100), range(0, 100, 7)], ids=str)
+def test_a_sound_survivor_replaces_the_bad_items(dead):
+    away, on_error = Fault("pause", "start", 0.0, None, (1,), 0), dict.fromkeys(dead, "raises")
+    world, coordinator = play(
+        healthy_job(2, 2, 100, 1.0, "even"), away, on_error=on_error, partial_bytes=8, heal_at=2000
+    )
+    assert (coordinator.attempts.fatal, world.ended["job0"].bad_items) == (None, {*dead})
+    assert world.clock.now < 120
 
 
 def test_bad_items_move_no_piece_and_take_few_tasks_and_no_new_worker(monkeypatch):
@@ -74,3 +103,21 @@ def test_an_item_that_returns_only_when_its_value_is_dropped_does_not_go_round_f
     raising_where(monkeypatch, lambda _, item, task: item == 7 and not task.doubted)
     world, _ = play(healthy_job(3, 2, 60, 0.1, "even"), on_error={}, partial_bytes=8, heal_at=2000)
     assert world.ended["job0"].bad_items == {7}
+
+
+def test_an_error_comes_while_nodes_keep_going_silent():
+    silences = [Fault("pause", "map", 4.0 * node - 7, None, (node,), 0) for node in range(2, 24)]
+    world, coordinator = play(healthy_job(24, 1, 4800, 1.0, "even"), *silences, bad_item=("errs", 3), partial_bytes=8)
+    assert coordinator.attempts.fatal.failure.span == (3, 4)
+    assert world.clock.now < 60
+
+
+def test_a_third_opinion_does_not_wait_for_a_busy_node(monkeypatch):
+    next_map = Folding.next_map
+    monkeypatch.setattr(
+        Folding, "next_map", lambda self, *given: None if "host2" in self.evidence.maker else next_map(self, *given)
+    )
+    dead = dict.fromkeys(range(8, 24), "raises")
+    world, _ = play(healthy_job(3, 1, 24, 0.1, "even"), on_error=dead | {6: "raises", 7: "raises"}, partial_bytes=8)
+    assert world.ended["job0"].bad_items == {6, 7, *dead}
+    assert world.clock.now < 150

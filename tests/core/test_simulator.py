@@ -261,7 +261,12 @@ def test_a_planted_verdict_that_no_nodes_are_left_is_caught_if_it_is_early(monke
     [
         pytest.param(275000156, id="fn has returned only for a witness"),
         pytest.param(800000310, id="all nodes but two failing ones are stuck"),
+        pytest.param(175002658, id="a probe never begins"),
     ],
 )
 def test_a_bad_item_is_not_tried_or_passed_on_for_ever(seed):
     assert try_seed(seed) == ""
+
+
+def test_nodes_that_have_forgotten_a_job_do_not_both_map_an_item():
+    assert try_seed(50094205) == ""

@@ -231,6 +231,8 @@ class RetryPlan(Struct, array_like=True):
     """Other nodes' doubts, on each of which it is to give an opinion under that number."""
     upheld: list[int] = field(default_factory=list)
     """The serials of its own doubts whose stand-ins count."""
+    searches: bool = False
+    """Its doubts wait until `fn` has returned somewhere, so it maps on although it holds many."""
 
 
 Sources = tuple[Peer | None, Peer | None]

@@ -127,6 +127,8 @@ class Attempts:
         if self._keeps_ranges and record.is_held and failure.work == "item" and attempt.is_first and not stalled_s:
             self._search.note_failure(member, span)
             return attempt
+        if failure.work == "probe" and member in self._second_opinions.unproven:
+            self._second_opinions.taint(member)
         if not self._retries and failure.kind != "stalled" and not (self._replaces and failure.work != "merge"):
             self.fatal = self.fatal or attempt
         if failure.work == "merge":
@@ -180,6 +182,8 @@ class Attempts:
             self._roster.recall_if_needed(now)
             return
         members = self._roster.members.values()
+        for member, record in self._records.items():
+            record.time_the_probe(member, now)
         self._done = self._roster.done()
         sound = ranges.intersect(ranges.union(*(member.heard.sound for member in members)), self._done)
         self._sound = ranges.subtract(sound, self._suspects.replaced) or self._roster.goals.sound
@@ -190,7 +194,7 @@ class Attempts:
         self._has_hope = bool(self._census.available or self._census.missed) or self._may_be_an_outage(now)
         self._to_probe = set()
         self._suspects.decide(self._done, now)
-        self._second_opinions.decide(now)
+        self._seek_second_opinions(now)
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in [*islice((w for w in self._items.values() if not ranges.contains(in_hand, w.span)), MOST_JUDGED)]:
             if not self.fatal and self._is_worth_retrying(work, now) and not self._awaits_a_success(work):
@@ -203,6 +207,15 @@ class Attempts:
         is_open = any(record.recent or record.proof_of_sickness(m) for m, record in self._records.items() if m.live)
         is_open |= self._second_opinions.are_due  # Orders have to be changed once more when they are over.
         self._is_due = bool(self._items or self._suspects.waiting or self._undecided_merges or is_open)
+
+    def _seek_second_opinions(self, now: float) -> None:
+        self._second_opinions.decide(now, can_probe=bool(self._sound))
+        self.fatal = self.fatal or self._second_opinions.unsettled
+        for member, serial in self._second_opinions.unproven.items():
+            record = self._records[member]
+            record.last_serial = max(record.last_serial, serial)
+            if record.has_rested(now):
+                self._to_probe.add(member)
 
     def _may_be_an_outage(self, now: float) -> bool:
         """For when no node is available. With none present at all there is no verdict, however long that lasts."""
@@ -263,7 +276,7 @@ class Attempts:
             or (has_rival and self._census.has_a_past(member))
         ):
             return False
-        may_confirm = member.live and not _is_blocked(member) and bool(self._sound or not member.is_idle)
+        may_confirm = member.live and not self._is_blocked(member) and bool(self._sound or not member.is_idle)
         return attempt.is_confirmed or may_confirm
 
     def _is_worth_retrying(self, work: WorkRecord, now: float) -> bool:
@@ -283,7 +296,7 @@ class Attempts:
         has_rival = any(m.live and not (work.tries_on(m) or self._census.has_a_past(m)) for m in self._census.available)
         has_rival &= len(failures) <= 2 * (self._retries + 1)  # or it may be too busy ever to try
         credible = [attempt for attempt in failures if self._is_credible(attempt, has_rival=has_rival)]
-        if len(credible) <= self._retries or (self._retries and has_rival and len(failed_on) == 1):
+        if len(credible) <= self._retries or ((self._retries or may_replace) and has_rival and len(failed_on) == 1):
             return True
         if self._census.recall_the_unasked(work, now) or self._census.awaits_another_node(work):
             return False
@@ -322,7 +335,7 @@ class Attempts:
             return False
         if (
             not member.live
-            or _is_blocked(member)
+            or self._is_blocked(member)
             or any(m.live and not work.tries_on(m) for m in self._census.available)
         ):
             return False
@@ -356,7 +369,7 @@ class Attempts:
         if not (member.live and (member.is_failing or (member.ordered.retry_plan.probe and record.recent))):
             return False
         if self._sound and not self._census.available:  # Only a probe that is repeated shows the end of an outage.
-            return all(now >= attempt.at + RETRY_S for attempt in record.recent if attempt.failure.work == "probe")
+            return record.has_rested(now)
         # Until such nodes have mapped an item, work that fails on them goes on to every other, and to each newcomer.
         works = (self._items.get(attempt.failure.span) for attempt in record.recent if not self._is_void(attempt))
         if self._sound and any(w and len(w.failures) + w.lost_tries > 2 * (self._retries + 1) for w in works):
@@ -476,19 +489,25 @@ class Attempts:
             if work in self._undecided_merges or (member.ordered.round and not member.live):
                 plans[member].held.append(work.span)
         self._second_opinions.add_to(plans)
-        # There may be only one item to probe with, so a node that cannot start it gives it up.
-        for member, record in sorted(self._records.items(), key=lambda each: each[0].is_failing):
+        # There may be only one item to probe with, so it goes to the node that has let the fewest probes expire.
+        for member, record in sorted(
+            self._records.items(), key=lambda each: (each[1].expired_probes, each[0].is_failing)
+        ):
             plan = plans[member]
             plan.acknowledged = record.acknowledged
             # Otherwise a sick node would hand all its items to the others one by one.
             plan.only_retried = member.is_failing and record.is_held and not self._is_searching
             if plan.only_retried and (trial := record.trial(member, now)):
                 plan.retried.append(trial)
-            if (member in self._to_probe or self._needs_a_probe(member, record, now)) and not _is_blocked(member):
+            if member in self._to_probe or self._needs_a_probe(member, record, now):
                 probe, serial = member.ordered.retry_plan.probe, record.last_serial
-                if probe and probe.after == serial:
+                if probe and probe.after == serial and now <= record.probe_expires_at:
                     plan.probe = probe
-                elif (member.is_idle or plan.only_retried) and sound and not probe:
+                elif (
+                    (member.is_idle or plan.only_retried or member in self._second_opinions.unproven)
+                    and sound
+                    and not probe
+                ):
                     plan.probe = Probe(item := (sound[0][0], sound[0][0] + 1), serial)
                     sound = ranges.subtract(sound, [item])
         for member in self._roster.members.values():
@@ -496,9 +515,9 @@ class Attempts:
                 member.ordered.retry_plan = plans[member]
                 self._roster.touched.add(member.id)
 
-
-def _is_blocked(member: Member) -> bool:
-    return bool(member.heard.status and member.heard.status.quiet_s > BLOCKED_S and not member.heard.mapping)
+    def _is_blocked(self, member: Member) -> bool:
+        is_quiet = member.heard.status and member.heard.status.quiet_s > BLOCKED_S and not member.heard.mapping
+        return bool(is_quiet or self._records[member].expired_probes)
 
 
 def _typical(attempts: list[Attempt]) -> Attempt:

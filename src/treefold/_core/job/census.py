@@ -33,11 +33,6 @@ class Census:
         self._restarting = self.roster.lately_away(now) - {member.address for member in self.present}
         self.spare_patience_s = max([BLIND_OVERDUE_S, *(2 * member.heard.longest_task_s for member in self.present)])
 
-    def recall(self, members: list[Member], now: float) -> None:
-        self.roster.recall(members, now)
-        self.present += members
-        self.available += members
-
     def recall_the_unasked(self, work: WorkRecord, now: float) -> bool:
         """A node that kept restarting, or failed in an earlier section, may be the only one that can map an item."""
         if work.lost_tries < MOST_REOPENINGS and self.lacks_agreement(work) and self.recall_the_restarted(now):
@@ -69,7 +64,15 @@ class Census:
         """
         failed_on = {attempt.member for attempt in work.failures}
         are_suspect = all(self.records[member].fails_often(member, DOUBTFUL_SHARE) for member in failed_on)
-        if any(not work.tries_on(member) and (are_suspect or member in self.available) for member in self.missed):
+        # Only silences that began by the time of its due tries count, or one after another could put it off for ever.
+        due_at = work.attempts[min(self.retries, len(work.attempts) - 1)].at
+        may_wait = self.lacks_agreement(work)
+        awaited = (
+            m
+            for m in self.missed
+            if are_suspect or (m in self.available and (may_wait or m.quiet_since < due_at + ABSENCE_S))
+        )
+        if any(not work.tries_on(member) for member in awaited):
             return True
         is_busy = any(member.cause is Cause.WAITING and member not in failed_on for member in self.available)
         is_awaited = is_busy and self.lacks_agreement(work) and len(failed_on) <= self.retries + 1

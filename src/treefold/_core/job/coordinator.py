@@ -542,6 +542,9 @@ class Coordinator:
         if attempt.member.is_failing and any(member.heard.work.returned for member in small):
             failing = f"{attempt.member.address} keeps failing: {attempt.summary}"
             self._fail(Fail(errors.OutOfMemory(f"no node can run the job. {reasons}; {failing}")))
+        elif attempt.is_unsettled:
+            why = "`on_error` was not applied, as no item has succeeded there since, and some node could not try it"
+            self._fail(Fail(errors.JobError(f"{attempt.verdict.text}. {why}{others}")))
         elif attempt.failure.kind == "raised":
             self._fail(Reraise(attempt.failure.exception, attempt.member.address + others))
         else:
@@ -571,6 +574,8 @@ class Coordinator:
             )
             if is_untold or (is_cut and self.goals.open and self._roster.is_up_to_date(member)):
                 self._roster.touched.add(member.id)  # it drops such pieces when it next gets orders
+        if earlier and earlier.since != status.since and member.live:  # it maps again what others have been given too
+            self._roster.returned.append(member)
         is_afresh = earlier and earlier.since != status.since and member.heard.pieces
         if is_afresh or pieces.keys() != member.heard.pieces.keys():
             if is_afresh or member.heard.pieces.keys() - pieces.keys():  # it has forgotten its part in the round too

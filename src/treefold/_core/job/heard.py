@@ -47,6 +47,11 @@ class Heard:
     """The seconds that its slots have been free with no item to begin."""
 
     @property
+    def runs_a_map(self) -> bool:
+        """Unlike `mapping`, this leaves out finished maps whose stand-ins await a witness."""
+        return any(task.is_map for task in self.running)
+
+    @property
     def longest_running_s(self) -> float:
         return max((task.age_s for task in self.running), default=0.0)
 

@@ -12,6 +12,7 @@ from ..tree import Span, children, cover, length
 from .costs import Costs
 
 CUTS_A_NODE = 16  # in one deal of orphans
+MOST_SLACKS = 40  # each is a third of the last
 SCATTERING = 0.1
 """The share of a transfer that a round takes longer if every node has one more piece, and not only one node."""
 
@@ -123,7 +124,7 @@ def spread(
     idle = (load for load in loads if not load.finish_s())
     neighbours = [load for load in idle if _pieces_with(load, orphans, costs.count) <= load.pieces]
     deals = [_deal(orphans, costs, [load], unit_s, inf, piece_s) for load in neighbours]
-    while slack_s >= least_slack_s:
+    while slack_s >= least_slack_s and len(deals) < len(neighbours) + MOST_SLACKS:
         slack_s /= 3
         deals.append(_deal(orphans, costs, loads, unit_s, even_s + slack_s, piece_s))
 

@@ -2,11 +2,12 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from math import inf
 from typing import NamedTuple
 
 from .. import ranges
 from ..messages import FailedAttempt
-from ..timings import FIRST_TRIAL_S, MOST_TRIAL_S, STALL_TRIAL_S
+from ..timings import BLOCKED_S, FIRST_TRIAL_S, MOST_TRIAL_S, RETRY_S, STALL_TRIAL_S
 from ..tree import Span
 from .member import Member
 
@@ -51,6 +52,8 @@ class Attempt:
     """It began after an earlier failure of its work was confirmed, so no one outage can have caused both."""
     is_void: bool = False
     """Its node has been shown to fail at sound items, so it does not count against its work."""
+    is_unsettled: bool = False
+    """Under `on_error`, nothing could show whether the item or its node is at fault."""
 
     @property
     def is_confirmed(self) -> bool:
@@ -131,6 +134,25 @@ class NodeRecord:
     trial_item: Span | None = None
     failed_trials: int = 0
     """Since it last mapped an item."""
+    probe_expires_at: float = inf
+    """Unless it begins. That is on the driver's clock, since the node's own starts again whenever its queue empties."""
+    expired_probes: int = 0
+    """Since it last began anything."""
+    _tasks_seen: tuple[float, int] = (0.0, 0)
+
+    def time_the_probe(self, member: Member, now: float) -> None:
+        earlier, self._tasks_seen = self._tasks_seen, (member.heard.work.busy_s, self.failures)
+        if member.heard.runs_a_map or earlier != self._tasks_seen:
+            self.probe_expires_at, self.expired_probes = inf, 0
+        elif member.ordered.retry_plan.probe:
+            self.probe_expires_at = min(self.probe_expires_at, now + BLOCKED_S)
+            self.expired_probes += now > self.probe_expires_at
+        else:
+            self.probe_expires_at = inf
+
+    def has_rested(self, now: float) -> bool:
+        """Since a probe last failed."""
+        return all(now >= attempt.at + RETRY_S for attempt in self.recent if attempt.failure.work == "probe")
 
     def review(self, member: Member) -> None:
         if member.recalls != self.recalls:

@@ -3,23 +3,30 @@
 A worker replaces such an item at once, and its node holds the map's partial back. A *witness* then calls `fn` for all
 of that map's failed items in one task, until one returns. If none does, the partial counts, and no piece has moved.
 If one does, the items go to the witness, and the first node has failed at sound work.
+
+Where a fault has kept some node from being a witness, the word of those that failed counts only if `fn` has since
+returned on one of them. If it does not, the job fails: they may all be sick.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import count
+from math import inf
 
 from .. import ranges
-from ..messages import Doubt, FailedAttempt, Opinion, RetryPlan, Running, Status
+from ..messages import Doubt, FailedAttempt, Opinion, RetryPlan, Running, Status, WorkKind
+from ..node.doubts import MOST_IN_A_SEARCH
 from ..ranges import Ranges
 from ..stand_ins import StandIns
-from ..timings import BLIND_OVERDUE_S, BLOCKED_S
+from ..timings import BLIND_OVERDUE_S, BLOCKED_S, OUTAGE_S, RETRY_S
 from ..tree import Span
 from .census import Census
 from .member import Member
 from .records import Attempt, WorkRecord
 from .standing import Cause
+
+LEAST_RELAPSES = 2
 
 
 @dataclass(eq=False)
@@ -39,13 +46,17 @@ class _Case:
     hung: set[Member] = field(default_factory=set)
     """Witnesses that kept stalling. They are not asked again, and use up no try."""
     too_busy: set[Member] = field(default_factory=set)
+    unproven_since: float = inf
+    """Since when nothing has been under way that could show those that failed to be sound."""
+    is_tainted: bool = False
+    """Its holder has since failed at a sound item, so a success there shows only that it has recovered."""
     is_upheld: bool = False
 
-    def failure_at(self, item: int) -> FailedAttempt:
+    def failure_at(self, item: int, work: WorkKind = "probe") -> FailedAttempt:
         """To the table of attempts it is a probe's, which counts against a node and not against any item."""
         doubt = self.doubt
         text = f"raised {doubt.items.errors_by_item()[item]}"
-        return FailedAttempt(doubt.serial, doubt.task, (item, item + 1), "probe", "raised", text)
+        return FailedAttempt(doubt.serial, doubt.task, (item, item + 1), work, "raised", text)
 
     def note_failure_on(self, member: Member, now: float) -> None:
         attempts = self.work.attempts
@@ -59,12 +70,20 @@ class SecondOpinions:
         self._cases: dict[Member, dict[int, _Case]] = {}
         self._numbers = count(1)
         self._load: Counter[Member | None] = Counter()
+        self._witnesses = max(census.retries, 1)
         self._last_doubted: dict[Member, int] = {}
-        """The highest number of a task in which `fn` has raised there."""
+        """A task with a higher number shows that `fn` has returned there since it last raised."""
         self._taken: dict[Member, Ranges] = defaultdict(list)
         self._given: dict[Member, Ranges] = defaultdict(list)
         self._relapses: Counter[tuple[Span, int]] = Counter()
         """How often an item has raised on a node that got it as a witness, and has then returned on another."""
+
+        # These hold for one decision.
+        self.unproven: dict[Member, int] = {}
+        """Stand-ins wait for `fn` to return on these nodes, in a task with a higher number."""
+        self.unsettled: Attempt | None = None
+        """A failure on which no verdict can be had."""
+        self._can_probe = False
 
     @property
     def are_due(self) -> bool:
@@ -79,7 +98,7 @@ class SecondOpinions:
             if not (case := earlier.get(doubt.serial)):
                 case = _Case(member, doubt, WorkRecord(doubt.items.span), doubt.items)
                 case.note_failure_on(member, now)
-                self._last_doubted[member] = max(self._last_doubted.get(member, 0), doubt.task)
+                self._last_doubted[member] = max(self._last_doubted.get(member, 0), _last_failing_task(doubt))
             self._cases.setdefault(member, {})[doubt.serial] = case
 
     def stop(self, member: Member, task: Running, now: float) -> bool:
@@ -89,8 +108,12 @@ class SecondOpinions:
             self._weigh(case, member, Opinion("broke", task.item), now, has_stalled=True)
         return bool(case and task.is_map)
 
-    def decide(self, now: float) -> None:
-        unasked = []
+    def taint(self, member: Member) -> None:
+        for case in self._cases.get(member, {}).values():
+            case.is_tainted = True
+
+    def decide(self, now: float, *, can_probe: bool) -> None:
+        unasked, self.unproven, self.unsettled, self._can_probe = [], {}, None, can_probe
         for case in self._all():
             witness = case.witness
             if not (case.holder.live and ranges.contains(case.holder.ordered.wanted, case.work.span)):
@@ -110,6 +133,8 @@ class SecondOpinions:
                 in_hand = ranges.union(in_hand, [case.work.span])
 
     def add_to(self, plans: dict[Member, RetryPlan]) -> None:
+        for member in self.unproven:
+            plans[member].searches = not self._can_probe
         for case in self._all():
             if case.is_upheld:
                 plans[case.holder].upheld.append(case.doubt.serial)
@@ -131,16 +156,72 @@ class SecondOpinions:
         asked = [attempt.member for attempt in work.attempts[1:]]
         # Nodes that may share the fault must not use up the tries.
         is_owed = asked and witness and self._is_credible(witness) and not any(map(self._is_credible, asked))
-        if len(asked) >= census.retries and not is_owed:
-            case.is_upheld = True
+        is_spare = witness in case.too_busy and any(map(self._is_credible, asked))
+        if (len(asked) >= self._witnesses and not is_owed) or is_spare:
+            needs_more = not (self._uphold(case, now) or is_spare)
+            if needs_more and witness and (self._is_proven(witness) or case.unproven_since < inf):
+                self._ask(case, witness, now)
         elif witness:
             # Sick nodes fail sooner than sound ones succeed.
             if not self._is_untested(witness) or len(self._candidates(case)) == 1:
-                case.witness, case.number, case.asked_at = witness, next(self._numbers), now
-                self._load[witness] += 1
-        elif not (census.awaits_another_node(work) or census.awaits_a_restart(work, work.attempts[0].at, now)):
-            case.is_upheld = not (census.lacks_agreement(work) and self._recall_for(work, now))
+                self._ask(case, witness, now)
+        elif not (
+            census.awaits_another_node(work)
+            or census.awaits_a_restart(work, work.attempts[0].at, now)
+            or (census.lacks_agreement(work) and self._recall_for(work, now))
+        ):
+            self._uphold(case, now)
         return case.witness is not None
+
+    def _ask(self, case: _Case, witness: Member, now: float) -> None:
+        case.witness, case.number, case.asked_at = witness, next(self._numbers), now
+        case.unproven_since = inf
+        self._load[witness] += 1
+
+    def _uphold(self, case: _Case, now: float) -> bool:
+        """Unless the nodes that failed have yet to prove themselves."""
+        failed = {attempt.member: self._last_doubted.get(attempt.member, 0) for attempt in case.work.attempts}
+        failed[case.holder] = _last_failing_task(case.doubt)
+        proven = {member for member, after in failed.items() if self._has_returned(member, after)}
+        if proven == {case.holder} and case.is_tainted:
+            self._roster.take(case.holder, [case.work.span])
+        elif proven or not self._lacks_a_witness(case):
+            case.is_upheld = True
+        else:
+            self.unproven |= {member: self._last_doubted.get(member, 0) for member in failed if member.live}
+            is_under_way = any(member.live and self._may_yet_return(member) for member in failed)
+            case.unproven_since = inf if is_under_way else min(case.unproven_since, now)
+            if now > case.unproven_since + self._patience_s() and not self.unsettled:
+                failure = case.failure_at(case.doubt.items.items()[0], "item")
+                self.unsettled = Attempt(case.holder, failure, now, is_first=True, is_unsettled=True)
+        return case.is_upheld
+
+    def _patience_s(self) -> float:
+        """A failure hands a job that has had no success to nodes of another kind, if it has any."""
+        has_other_kind = any(member.cause is Cause.UNLIKE for member in self._roster.members.values())
+        return RETRY_S if has_other_kind and not self._can_probe else OUTAGE_S
+
+    def _lacks_a_witness(self, case: _Case) -> bool:
+        """Whether a node that has not tried the items is silent, lost, out or held up."""
+        tried = {attempt.member for attempt in case.work.attempts}
+        away = {member for member in self._roster.members.values() if member.cause not in (None, Cause.UNFIT)}
+        stuck = {member for member in self._roster.live if not _can_try(member)}
+        has_gone = self._roster.away_since.keys() - {member.address for member in (*tried, *self._roster.live)}
+        return bool(has_gone or (away | stuck | case.hung | case.too_busy) - tried)
+
+    def _has_returned(self, member: Member, after: int) -> bool:
+        """With nothing left to try there, an earlier success has to do."""
+        work = member.heard.work
+        return work.last_mapped > after or bool(work.returned and member.is_idle and not self._can_probe)
+
+    def _may_yet_return(self, member: Member) -> bool:
+        """It has begun items of its own or will, or has yet to fail a probe."""
+        is_held = member.ordered.retry_plan.only_retried or len(self._cases.get(member, ())) >= MOST_IN_A_SEARCH
+        has_failed_a_probe = any(attempt.is_sound for attempt in self._census.records[member].recent)
+        return (
+            bool(member.heard.runs_a_map or (member.unstarted and not is_held) or self._can_probe)
+            and not has_failed_a_probe
+        )
 
     def _recall_for(self, work: WorkRecord, now: float) -> bool:
         """A node that fails at many items may yet be the only one that can map others."""
@@ -166,8 +247,8 @@ class SecondOpinions:
         return member.heard.work.returned > 0 and not (member.is_failing or self._census.has_a_past(member))
 
     def _is_proven(self, member: Member) -> bool:
-        """And that was in or after the last task in which it raised."""
-        return self._is_credible(member) and member.heard.work.last_mapped >= self._last_doubted.get(member, 0)
+        """And that was since it last raised."""
+        return self._is_credible(member) and member.heard.work.last_mapped > self._last_doubted.get(member, 0)
 
     def _is_untested(self, member: Member) -> bool:
         """Its first items have yet to end."""
@@ -175,12 +256,14 @@ class SecondOpinions:
         return not (has_a_record or member.is_idle or member.is_blocked(BLIND_OVERDUE_S))
 
     def _is_too_busy(self, case: _Case, witness: Member, now: float) -> bool:
-        """Whether another that is as good should be asked in its place."""
+        """Whether another that is as good should be asked in its place, or the case may do without."""
         patience_s = max(BLIND_OVERDUE_S, 2 * witness.heard.longest_task_s)
         if now < case.asked_at + patience_s or any(task.span == case.work.span for task in witness.heard.running):
             return False
         case.asked_at, case.too_busy = now, {witness} if witness in case.too_busy else case.too_busy | {witness}
-        return self._best_witness(case) is not witness
+        return self._best_witness(case) is not witness or any(
+            self._is_credible(a.member) for a in case.work.attempts[1:]
+        )
 
     def _weigh(self, case: _Case, witness: Member, opinion: Opinion, now: float, *, has_stalled: bool = False) -> None:
         had_all, case.witness, case.items = case.items is case.doubt.items, None, case.doubt.items
@@ -194,7 +277,7 @@ class SecondOpinions:
             case.is_upheld = had_all and self._is_proven(witness)
         else:
             case.breakdowns[witness] += 1
-            is_spent = case.breakdowns[witness] > self._census.retries
+            is_spent = case.breakdowns[witness] > self._witnesses
             if has_stalled and is_spent:
                 case.hung.add(witness)
             elif is_spent or (witness.is_failing and not has_stalled):
@@ -206,7 +289,7 @@ class SecondOpinions:
         holder, moved = case.holder, case.work.span
         if ranges.intersect([moved], self._given[holder]):  # Perhaps no one node can map them all.
             self._relapses[moved, item] += 1
-            if self._relapses[moved, item] > self._census.retries:
+            if self._relapses[moved, item] > max(self._census.retries, LEAST_RELAPSES):
                 case.is_upheld = True
                 return
             moved = item, item + 1
@@ -216,6 +299,11 @@ class SecondOpinions:
         self._roster.take(holder, [moved], has_other_holder=witness.live)
         if witness.live:
             self._roster.give(witness, moved)
+
+
+def _last_failing_task(doubt: Doubt) -> int:
+    """Its own task speaks for a node only if that ended with a success."""
+    return doubt.serial if doubt.items.items()[-1] + 1 == doubt.items.span[1] else doubt.task - 1
 
 
 def _can_try(member: Member) -> bool:

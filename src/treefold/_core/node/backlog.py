@@ -90,10 +90,10 @@ class Backlog:
         free = ranges.subtract(self.unstarted, self._offered)
         retried = ranges.intersect(ranges.union(self.retry_plan.retried), free)
         self.queue = retried + ([] if self.retry_plan.only_retried else self._in_order(ranges.subtract(free, retried)))
-        if probe and not (self.queue or self.failed):
-            self.queue = [probe]
         if is_held or len(self.failed) >= MOST_UNACKNOWLEDGED:
             self.queue = []
+        if probe and not (self.queue or self.failed):
+            self.queue = [probe]
         self.queue[:0] = asked
 
     def next_span(self, most_items: int) -> Span:

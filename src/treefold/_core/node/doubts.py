@@ -7,6 +7,8 @@ from ..stand_ins import StandIns
 from ..tree import Span
 from .steps import Partial
 
+MOST_IN_A_SEARCH = 256  # each is in every status
+
 
 class Doubted(NamedTuple):
     """It is merged with nothing, since a merge cannot be undone."""
@@ -25,10 +27,11 @@ class Doubts:
         self.held: dict[Span, Doubted] = {}
         self.opinions: dict[int, Opinion] = {}
         self._asked: dict[int, StandIns] = {}
+        self._searches = False
 
     @property
     def are_too_many(self) -> bool:
-        return len(self.held) >= self._most
+        return len(self.held) >= self._most + MOST_IN_A_SEARCH * self._searches
 
     @property
     def partials(self) -> list[Partial]:
@@ -36,7 +39,7 @@ class Doubts:
 
     def obey(self, plan: RetryPlan) -> list[Doubted]:
         """Gives those that now count."""
-        self._asked = plan.asked
+        self._asked, self._searches = plan.asked, plan.searches
         self.opinions = {number: opinion for number, opinion in self.opinions.items() if number in plan.asked}
         return [self.held.pop(span) for span, each in list(self.held.items()) if each.doubt.serial in plan.upheld]
 

@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from .. import ranges
-from ..form import Checking, Form
+from ..form import Checking, Form, making_of
 from ..joining import join_siblings
 from ..messages import Admit, Copy, Doubt, FailedAttempt, NodeId, Opinion, Orders, Work, WorkKind
 from ..ranges import Ranges
@@ -138,6 +138,7 @@ class Folding:
     ) -> Task | None:
         """Gives its remainder, which has begun in the same worker."""
         step, remainder = self.running.pop(task.id), None
+        seconds = max(seconds, checking.seconds)  # Only the first leaves out waits for a stream, which may overlap.
         self.work.busy_s += seconds
         if step.opinion:
             self.evidence.returned(step, self.doubts.answer(step.opinion, stand_ins))
@@ -288,8 +289,8 @@ class Folding:
         return bool(self._copies.awaited)
 
     def awaits_items(self) -> bool:
-        """Whether the page of the next item has yet to come."""
-        return bool(self.backlog.queue) and self.pages.lacks(self.backlog.queue[0][0])
+        """Whether a page that the next map needs has yet to come."""
+        return bool((due := self._due_items()) and self.pages.lacks(due))
 
     def has_a_remainder(self, task: Task) -> bool:
         return self._first_span(task) != task.span
@@ -321,7 +322,7 @@ class Folding:
 
     def stream_items(self, may_map: bool, room: Callable[[], int]) -> None:
         mapping = (step.span for step in self.running.values() if step.kind == "map")
-        self.pages.stream(self.backlog.queue, mapping, may_map, room)
+        self.pages.stream(self.backlog.queue, mapping, may_map, room, self._due_items())
 
     def done(self) -> Ranges:
         """What it holds. A round's merge adds nothing until it ends, since it only borrows other nodes' pieces."""
@@ -344,6 +345,13 @@ class Folding:
         )
 
     # Internals
+
+    def _due_items(self) -> Span | None:
+        """A map of its own items is cut to the pages at hand. A witness's has the span that another node chose."""
+        if not self.backlog.queue:
+            return None
+        span = self.backlog.queue[0]
+        return span if span in self.doubts.unanswered() else (span[0], span[0] + 1)
 
     def _first_span(self, task: Task) -> Span:
         return first_span(*task.span, self._count, self._count)
@@ -412,6 +420,11 @@ class Folding:
                     self._merges.append(combining(child, side))
         elif (are_alike and side_bytes(left + right) <= most_side_bytes) or are_numbers(left[0], right[0]):
             self._settle(above, left + right)
+        elif len(left) == len(right) == 1 and (pair := _flat_and_absent(left + right)):
+            flat, absent = pair
+            self._ledger.discard(absent.value)
+            both = msgspec.structs.replace(flat.form, making=making_of(each.form for each in pair))
+            self._settle(above, (replace(flat, span=above, form=with_makers_of(left + right, both)),))
         elif len(left) == len(right) == 1 and not are_alike and (form := join_siblings(left[0].form, right[0].form)):
             value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
             form = with_makers_of(left + right, form)
@@ -458,3 +471,9 @@ class Folding:
     def _may_start(self, span: Span) -> bool:
         in_workers = [step.span for step in self.running.values() if step.kind != "add"]
         return not in_workers or not any(item == span or item in in_workers for item in self.backlog.retry_plan.alone)
+
+
+def _flat_and_absent(siblings: tuple[Partial, ...]) -> tuple[Partial, Partial] | None:
+    """Their merge is the first. To join them, or give them to a worker, could make it unlike the job's other pieces."""
+    flat, absent = sorted(siblings, key=lambda partial: partial.form.is_absent)
+    return (flat, absent) if flat.form.signature and absent.form.is_absent else None

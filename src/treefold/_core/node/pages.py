@@ -28,16 +28,14 @@ class Pages:
         self.series = ""
         """If the driver has streamed such items before: the name under which their pages are cached."""
 
-    def lacks(self, item: int) -> bool:
-        if not self._admit.page_items:
-            return False
-        value = self._values.get(item // self._admit.page_items)
-        return value is None or value in self.fetching
+    def lacks(self, items: Span) -> bool:
+        values = map(self._values.get, self._admit.pages_of(items) if self._admit.page_items else ())
+        return any(value is None or value in self.fetching for value in values)
 
     def most_items(self, first: int) -> float:
         """For a task that begins there."""
         per_page, pages = self._admit.page_items, 1
-        while self._admit.has_empty_pages and not self.lacks(first + pages * per_page):
+        while self._admit.has_empty_pages and not self.lacks((item := first + pages * per_page, item + 1)):
             pages += 1
         return floor_power_of_two(pages * per_page) if per_page else inf
 
@@ -48,21 +46,27 @@ class Pages:
     def arrived(self) -> list[ValueId]:
         return [value for value in self._values.values() if value not in self.fetching]
 
-    def stream(self, queue: Ranges, mapping: Iterable[Span], may_map: bool, room: Callable[[], int]) -> None:
-        """Keep the pages of the next items at hand, and no others. All but the very next need `room`."""
+    def stream(
+        self, queue: Ranges, mapping: Iterable[Span], may_map: bool, room: Callable[[], int], due: Span | None = None
+    ) -> None:
+        """Keep the pages of the next items at hand, and no others.
+
+        All need `room` but the very next, and those of the items that are `due` together.
+        """
         per_page = self._admit.page_items
         if not per_page or not (may_map or sum(self._admit.buffer_sizes) <= LARGE_INPUTS_BYTES):
             return
         ahead: dict[int, None] = {}
+        needed = len(self._admit.pages_of(due)) if due else 1
         for items in queue:
-            ahead.update(dict.fromkeys(self._admit.pages_of(items)[: self._most_ahead - len(ahead)]))
+            ahead.update(dict.fromkeys(self._admit.pages_of(items)[: max(self._most_ahead, needed) - len(ahead)]))
         in_use = {start // per_page for start, _ in mapping}
         for page, value in list(self._values.items()):
             if page not in ahead and page not in in_use and value not in self.fetching:
                 self._let_go(page)
         for place, page in enumerate(ahead):
             if page not in self._values and len(self.fetching) < MOST_PAGE_FETCHES:
-                if place and room() < self._admit.page_bytes:
+                if place >= needed and room() < self._admit.page_bytes:
                     break
                 job = self._admit.job  # a cached page is fetched too, but the driver sends it only if it has changed
                 value = self._ledger.take_cached(job, self._name(page)) or self._ledger.reserve(
