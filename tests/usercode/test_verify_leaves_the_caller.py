@@ -1,12 +1,16 @@
-"""`verify=` runs `fn` in the caller. What that leaves there would travel with the next call."""
+"""`verify=` runs `fn` on a copy of the caller, whose own state it must neither change nor put back."""
 
 import functools
 import importlib
 import operator
 import random
+import threading
 
 import numpy as np
 import pytest
+
+from tests.answers.test_imap import wait_until
+from treefold._system.in_a_fork import in_a_fork
 
 LOADERS = """
     import functools, numpy as np
@@ -111,3 +115,40 @@ def test_an_items_seed_does_not_reach_the_callers_draws(one_worker, library):
     expected = (seed(99), draw(), seed(99))[1]
     one_worker.map_reduce(lambda i: (seed(i), draw())[1], max, range(2), verify=2)
     assert draw() == expected
+
+
+def test_what_another_thread_does_meanwhile_stays_done(one_worker, tmp_path):
+    begun, done, survey, draws = tmp_path / "begun", tmp_path / "done", {"gain": 2, "images": {}}, []
+
+    def file_a_result():
+        wait_until(begun.exists)
+        survey["images"][0] = "image"
+        draws.append(np.random.rand())
+        done.touch()
+
+    def migrate(shot):
+        begun.touch()
+        wait_until(done.exists)
+        return survey["gain"] * shot
+
+    (other := threading.Thread(target=file_a_result)).start()
+    assert one_worker.map_reduce(migrate, operator.add, range(4), verify=2) == 12
+    other.join()
+    assert survey["images"] == {0: "image"}
+    assert np.random.rand() not in draws
+
+
+def test_the_callers_files_keep_their_places_and_their_buffers(tmp_path):
+    (tmp_path / "traces").write_bytes(b"0123")
+    with open(tmp_path / "traces", "rb", 0) as traces, open(tmp_path / "log", "a") as log:
+        log.write(traces.read(1).decode())
+        assert in_a_fork(lambda: log.flush() or traces.read(), lambda: None) == b"123" == traces.read()
+    assert (tmp_path / "log").read_text() == "0"
+
+
+def test_an_item_that_needs_the_callers_threads_is_verified_all_the_same(one_worker, write_module):
+    write_module("pooled.py", "from concurrent.futures import ThreadPoolExecutor\npool = ThreadPoolExecutor(1)")
+    pooled = importlib.import_module("pooled")
+    with pooled.pool:
+        pooled.pool.submit(abs, 0).result()
+        assert one_worker.map_reduce(lambda i: pooled.pool.submit(abs, i).result(), max, [-3, 2], verify=2) == 3

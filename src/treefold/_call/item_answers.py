@@ -1,6 +1,7 @@
 """What a worker may ask its driver about the items, or tell of them."""
 
-import functools
+import contextlib
+import random
 import reprlib
 import threading
 import time
@@ -8,7 +9,6 @@ from typing import Any
 
 from treefold._call.findings import SharedContainers
 from treefold._call.inputs import PackedInputs
-from treefold._call.rollback import rolling_back
 from treefold._core.job.records import Verdict
 from treefold._core.tree import Span
 from treefold._errors import JobTimeout
@@ -17,6 +17,7 @@ from treefold._ops.fold import Folder
 from treefold._ops.thread_pools import in_one_thread
 from treefold._pack.exceptions import call_here
 from treefold._pack.variables import leaves
+from treefold._system.in_a_fork import in_a_fork
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
@@ -33,25 +34,35 @@ class ItemAnswers:
         """For `verify=`: the digest and the look of the values that the caller has mapped, by index."""
 
     def map_here(self, initial: Any, deadline: float | None) -> None:
-        """The items that `verify=` asks for."""
-        inputs = self._inputs
+        """The items that `verify=` asks for, in a fork. What that cannot do, as on a GPU, is done as by a loop."""
+        inputs, verified = self._inputs, self._inputs.manifest.verified
 
-        def expect(index: int, value: Any) -> None:
+        def check_the_time() -> None:
+            if deadline is not None and time.monotonic() > deadline:
+                raise JobTimeout("the job timed out before it began, while the caller mapped items for verify=")
+
+        def map_the_sound_ones() -> dict[int, tuple[str, str]]:
+            random.setstate(draws)  # A fork seeds it anew.
+            for index in verified:
+                with contextlib.suppress(Exception):
+                    self._map(index, Folder(inputs.fn, inputs.op, initial))
+            return self.expected
+
+        draws = random.getstate()
+        self.expected = in_a_fork(map_the_sound_ones, check_the_time) or {}
+        bad_items = BadItems(inputs.on_error) if inputs.on_error is not None else None
+        for index in sorted({*verified} - self.expected.keys()):
+            check_the_time()
+            self._map(index, Folder(inputs.fn, inputs.op, initial, bad_items=bad_items))
+
+    def _map(self, index: int, folder: Folder) -> None:
+        def expect(value: Any) -> None:
             """It sees the value as a worker does, before shared parts are copied."""
             self.expected[index] = digest(value), reprlib.repr(value)
 
-        def map_all() -> None:
-            bad_items = BadItems(inputs.on_error) if inputs.on_error is not None else None
-            for index in inputs.manifest.verified:
-                if deadline is not None and time.monotonic() > deadline:
-                    raise JobTimeout("the job timed out before it began, while the caller mapped items for verify=")
-                folder = Folder(inputs.fn, inputs.op, initial, bad_items=bad_items)
-                observers = {index: functools.partial(expect, index)}
-                call_here(folder.fold, [Ownership().copy(inputs.items[index])], index, observers)
-
-        roots = [inputs.fn, inputs.op, inputs.on_error, *inputs.common]
-        with default_float_state(), rolling_back(inputs.shipment.reach, roots, inputs.scratch):
-            in_one_thread(map_all)
+        items = [Ownership().copy(self._inputs.items[index])]
+        with default_float_state():
+            in_one_thread(lambda: call_here(folder.fold, items, index, {index: expect}))
 
     def judge_changes(self, span: Span, places: set[int]) -> None:
         """Raises if other items share the containers that `fn` has changed in these."""
