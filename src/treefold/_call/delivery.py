@@ -97,7 +97,8 @@ class Delivery:
             warn(text)
         inputs = self._inputs
         packaging = [inputs.source, inputs.items] if isinstance(inputs.source, Iterator) else []
-        if inputs.manifest.check_fn and holds_a_generator(inputs.pages.originals, packaging, inputs.scratch):
+        may_draw = inputs.manifest.check_fn and not isinstance(inputs.items, range)  # Persisted ones refuse it.
+        if may_draw and holds_a_generator(inputs.pages.originals, packaging, inputs.scratch):
             warn(
                 "fn changed only copies of the random generators in the items, so yours will repeat their draws. "
                 "Spawn new ones for each call, or list them in scratch=."

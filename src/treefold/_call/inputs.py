@@ -17,6 +17,7 @@ from treefold._ops.trial import LARGEST_TRIAL_BYTES
 from treefold._options import CallOptions
 from treefold._pack.buffers import Buffer
 from treefold._pack.code import Shipment
+from treefold._pack.earlier_states import EarlierStates
 from treefold._pack.fills import most_told_by_each
 from treefold._pack.identity import Originals
 from treefold._pack.ignored_files import IgnoredFiles
@@ -65,12 +66,15 @@ class PackedInputs:
         self.shipment = shipment = Shipment()
         shipment.reach.locate, shipment.watched = mapped_files.locate, source
 
-        roots = self._roots(options) | ({"named": [*held.named]} if held.named else {})
+        roots = self._roots(options) | ({"named": [*held.named.code.values()]} if held.named.code else {})
         parts, named = [shipment.add(roots)], {*shipment.reach.modules}
         parts += late.send_ahead(shipment, memory)
         self.modules_of_earlier_calls = shipment.reach.modules - named
         self.pages = ItemPages(items, shipment, self.common, workers, memory, needs_copies, held.most_page_items)
         parts += self.pages.parts
+        self.pages.originals |= held.named.objects
+        self.at_the_call = EarlierStates(())
+        """The states of the objects with tokens, if the caller goes on while the job runs."""
 
         self.variables = inherited_variables() | capture_variables(shipment.reach.strings)
         self.secret_settings = take_secrets(settings := capture_settings())
@@ -139,6 +143,7 @@ class PackedInputs:
         """The caller's objects that a value or an exception may refer to."""
         originals, reach = Originals(), self.shipment.reach
         originals.objects, originals.local, originals.spaces = reach.originals, self.pages.originals, reach.spaces
+        originals.had = self.at_the_call.had
         originals.keys_may_differ = functools.cache(
             lambda: not self.manifest.check_fn or self.pages.have_changed_here()
         )

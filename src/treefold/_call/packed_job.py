@@ -22,6 +22,7 @@ from treefold._libraries.arithmetic import dispatch, for_a_job, processor
 from treefold._ops.serial import check_arguments
 from treefold._options import CallOptions
 from treefold._pack.code import Shipment
+from treefold._pack.earlier_states import EarlierStates
 from treefold._pack.fills import FirstFills
 from treefold._pack.mapped_files import MappedFiles
 from treefold._pack.moment import InThread, Moment
@@ -122,6 +123,7 @@ class PackedJob:
             return
         inputs, reach = self.inputs, self.inputs.shipment.reach
         inputs.pages.detach(copies)
+        inputs.at_the_call = EarlierStates([*reach.originals.values(), *inputs.pages.originals.values()])
         kept, self.digests = copies.keep(self.blocks)
         inputs.buffers, self.blocks = [], [*kept]
         at_submit = self.answers.at_submit = GlobalsAtSubmit(reach, inputs.scratch, self._named_by_op)

@@ -63,6 +63,9 @@ _ADDRESS_BITS = 64
 _MOST_PAGE_OBJECTS = 4096
 """Of those that pickle themselves, such as `Path`s. They take few bytes, but microseconds each to make and to load."""
 
+_picklings = itertools.count(1)
+"""For all calls, since a persisted value takes its tokens into later ones."""
+
 
 class _PickledPage(NamedTuple):
     part: CodePart
@@ -138,7 +141,6 @@ class ItemPages:
         self._with_fn = {*map(id, (*shipment.reach.originals.values(), *common, *shipment.captured))}
         self._are_trees = self._prove_trees()
         self._recurring: set[int] | None = set() if self._are_trees else None
-        self._picklings = itertools.count(1)
         self.originals: dict[int, Any] = {}
         """The items' objects that compare by identity, by token."""
         self._at_submit: tuple[list[Any], bytes] = [], b""
@@ -276,7 +278,7 @@ class ItemPages:
         del pickler, items
         # What pickling made must not be kept, since it may be a copy of all that an item holds.
         passing = [key for key in noted if not other_references(noted, key)]
-        pickling = next(self._picklings) << _ADDRESS_BITS  # Their addresses will be used again.
+        pickling = next(_picklings) << _ADDRESS_BITS  # Their addresses will be used again.
         renamed = {key: pickling | key for key in passing}
         self.originals |= {key: noted[key] for key in noted if key not in renamed}
         return *dumped, renamed

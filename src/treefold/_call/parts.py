@@ -5,6 +5,9 @@ from typing import Any, Generic, TypeVar
 
 from treefold._core import ranges
 from treefold._core.tree import Span, children, length, parent
+from treefold._python.containers import replace_leaves
+from treefold._python.objects import reachable
+from treefold._values.collect import Collect, holding
 from treefold._values.ownership import Ownership
 
 
@@ -17,7 +20,10 @@ class Held:
         return self._value[0]
 
     def copy(self) -> Any:
-        return Ownership().copy(self.look())
+        """For `op` to use up. What a Collect holds may be the caller's own objects, and no merge here changes it."""
+        collects = {id(each): each for each in reachable(self.look()) if type(each) is Collect}
+        value = Ownership().copy(self.look(), collects)
+        return replace_leaves(value, lambda leaf: holding(leaf._values[:]) if type(leaf) is Collect else leaf)
 
     def let_go(self) -> None:
         """Nobody is looking any more."""

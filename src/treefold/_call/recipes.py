@@ -1,6 +1,6 @@
 """What it takes to map a `persist` call's items again: all that the caller sent for it, on the caller's disk.
 
-A recipe refers to none of the program's objects, so the program may change or drop them.
+Of the program's objects a recipe holds only those that its values name, so the program may change or drop them all.
 """
 
 import mmap
@@ -18,6 +18,7 @@ from treefold._errors import JobError
 from treefold._options import CallOptions, with_defaults
 from treefold._pack.buffers import memory_of
 from treefold._pack.packet import to_message
+from treefold._pack.persistence import Named
 from treefold._system.disk_files import temporary_file
 from treefold._system.libc import map_file, punch_hole, whole_pages
 
@@ -82,8 +83,7 @@ class RecordedJob(PackedJob):
         self.file, self.saved_blocks = file, list[Saved]()
         self.saved_pages: dict[int, Saved] = {}
         self.saved_answers: dict[bytes, Saved] = {}
-        self.named: dict[int, Any] = {}
-        """See `ValueCodec`."""
+        self.named = Named()
 
     def save_blocks(self, is_over: Callable[[], bool]) -> None:
         """While the job runs."""
@@ -98,8 +98,7 @@ class RecordedJob(PackedJob):
 
     def answer(self, question: bytes) -> list[memoryview]:
         if (asked := pickle.loads(question))[0] == "named":
-            objects = self.inputs.shipment.reach.originals
-            self.named |= {token: objects[token] for token in asked[1] if token in objects}
+            self.named.add(asked[1], self.inputs.originals())
             return to_message(lambda _: None)
         parts = super().answer(question)
         if asked[0] in _ABOUT_THE_INPUTS:

@@ -19,7 +19,7 @@ from .._core.ranges import Ranges
 from .._core.series import Series
 from .._core.tree import floor_power_of_two
 from .._options import CallOptions, for_persist, name_of_job
-from .._pack.persistence import HeldInputs, Persistence
+from .._pack.persistence import HeldInputs, Named, Persistence
 from .._partials.value_digests import KEY_BYTES
 from .._wire.pool import in_background
 from .call import Call
@@ -61,7 +61,7 @@ class Persisting(Purpose):
         loop, read, workers = self._cluster._loop, self._read, how["workers"]
         self._call.job.add_done_callback(lambda _: loop.post(self._custody.release, read, self.user))
         self._homes = loop.call(self._begin)
-        named = [each for series in read for each in series.recipe.recipe.named.values()]
+        named = Named(*(series.recipe.recipe.named for series in read))
         page_items = MOST_PAGE_ITEMS
         if read:
             count = -(-read[0].count // self._block)

@@ -14,6 +14,7 @@ from .._core.series import Series
 from .._core.timings import HEIRS_PATIENCE_S
 from .._core.tree import Span
 from .._errors import NotSerializable
+from .._pack.earlier_states import EarlierStates
 from .._pack.identity import Originals
 from .._pack.packet import new_memory
 from .._pack.persistence import Columns, ValueCodec
@@ -116,7 +117,10 @@ class Persisted(Generic[Value]):
 
     def _in_steps(self, series: Series, span: Span) -> Iterator[Value]:
         step = max(min(FETCHED_BYTES * series.count // max(series.nbytes, 1), MOST_FETCHED), 1)
-        (originals := Originals()).objects = series.recipe.recipe.named
+        originals, named = Originals(), series.recipe.recipe.named
+        originals.objects, originals.spaces = named.objects, named.spaces
+        if span == (0, len(self)):  # A loop's body may change them.
+            originals.had = EarlierStates(named.objects.values()).had
         pulled: dict[Parcel, memoryview] = {}
         for start in range(span[0], span[1], step):
             self._cluster._check_open()

@@ -82,6 +82,8 @@ class Originals:
         """In a worker, where `op` may change what is loaded."""
         self.keys_may_differ: Callable[[], bool] = lambda: False
         """Whether a key that is not what it was is no fault."""
+        self.had: Callable[[Any, Reduced], bool] = lambda obj, state: False
+        """Whether an object had that state at the call, in a caller that has gone on since."""
         self._tokens = _Tokens()
 
     @property
@@ -98,10 +100,13 @@ class Originals:
             return [pickle.dumps(value)], []
         if self.ownership and self.ownership.leaves_have_sharing and Sharing(value).parts():
             value = DeferredCall(receive, "with_sharing", value)
-        pickler = dump(lambda: ResultPickler(self), value)
+        pickler = dump(self.pickler, value)
         if views := Views(pickler.met_arrays):
-            pickler = dump(lambda: ResultPickler(self, views=views), value)
+            pickler = dump(lambda: self.pickler(views), value)
         return pickler.frames, pickler.arrays
+
+    def pickler(self, views: Views | None = None) -> "ResultPickler":
+        return ResultPickler(self, views=views)
 
     def load(self, stream: Any, buffers: list[Any]) -> Any:
         if len(stream) <= _NUMBER_BYTES:
@@ -129,6 +134,10 @@ class Originals:
 
     def object_of(self, token: int, default: Any) -> Any:
         return self.local.get(token, self.objects.get(token, default))
+
+    def space_of(self, namespace: dict[str, Any]) -> Space | None:
+        spaces = (space for space, known in self.spaces.items() if known is namespace)
+        return module_space(namespace) or next(spaces, None)
 
     # What pickles ask for
 
@@ -210,6 +219,8 @@ class _Arrivals:
                 fill(duplicate := types.FunctionType(code, namespace, closure=closure), *sent[2:])
                 found |= set() if are_same(known, duplicate) else {number}
             elif not (pickler and (own := pickler.reduction(known)) and have_same_parts(own, sent)):
+                if self._originals.had(known, sent):
+                    continue
                 if role is not _Role.KEY:
                     found.add(number)
                 elif not (_has_only_cached(pickler, known, sent) or self._originals.keys_may_differ()):
@@ -324,8 +335,7 @@ class ResultPickler(Pickler):
         return NotImplemented if is_importable(function) else super().reduce_function(function, with_hints)
 
     def globals_of(self, function: types.FunctionType) -> tuple[Any, Any]:
-        spaces = (space for space, known in self._originals.spaces.items() if known is function.__globals__)
-        if (space := module_space(function.__globals__) or next(spaces, None)) is None:
+        if (space := self._originals.space_of(function.__globals__)) is None:
             return copy_of_globals(function, {})
         return DeferredCall(receive, "namespace", space), None
 

@@ -1,12 +1,19 @@
 """What a job's manifest says of persisted values, and how those are pickled."""
 
+import contextlib
+import marshal
 import sys
-from collections.abc import Sequence
+import types
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 from treefold._core.parcels import SeriesId
-from treefold._pack.identity import Originals, Space
+from treefold._pack.caches import recipe_of
+from treefold._pack.identity import Originals, ResultPickler, Space
+from treefold._pack.packages import is_importable, is_library_module, is_user_module
+from treefold._pack.pickling import by_name
 from treefold._python.objects import CONSTANTS
+from treefold._values.views import Views
 
 
 class Columns(NamedTuple):
@@ -34,12 +41,41 @@ class Persistence(NamedTuple):
     """For the digests."""
 
 
+Name = int | tuple[Space, bytes | str]
+"""What a value refers to: an object by its token, or a namespace and a function's code or a name in it."""
+
+
+class Named:
+    """The caller's things that some values refer to. They live as long as those, so no token can pass to another."""
+
+    def __init__(self, *others: "Named") -> None:
+        self.objects: dict[int, Any] = {token: obj for each in others for token, obj in each.objects.items()}
+        self.code: dict[Name, Any] = {name: obj for each in others for name, obj in each.code.items()}
+        """What a value cannot bring by itself. It travels with each call that reads them, and so do its globals."""
+        self.spaces: dict[Space, dict[str, Any]] = {key: held for each in others for key, held in each.spaces.items()}
+
+    def add(self, names: Iterable[Name], originals: Originals) -> None:
+        """It passes over what only workers have."""
+        for name in names:
+            match name:
+                case int() if (obj := originals.object_of(name, None)) is not None:
+                    self.objects[name] = obj
+                    if _is_stateless(obj) or (callable(obj) and recipe_of(obj)):
+                        self.code[name] = obj
+                case (space, bytes() as data) if space in originals.spaces or space in sys.modules:
+                    code, self.spaces[space] = marshal.loads(data), originals.namespace(space)
+                    cells = tuple(types.CellType() for _ in code.co_freevars)
+                    self.code[name] = types.FunctionType(code, self.spaces[space], closure=cells)
+                case (str() as module, str() as qualname) if module in sys.modules:
+                    with contextlib.suppress(AttributeError):
+                        self.code[name] = by_name(module, qualname)
+
+
 class HeldInputs(NamedTuple):
     """What packing has to know."""
 
     persistence: Persistence = Persistence()
-    named: Sequence[Any] = ()
-    """The classes and the like that the values refer to."""
+    named: Named = Named()
     most_page_items: int = sys.maxsize
 
 
@@ -48,19 +84,41 @@ class ValueCodec(Originals):
 
     def __init__(self, job: Originals) -> None:
         super().__init__()
-        self._job = job
-        self.named: set[int] = set()
-        """The tokens of classes and the like, which have no state. Whoever loads the values has to have those."""
+        self._job, self.had = job, job.had
+        self._named: set[Name] = set()
+        self._code: set[tuple[Space, types.CodeType]] = set()
         self.objects, self.spaces, self.local = job.objects, job.spaces, dict(job.local)
 
+    def names(self) -> list[Name]:
+        """Of all that the values which it has dumped refer to."""
+        return [*self._named, *((space, marshal.dumps(code, 2)) for space, code in self._code)]
+
+    def pickler(self, views: Views | None = None) -> ResultPickler:
+        return ResultPickler(self, self._note_code, views)
+
+    def token_of(self, obj: Any) -> int | None:
+        if token := super().token_of(obj):
+            self._named.add(token)
+        return token
+
     def is_lent(self, obj: Any) -> bool:
-        is_stateless = type(obj) is object or (issubclass(type(obj), CONSTANTS) and not hasattr(obj, "__code__"))
-        if is_stateless and (token := self.token_of(obj)):
-            self.named.add(token)
-        return not is_stateless
+        return not _is_stateless(obj)
 
     def original(self, token: int) -> Any:
         return self._job.original(token)
 
     def namespace(self, space: Space) -> dict[str, Any]:
         return self._job.namespace(space)
+
+    def _note_code(self, obj: Any) -> None:
+        if (kind := type(obj)) is types.FunctionType:
+            if (space := self.space_of(obj.__globals__)) and not is_library_module(space):
+                self._code.add((space, obj.__code__))
+        elif issubclass(kind, types.ModuleType) and is_user_module(obj.__name__):
+            self._named.add((obj.__name__, ""))
+        if callable(obj) and is_user_module(getattr(obj, "__module__", None)) and is_importable(obj):
+            self._named.add((obj.__module__, obj.__qualname__))
+
+
+def _is_stateless(obj: Any) -> bool:
+    return type(obj) is object or (issubclass(type(obj), CONSTANTS) and not hasattr(obj, "__code__"))

@@ -31,8 +31,8 @@ class Parcelling:
         self._values, self._nbytes, self._codec = [], 0, None
         yield
         self._flush()
-        if self._codec and self._codec.named:
-            self._job.ask("named", sorted(self._codec.named))
+        if self._codec and (names := self._codec.names()):
+            self._job.ask("named", names)
         self._codec = None
 
     def _add(self, value: Any) -> bytes:

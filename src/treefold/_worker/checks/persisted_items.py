@@ -51,6 +51,7 @@ class PersistedItems:
                 stored = self._map(parcel)
                 its_values += (new := unpack(parcel, stored.data, part, codec))
                 mapped += [(parcel, stored)] * any(map(is_plain_array, new))
+        job.local = codec.local  # The objects that the values have brought are the task's, as a page's are.
         rows = columns.rows([row for _, rows in plain for row in rows] if block else plain, values)
         task.items = [(at, rows[at - span[0] :][: len(its)]) for at, its in plain] if block else rows[:]
         others = {key: [v for v in its if not (type(v) in ATOMS or is_plain_array(v))] for key, its in values.items()}
