@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from tests.answers.test_imap import wait_until
-from treefold._system.in_a_fork import in_a_fork
+from treefold._python.in_a_fork import in_a_fork
 
 LOADERS = """
     import functools, numpy as np

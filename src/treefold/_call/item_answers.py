@@ -17,7 +17,7 @@ from treefold._ops.fold import Folder
 from treefold._ops.thread_pools import in_one_thread
 from treefold._pack.exceptions import call_here
 from treefold._pack.variables import leaves
-from treefold._system.in_a_fork import in_a_fork
+from treefold._python.in_a_fork import in_a_fork
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
