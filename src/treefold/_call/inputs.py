@@ -28,7 +28,13 @@ from treefold._pack.packages import Builds, core_builds, search_path
 from treefold._pack.packet import Packet, payload_for
 from treefold._pack.patches import patches_in_reach
 from treefold._pack.persistence import HeldInputs
-from treefold._pack.settings import capture_settings, capture_variables, inherited_variables, take_secrets
+from treefold._pack.settings import (
+    capture_settings,
+    capture_variables,
+    inherited_variables,
+    numpys_functions,
+    take_secrets,
+)
 from treefold._pack.unsent_classes import describe_unsent
 from treefold._pack.working_folder import standpoint
 from treefold._storage.parts import Expected
@@ -116,7 +122,7 @@ class PackedInputs:
             "op": self.op,
             "setup": options["setup"],
             "items": self.common,
-            "error_callback": np.geterrcall(),
+            "numpy's settings": numpys_functions(),
             "scratch": self.scratch,
         }
         if self.on_error is not None:

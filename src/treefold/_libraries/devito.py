@@ -1,38 +1,66 @@
 """Devito's Functions and caches."""
 
 import contextlib
+import functools
 import sys
 from typing import Any
 
 import numpy as np
 
+from treefold._errors import NotSerializable
 from treefold._libraries.row import WorkerFacts
 
 _DEVITO_ALIGNMENT = 64
+_SETTINGS = (int, float, complex, str, np.number, np.bool_)
 
 
 def reduce_devito_function(function: Any) -> Any:
-    if function.function is not function or function._data is None:  # `u.forward`, for example, has the data of `u`.
-        return NotImplemented
+    """Devito's own pickle drops a shift, as in `u.forward`, a radius, and an array that serves as the allocator."""
     arguments, keywords = function.__getnewargs_ex__()
-    recipe = getattr(function, "_pickle_reconstructor", None) or type(function), arguments, keywords
+    kind = getattr(function, "_pickle_reconstructor", None) or type(function)
+    if "interpolation" in keywords:
+        keywords["r"] = function.r
+    if function.function is not function:  # It has the data of that.
+        return _devito_function, (kind, function.args, keywords | {"initializer": None}, _form_of(function), {})
+    recipe = kind, arguments, keywords, _form_of(function), _settings_of(function)
+    lent = getattr(function._allocator, "numpy_array", None)
+    if (data := lent if function._data is None else function._data) is None:
+        return _devito_function, recipe
     keywords["initializer"] = None
-    can_share = hasattr(function, "_create_data") and not any(function._size_ghost)
-    return _devito_function, (*recipe, function._data.view(np.ndarray), function._mask_outhalo, can_share)
+    return _with_data, (recipe, data.view(np.ndarray), function._mask_outhalo, lent is not None)
 
 
-def _devito_function(
-    kind: Any, arguments: Any, keywords: Any, data: np.ndarray, with_halo: Any, can_share: bool
-) -> Any:
+def _form_of(function: Any) -> str:
+    halo = [tuple(map(int, each)) for each in function._size_halo]
+    return f"{function.name}{tuple(function.indices)} of shape {tuple(map(int, function.shape))} with halo {halo}"
+
+
+def _settings_of(function: Any) -> dict[str, Any]:
+    """Its numbers and words, which the program may have set or changed since it was built."""
+    held = ((name, each) for name, each in vars(function).items() if isinstance(each, _SETTINGS))
+    return {
+        name: each
+        for name, each in sorted(held)
+        if name != "_is_halo_dirty" and not isinstance(getattr(type(function), name, None), functools.cached_property)
+    }
+
+
+def _devito_function(kind: Any, arguments: Any, keywords: Any, form: str, settings: dict[str, Any]) -> Any:
     function = kind.__new__(kind, *arguments, **keywords)
-    fits = can_share and data.shape == tuple(function.shape_allocated)
-    if (
-        not isinstance(function._data, np.ndarray)
-        and fits
-        and data.flags.writeable
-        and not data.ctypes.data % _DEVITO_ALIGNMENT
-    ):
+    if _form_of(function) != form:
+        raise NotSerializable(f"Devito rebuilds {form} as {_form_of(function)}. Make it inside fn.")
+    vars(function).update(settings)
+    return function
+
+
+def _with_data(recipe: Any, data: np.ndarray, with_halo: Any, is_lent: bool) -> Any:
+    """It lies over the memory that was sent, as views of its data do. What the program has lent may be unaligned."""
+    function = _devito_function(*recipe)
+    can_share = hasattr(function, "_create_data") and not any(function._size_ghost) and data.flags.writeable
+    is_aligned = is_lent or not data.ctypes.data % _DEVITO_ALIGNMENT
+    if can_share and is_aligned and data.shape == tuple(function.shape_allocated):
         usual, function._allocator = function._allocator, sys.modules["devito.data.allocators"].DataReference(data)
+        function._data = None  # A source fills its own as it is built.
         function._create_data()
         function._allocator = function._data._allocator = usual
     else:

@@ -250,10 +250,10 @@ def adapt_numba(numba: Any, worker: WorkerFacts) -> None:
     caching = sys.modules["numba.core.caching"]
     build = caching.Cache.__init__
 
-    def build_if_as_sent(cache: Any, function: Any) -> None:
+    def build_if_as_sent(cache: Any, py_func: Any) -> None:  # numba passes it by that name too.
         with contextlib.suppress(RuntimeError, OSError):
-            build(cache, function)
-            if worker.is_as_sent(function.__code__.co_filename):
+            build(cache, py_func)
+            if worker.is_as_sent(py_func.__code__.co_filename):
                 return
         cache.__class__, cache._cache_file = caching.NullCache, None
 

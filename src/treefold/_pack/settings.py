@@ -15,6 +15,7 @@ from collections.abc import Iterable
 from typing import Any
 
 import cloudpickle
+import numpy as np
 from blake3 import blake3
 
 from treefold._errors import EnvironmentMismatch
@@ -39,6 +40,7 @@ _LEAD_TO_CODE = ("PATH", "PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "LD_LIBRA
 NOWHERE = "/proc/self/task"
 """Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
 missing_folder: list[str] = []
+_PRINTING_FUNCTIONS = ("formatter", "override_repr")
 _inherited: set[bytes] = set()
 
 
@@ -76,7 +78,17 @@ def _set_numpy_in_thread(np: Any, state: tuple[Any, ...]) -> None:
 
 
 def _print_options(np: Any) -> dict[str, Any]:
-    return {name: value for name, value in np.get_printoptions().items() if name not in ("formatter", "override_repr")}
+    return {name: value for name, value in np.get_printoptions().items() if name not in _PRINTING_FUNCTIONS}
+
+
+def numpys_functions() -> tuple[Any, dict[str, Any]]:
+    """Its settings that may be the user's code, and so travel with `fn`."""
+    return np.geterrcall(), {name: each for name, each in np.get_printoptions().items() if name in _PRINTING_FUNCTIONS}
+
+
+def set_numpys_functions(error_callback: Any, printing: dict[str, Any]) -> None:
+    np.seterrcall(error_callback)
+    np.set_printoptions(**printing)
 
 
 def _set_sys(_: Any, state: tuple[Any, ...]) -> None:

@@ -29,6 +29,7 @@ from treefold._pack.reach import Setting
 from treefold._pack.settings import (
     LIBRARIES,
     apply_settings,
+    set_numpys_functions,
 )
 from treefold._pack.tables import KeptTables
 from treefold._pack.variables import Variables, leaves
@@ -104,7 +105,7 @@ class LoadedJob(Originals):
             self._note_state()
             # An import of the user's may have changed a setting that the caller changed again afterwards.
             apply_settings(manifest.settings, LIBRARIES if len(sys.modules) != modules else ["warnings"])
-            np.seterrcall(self.roots["error_callback"])
+            set_numpys_functions(*self.roots["numpy's settings"])
         except BaseException as error:
             note_place(error, "loading fn, op and the modules that they use")
             raise
@@ -147,7 +148,7 @@ class LoadedJob(Originals):
         if not was_in_force:
             apply_settings(self.manifest.settings, [name for name in LIBRARIES if with_warnings or name != "warnings"])
             if with_warnings:
-                np.seterrcall(self.roots["error_callback"])
+                set_numpys_functions(*self.roots["numpy's settings"])
         reads.fetch_those_set_by_imports()
         if not with_warnings:
             warnings.simplefilter("ignore")  # The caller's imports have shown theirs.

@@ -1,0 +1,54 @@
+"""Devito's objects arrive whole, also where its own pickle drops something."""
+
+from program_tables import table
+
+GRID = """
+        # needs: devito
+        from devito import *
+        configuration["log-level"] = "ERROR"
+        grid = Grid(shape=(12, 12), extent=(11.0, 11.0))
+        (x, y), f = grid.dimensions, Function(name="f", grid=grid, space_order=8)
+        f.data[:] = np.arange(144).reshape(12, 12) ** 2
+        items = range(2)
+"""
+PROGRAMS = {
+    "a view of a source's data": """
+        class Source(SparseFunction):
+            def __init_finalize__(self, *args, **kwargs):
+                super().__init_finalize__(*args, **kwargs)
+                self.data[:] = 7
+        src = Source(name="src", grid=grid, npoint=2)
+        wavelet, options = src.data[:1], dict(scratch=True)
+        fn = lambda i: wavelet.fill(i) or [np.array(src.data)]
+    """,
+    "receivers with a radius": """
+        rec = SparseFunction(name="rec", grid=grid, npoint=1, interpolation="sinc", r=2, coordinates=[[5.3, 5.6]])
+        record, options = Operator(rec.interpolate(f)), dict(scratch=[rec])
+        fn = lambda i: (record(), [np.array(rec.data)])[1]
+    """,
+    "shifts and attributes": """
+        u, f.gain = TimeFunction(name="u", grid=grid), 3
+        held = f.dx.subs(x, x + x.spacing), f.dx2.evaluate, Eq(u.forward, u.backward)
+        fn = lambda i: [f.gain, *(str(each.evaluate) for each in held)]
+    """,
+    "an operator on a set of subdomains": """
+        class Patches(SubDomainSet):
+            name = "patches"
+        patches = Patches(N=2, bounds=tuple(np.array([[1, 6], [7, 2], [1, 2], [3, 4]], np.int32)), grid=grid)
+        mute, options = Operator(Eq(f, 0, subdomain=patches)), dict(scratch=[f])
+        fn = lambda i: (mute(), [np.array(f.data)])[1]
+    """,
+    "a buffer of time steps": """
+        u = TimeFunction(name="u", grid=grid, save=Buffer(3))
+        options = dict(scratch=[u])
+        def fn(i):
+            u.data[:] = i
+            Operator(Eq(u.forward, u + u.backward + 1))(time_M=9)
+            return [np.array(u.data)]
+    """,
+}
+
+
+@table({name: GRID + text for name, text in PROGRAMS.items()})
+def test_it_gives_the_loops_answer(script, program):
+    script(program)
