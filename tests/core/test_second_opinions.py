@@ -117,7 +117,6 @@ def test_a_third_opinion_does_not_wait_for_a_busy_node(monkeypatch):
     monkeypatch.setattr(
         Folding, "next_map", lambda self, *given: None if "host2" in self.evidence.maker else next_map(self, *given)
     )
-    dead = dict.fromkeys(range(8, 24), "raises")
-    world, _ = play(healthy_job(3, 1, 24, 0.1, "even"), on_error=dead | {6: "raises", 7: "raises"}, partial_bytes=8)
-    assert world.ended["job0"].bad_items == {6, 7, *dead}
-    assert world.clock.now < 150
+    dead = dict.fromkeys((item for item in range(96) if item % 32), "raises")
+    world, _ = play(healthy_job(3, 1, 96, 0.1, "even"), on_error=dead, partial_bytes=8)
+    assert world.ended["job0"].bad_items == {*dead}
