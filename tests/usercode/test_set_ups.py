@@ -131,3 +131,9 @@ def test_any_librarys_hdf5_file_is_refused_where_locks_are_off(tmp_path, monkeyp
         assert cluster.map_reduce(apart, operator.add, range(4)) == 6
         with pytest.raises(treefold.ImpureFunction, match=f"items in two workers update {tmp_path}/again/picks"):
             cluster.map_reduce(in_turns(add, tmp_path / "again"), operator.add, range(4))
+
+
+def test_nor_may_setup(cluster, tmp_path, out):
+    fn = in_turns(lambda _, shot: add_a_row(out, shot), tmp_path)
+    with pytest.raises(treefold.ImpureFunction, match=f"{out}/table in setup"):
+        cluster.map_reduce(fn, operator.add, range(4), setup=lambda: write_a_header(out))

@@ -38,6 +38,7 @@ from treefold._python.notes import note_place
 from treefold._values.arrays import Array
 from treefold._values.stream import await_bytes, gates
 from treefold._worker import devices
+from treefold._worker.checks import rival_writers
 from treefold._worker.checks.builds import BuildCheck
 from treefold._worker.checks.fills import InputNames
 from treefold._worker.checks.looks import Looks
@@ -123,7 +124,7 @@ class LoadedJob(Originals):
         """What pages refer to. It is found before `setup` or `fn` can change a container."""
         try:
             if self.roots["setup"]:
-                with looks.checking():
+                with looks.checking(), rival_writers.in_a_set_up():
                     self.roots["setup"]()
         except BaseException as error:
             note_place(error, "setup")
