@@ -36,3 +36,62 @@ def test_a_new_process_finds_a_library_in_a_folder_that_was_missing_for_the_last
     assert site.caller(environment, LD_LIBRARY_PATH=path)(SOLVE) == {1}
     solver(tmp_path / "new", 2)
     assert site.caller(environment, LD_LIBRARY_PATH=path)(SOLVE) == {2}
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("os.path.expanduser('~/survey')", "{}/ana/survey"),
+        ("str(__import__('pathlib').Path.home())", "{}/ana"),
+        ("__import__('getpass').getuser()", "ana"),
+        ("os.popen('echo ~ $LOGNAME $XDG_CACHE_HOME').read().strip()", "{0}/ana ana {0}/ben/.cache"),
+        ("__import__('wavelib').expanded('~/survey')", "{}/ana/survey"),
+        ("__import__('wavelib').expanded('~/.wavelib')", "{}/ben/.wavelib"),
+    ],
+)
+def test_fn_has_the_callers_home_and_name_and_libraries_the_nodes_caches(site, tmp_path, expression, expected):
+    (tmp_path / "ana").mkdir(), (tmp_path / "ben").mkdir()
+    site.node("env", "-u", "XDG_CACHE_HOME", HOME=f"{tmp_path}/ben", LOGNAME="ben")
+    environment = Environment(tmp_path / "env", wavelib=1)
+    for module in [*environment.site.glob("wavelib/__init__.py"), *environment.site.glob("wavelib.py")]:
+        module.write_text("import pathlib\ndef expanded(path): return str(pathlib.Path(path).expanduser())")
+    caller = site.caller(environment, HOME=f"{tmp_path}/ana", LOGNAME="ana")
+    assert caller(f"call(lambda _: {{{expression}}})") == {expected.format(tmp_path)}
+
+
+def test_a_node_that_lacks_the_callers_home_says_so(site, tmp_path):
+    (home := tmp_path / "ana").mkdir()
+    site.node()
+    caller = site.caller(SAME_PYTHON, HOME=str(home))
+    assert caller("call(abs, max)") == 3
+    home.rmdir()
+    assert "lacks the caller's home folder" in caller("call(lambda _: {os.path.exists(os.path.expanduser('~/gain'))})")
+
+
+def test_fns_files_are_made_under_the_callers_umask(site):
+    site.node()
+    caller = site.caller(SAME_PYTHON)
+    for umask in (0o077, 0o002):
+        make = f"lambda i: {{os.system(f'touch {umask}-{{i}}') or os.stat(f'{umask}-{{i}}').st_mode & 0o777}}"
+        assert caller(f"[os.umask({umask}), call({make})][1]") == {0o666 & ~umask}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+@pytest.mark.parametrize(
+    "finds_it",
+    [
+        "not __import__('ctypes').CDLL('libc.so.6').access(b'statics/0', 0)",
+        "os.popen('cat statics/0').read() == '1'",
+        "os.popen('ls statics').read() != ''",
+        "os.waitpid(os.fork() or os._exit(os.path.exists('statics/0')), 0)[1] != 0",
+    ],
+)
+def test_a_folder_that_is_closed_to_the_node_is_not_taken_for_an_empty_one(site, tmp_path, finds_it):
+    (folder := tmp_path / "statics").mkdir(0o750)
+    (folder / "0").write_text("1")
+    os.chown(folder, 54321, 54321)
+    site.node("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    caller = site.caller(SAME_PYTHON)
+    assert "Workers run under the node's account" in caller(f"call(lambda _: {{{finds_it}}})")
+    folder.chmod(0o755)
+    assert caller(f"call(lambda _: {{{finds_it}}})") == {True}

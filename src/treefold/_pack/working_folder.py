@@ -1,6 +1,7 @@
 """What a process finds in the file system, in terms that the caller and a worker on any machine can compare."""
 
 import contextlib
+import functools
 import os
 import re
 import stat
@@ -10,9 +11,22 @@ from typing import Any, Literal, NamedTuple
 import blake3
 
 from treefold._pack.settings import current_folder
+from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import mounts_beneath, opened, place_of
 
 Look = Literal["stat", "lstat", "read", "list", "write", "run", "digest", "inode"]
+LOGIN_VARIABLES = ("HOME", "LOGNAME", "USER", "LNAME", "USERNAME")
+
+
+class Login(NamedTuple):
+    """Whose a process is. A worker takes the caller's, whatever its account."""
+
+    variables: dict[str, str | None]
+    """The `LOGIN_VARIABLES`, as the process began with them."""
+    defaults: dict[str, str]
+    """What the standard library falls back on, by the last variable that it tries."""
+    has_a_home: bool
+    umask: int
 
 
 class Standpoint(NamedTuple):
@@ -21,6 +35,7 @@ class Standpoint(NamedTuple):
     folder: str
     place: tuple[str, ...]
     rights: tuple[str, ...]
+    login: Login
 
 
 class Found(NamedTuple):
@@ -35,8 +50,21 @@ def standpoint(folder: str | None = None) -> Standpoint:
     folder, place = folder or current_folder() or "", list[str]()
     with contextlib.suppress(OSError):
         place = [place_of(os.stat(folder)), *mounts_beneath(folder)]
-    rights = re.findall(r"^(?:Uid|Gid|Groups|CapEff):.*", Path("/proc/self/status").read_text(), re.MULTILINE)
-    return Standpoint(folder, tuple(place), tuple(rights))
+    umask, *rights = re.findall(
+        r"^(?:Umask|Uid|Gid|Groups|CapEff):.*", Path("/proc/self/status").read_text(), re.MULTILINE
+    )
+    return Standpoint(folder, tuple(place), tuple(rights), _login(int(umask.split()[1], 8)))
+
+
+@functools.cache
+def _login(umask: int) -> Login:
+    import pwd  # Other systems lack it.
+
+    values = {name: VARIABLES_AT_START.get(name.encode()) for name in LOGIN_VARIABLES}
+    variables, defaults = {name: None if each is None else os.fsdecode(each) for name, each in values.items()}, {}
+    with contextlib.suppress(KeyError):  # a container's user may have no name
+        defaults = {"HOME": (account := pwd.getpwuid(os.getuid())).pw_dir, "USERNAME": account.pw_name}
+    return Login(variables, defaults, os.path.isdir(variables["HOME"] or defaults.get("HOME", "")), umask)
 
 
 def find(path: str, look: Look) -> Found:

@@ -17,7 +17,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
-from typing import Any, ClassVar, cast
+from typing import Any, ClassVar, NoReturn, cast
 
 from treefold._errors import EnvironmentMismatch
 from treefold._pack.packages import is_library_module, top_of
@@ -60,6 +60,8 @@ class Looks:
         """The folders that this job has tried to make. An earlier one may have made them."""
         self._difference = ""
         self._is_traced = self._is_needed and not self._is_proved and bool(own.place) and _trace()
+        self._sees_refusals = self._is_needed and own.rights != callers_own.rights and _trace()
+        """Whether the tracer tells of what the node's account is refused."""
         self._settled: set[tuple[int, str, Look]] = set()
         self._is_blind = not self._is_proved and bool(own.place) and not self._is_traced
         """Whether nothing can be watched, and the whole folder has yet to be compared."""
@@ -78,16 +80,25 @@ class Looks:
                 raise OtherFiles(f"This node forbids ptrace, so all files count as read. {difference}")
             self._is_blind = False
         Looks._in_force, self._difference = self if self._is_needed else None, ""
-        if self._is_traced:
+        if self._is_traced or self._sees_refusals:
             self._settled.clear()
             not_ours = tuple(f"{each}/" for each in self._not_ours)
-            tracing.ask("tell", "begin", self._job, self._folder, not_ours, f"{self._temporary}/")
+            tracing.ask(
+                "tell",
+                "begin",
+                self._job,
+                self._folder,
+                not_ours,
+                f"{self._temporary}/",
+                self._is_traced,
+                self._sees_refusals,
+            )
         try:
             try:
                 yield
             finally:
                 Looks._in_force = None
-                if self._is_traced and os.getpid() == self._pid:
+                if (self._is_traced or self._sees_refusals) and os.getpid() == self._pid:
                     self._check_the_unseen()
         except BaseException as error:
             if not self._difference or (missing_folder and isinstance(error, OSError)):
@@ -118,6 +129,12 @@ class Looks:
             self._difference = self._difference or difference
             if not (missing_folder and is_opening):  # That fails by itself, and the error names the folder.
                 raise OtherFiles(difference)
+
+    @classmethod
+    def refuse(cls, difference: str) -> NoReturn:
+        if cls._in_force:
+            cls._in_force._difference = cls._in_force._difference or difference
+        raise OtherFiles(difference)
 
     @classmethod
     def notice_mkdir(cls, path: Any) -> None:
@@ -160,6 +177,8 @@ class Looks:
             is_asked_here = os.getpid() == self._pid and is_the_users()
             if is_asked_here and (target := self._behind_own_links(path, look)) != path:
                 return self._compare(target, look)
+        elif self._sees_refusals and find(path, look).kind == "no permission" and not is_the_users():
+            self._settle(path, theirs, look, False)
         return self._check(path, theirs, look, is_in_the_folder, is_the_users, glob_under_way)
 
     def _behind_own_links(self, path: str, look: str) -> str:
@@ -183,8 +202,12 @@ class Looks:
         self._difference = self._difference or next(filter(None, differences), "")
 
     def _check_unseen(self, unseen: UnseenLook) -> str:
-        path, look, is_relative, pattern, version, born_at, found = unseen
+        path, look, is_relative, pattern, version, born_at, found, is_refused = unseen
         is_its_own = _is_a_librarys(path.removeprefix(self._folder), may_be_hidden=not is_relative)
+        if is_refused and not is_its_own:
+            is_in_the_folder = is_relative or self._for_the_caller(path)[1]
+            is_still_so = find(path, cast("Look", look)).kind == "no permission"
+            return self._check(path, path, cast("Look", look), is_in_the_folder, lambda: is_still_so, lambda: bool)
         if is_its_own or not (is_relative or self._for_the_caller(path)[1]):
             return ""
         if look == "read" and version_of(path) != version:

@@ -16,6 +16,7 @@ from treefold._worker.checks.births import AT_SYMLINK_NOFOLLOW, behind_links, bi
 
 _BATCH_BYTES = 1 << 15
 _KEPT_JOBS = 32
+_NEEDS = {"read": os.R_OK, "list": os.R_OK, "write": os.W_OK, "run": os.X_OK}
 
 
 class UnseenLook(NamedTuple):
@@ -31,13 +32,17 @@ class UnseenLook(NamedTuple):
     """These two are of the file that it has found, if any."""
     found: tuple[str, object] | None = None
     """The answer to a question about a name. The task may go on to make or remove that."""
+    is_refused: bool = False
 
 
 class UnseenLooks:
     def __init__(self) -> None:
-        self.begin("", "", (), "")
+        self.begin("", "", (), "", False, False)
 
-    def begin(self, job: str, folder: str, not_ours: tuple[str, ...], temporary: str) -> None:
+    def begin(
+        self, job: str, folder: str, not_ours: tuple[str, ...], temporary: str, is_a_copy: bool, has_other_rights: bool
+    ) -> None:
+        self._is_a_copy, self._has_other_rights = is_a_copy, has_other_rights
         self._folder, self._not_ours, self._temporary, self._own = folder, not_ours, temporary, _inodes_made_by(job)
         self._looks: dict[UnseenLook, None] = {}
         self._settled: set[tuple[int, str, str]] = set()
@@ -69,6 +74,25 @@ class UnseenLooks:
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
         if not self._folder or call == "close":
             return None
+        on_return = self._called_in_a_copy(thread, call, arguments) if self._is_a_copy else None
+        if self._has_other_rights and (look := _permission_for(thread, call, arguments)):
+            self._note_a_refusal(thread, arguments[: width_of_a_path(call)], look)
+        return on_return
+
+    def _note_a_refusal(self, thread: int, arguments: Sequence[int], look: str) -> None:
+        """The tracer has the worker's rights, so it need not wait for the call to fail."""
+        path = path_in(thread, arguments)
+        if (
+            not path
+            or (plain := os.path.normpath(path)).startswith(self._not_ours)
+            or os.access(path, _NEEDS.get(look, os.F_OK))
+        ):
+            return
+        if answer_to(path, look)[0] != "nothing" and (thread, plain, look) not in self._settled:
+            is_relative = not text_at(thread, arguments[-1]).startswith(b"/") and path.startswith(f"{self._folder}/")
+            self._looks[UnseenLook(path, look, is_relative, is_refused=True)] = None
+
+    def _called_in_a_copy(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
         width, just_opened = width_of_a_path(call), self._just_opened.pop(thread, None)
         name, made = arguments[:width], ""
         if call.startswith("getdents"):
@@ -197,6 +221,14 @@ def _bytes_read_by(thread: int) -> bytes:
     with contextlib.suppress(OSError), open(f"/proc/{thread}/task/{thread}/io", "rb") as counts:
         return counts.readline()
     return b""
+
+
+def _permission_for(thread: int, call: str, arguments: Sequence[int]) -> str:
+    if not call.startswith(("open", "creat")):
+        return "run" if call.startswith("exec") else _look_of(call, arguments)
+    if (flags := flags_of_an_open(thread, call, arguments)) & os.O_PATH:
+        return "stat"
+    return "write" if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL) else "list" if flags & os.O_DIRECTORY else "read"
 
 
 def _look_of(call: str, arguments: Sequence[int]) -> str:

@@ -14,7 +14,9 @@ from treefold._pack import caches
 from treefold._pack.moment import environment
 from treefold._pack.packages import is_library_module
 from treefold._pack.settings import is_the_nodes_own, swap_variables
+from treefold._pack.working_folder import LOGIN_VARIABLES, Login
 from treefold._python.frames import callers
+from treefold._worker.loading import login
 
 _PASS_THE_NAME_ON = ("collections", "_collections_abc", "collections.abc", "string")
 _WRITE_FOR_US = (*_PASS_THE_NAME_ON, "os")
@@ -26,6 +28,8 @@ class _Reads:
         self.settled: set[str] = set()
         self.callers: dict[str, str | None] = {}
         """These three are the current job's. It has the caller's value of a settled name, or has set its own."""
+        self.login: Login | None = None
+        """The caller's."""
         self.listed: dict[Any, Any] = {}
         """The very names that the last listing gave."""
         self.note: Callable[[str, str], None] = lambda name, asker: None
@@ -60,10 +64,17 @@ def install() -> None:
         is_new = name and name not in reads.settled and reads.listed.get(key) is not key
         if is_new and not is_the_nodes_own(name):
             asker = next((each for each in callers() if not _passes_it_on(*each)), ("os",))[0]
-            if not is_library_module(asker):
+            if not is_library_module(asker) or (name == "HOME" and login.is_for_a_users_path()):
                 reads.fetch(name)
             if name not in reads.callers:
                 reads.note(name, asker)
+        if (
+            name in LOGIN_VARIABLES
+            and reads.login
+            and reads.listed.get(key) is not key
+            and (value := _of_a_login(reads.login, name, [*callers()]))
+        ):
+            return value if type(key) is str else os.fsencode(value)
         return get(environ, key)
 
     def __iter__(environ: Any) -> Iterator[Any]:
@@ -147,13 +158,30 @@ def _wrap_starters() -> None:
     popen._execute_child, os.system = with_counts(popen._execute_child), with_counts(os.system)
 
 
+def _of_a_login(theirs: Login, name: str, askers: list[tuple[str, str]]) -> str | None:
+    finders = {each[1] for each in itertools.takewhile(lambda each: _passes_it_on(*each), askers)} & {*_FIND_THE_LOGIN}
+    value = value_of(name) or (theirs.defaults.get(name) if finders else None)
+    if value and name == "HOME":
+        asker = next((each for each in askers if not _passes_it_on(*each)), ("os",))[0]
+        if asker.startswith("treefold.") and not finders:
+            return value
+        if is_library_module(asker) and not (finders and login.is_for_a_users_path()):
+            return login.home_for_a_library(theirs, value)
+        if finders:
+            login.refuse_a_missing_home(theirs, value)
+    return value
+
+
 def _is_for_the_user(askers: Iterator[tuple[str, str]]) -> bool:
     asker = next((module for module, _ in askers if module not in _WRITE_FOR_US), "os")
     return asker == "subprocess" or not is_library_module(asker)
 
 
 def _passes_it_on(module: str, function: str) -> bool:
-    return module in _PASS_THE_NAME_ON or (module in ("os", "posixpath") and function in _BY_NAME)
+    return module in _PASS_THE_NAME_ON or (
+        module.partition(".")[0] in ("os", "posixpath", "pathlib", "getpass") and function in _BY_NAME
+    )
 
 
-_BY_NAME = ("getenv", "getenvb", "expandvars", "repl", "setdefault")
+_FIND_THE_LOGIN = ("expanduser", "home", "getuser")
+_BY_NAME = (*_FIND_THE_LOGIN, "getenv", "getenvb", "expandvars", "repl", "setdefault")

@@ -13,6 +13,7 @@ from treefold._pack.settings import swap_variables, with_absences, without_stran
 from treefold._system.machine import THREAD_VARIABLES
 from treefold._worker.loading.environ import reads
 from treefold._worker.loading.importer import finder
+from treefold._worker.loading.login import variables_of, without_a_strangers_home
 
 
 class JobVariables:
@@ -25,7 +26,7 @@ class JobVariables:
     def __init__(self, manifest: Manifest, secrets: bytes) -> None:
         variables, secret_settings = pickle.loads(secrets) if secrets else ({}, {})
         manifest.settings.update(secret_settings)
-        self._manifest, self._values = manifest, with_absences(without_strangers(variables))
+        self._manifest, self._values = manifest, with_absences(_usable(variables))
         self._settled = set(self._values)
 
     @property
@@ -38,10 +39,13 @@ class JobVariables:
         if not self.are_in_force:
             libraries.forget()
             swap_variables(JobVariables._undo)
-            JobVariables._in_force, JobVariables._undo = self._manifest, swap_variables(self._values)
+            reads.login = login = self._manifest.standpoint.login
+            os.umask(login.umask)
+            JobVariables._undo = swap_variables(variables_of(login) | self._values)
+            JobVariables._in_force = self._manifest
 
     def add(self, variables: dict[str, str | None]) -> None:
-        new = {name: value for name, value in without_strangers(variables).items() if name not in self._settled}
+        new = {name: value for name, value in _usable(variables).items() if name not in self._settled}
         self._values |= new
         self._settled |= new.keys()
         JobVariables._undo = swap_variables(new) | JobVariables._undo
@@ -52,6 +56,10 @@ class JobVariables:
         if cls._in_force is manifest:
             swap_variables(cls._undo)
             cls._in_force, cls._undo, reads.callers = None, {}, {}
+
+
+def _usable(variables: dict[str, str | None]) -> dict[str, str | None]:
+    return without_a_strangers_home(without_strangers(variables))
 
 
 @functools.cache

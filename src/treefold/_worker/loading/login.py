@@ -1,0 +1,64 @@
+"""A worker has the caller's home folder and user name. Libraries keep their caches and settings in the node's home."""
+
+import os
+import sys
+
+from treefold._pack.settings import NOWHERE, with_its_stranger
+from treefold._pack.working_folder import Login, find
+from treefold._system.accounts import callers_accounts
+from treefold._system.environment import VARIABLES_AT_START
+from treefold._worker.checks.looks import Looks
+
+_CACHES = {
+    "XDG_CACHE_HOME": ".cache",
+    "CUDA_CACHE_PATH": ".nv/ComputeCache",
+}
+"""Those by which compiled code and programs find a folder that the node's account can write."""
+_NODES_HOME = os.path.expanduser("~")
+
+
+def variables_of(login: Login) -> dict[str, str | None]:
+    if (home := _home_of(login)) in ("", _NODES_HOME):
+        return login.variables
+    caches = {
+        name: f"{_NODES_HOME}/{each}" for name, each in _CACHES.items() if name.encode() not in VARIABLES_AT_START
+    }
+    return login.variables | caches | without_a_strangers_home({"HOME": home})
+
+
+def without_a_strangers_home(variables: dict[str, str | None]) -> dict[str, str | None]:
+    """Programs run what they find there, as Python does its user site."""
+    home = variables.get("HOME")
+    return variables | {"HOME": NOWHERE + home} if home and callers_accounts.stranger_at(home) else variables
+
+
+def is_for_a_users_path() -> bool:
+    """Whether a library is expanding the "~" of a path, other than one of its own hidden folders."""
+    frame = sys._getframe(1)
+    while frame.f_back and frame.f_code is not os.path.expanduser.__code__:
+        frame = frame.f_back
+    if frame.f_code is not os.path.expanduser.__code__:
+        return False
+    is_for_pathlib = frame.f_back and frame.f_back.f_code.co_qualname == "Path.expanduser"
+    path = frame.f_back.f_locals["self"] if frame.f_back and is_for_pathlib else frame.f_locals["path"]
+    return os.fsdecode(path)[2:3] not in ("", ".")
+
+
+def home_for_a_library(login: Login, value: str) -> str:
+    """Unless the program has chosen another."""
+    return _NODES_HOME if value.removeprefix(NOWHERE) == _home_of(login) else value
+
+
+def refuse_a_missing_home(login: Login, value: str) -> None:
+    if login.has_a_home and value != _NODES_HOME and value.removeprefix(NOWHERE) == (home := _home_of(login)):
+        with Looks.unnoticed():
+            is_missing = find(value, "stat").kind == "nothing"
+        if is_missing:
+            Looks.refuse(
+                f"fn or op expands ~, and this node lacks the caller's home folder, {with_its_stranger(home)}. "
+                "Use a folder that the nodes share, or spell out the node's own."
+            )
+
+
+def _home_of(login: Login) -> str:
+    return login.variables["HOME"] or login.defaults.get("HOME", "")
