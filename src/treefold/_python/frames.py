@@ -30,6 +30,16 @@ def glob_under_way() -> Callable[[str], object]:
     return bool
 
 
+def path_being_expanded() -> str:
+    """The one for which `expanduser` is running, if it is. pathlib gives that only the first part of its own."""
+    for frame, _ in traceback.walk_stack(sys._getframe(1)):
+        if frame.f_code is os.path.expanduser.__code__:
+            if frame.f_back and frame.f_back.f_code.co_qualname == "Path.expanduser":
+                return os.fsdecode(frame.f_back.f_locals["self"])
+            return os.fsdecode(frame.f_locals["path"])
+    return ""
+
+
 def callers_globals() -> dict[str, Any]:
     return sys._getframe(2).f_globals
 

@@ -1,10 +1,10 @@
 """A worker has the caller's home folder and user name. Libraries keep their caches and settings in the node's home."""
 
 import os
-import sys
 
 from treefold._pack.settings import NOWHERE, with_its_stranger
 from treefold._pack.working_folder import Login, find
+from treefold._python.frames import path_being_expanded
 from treefold._system.accounts import callers_accounts
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._worker.checks.looks import Looks
@@ -34,14 +34,7 @@ def without_a_strangers_home(variables: dict[str, str | None]) -> dict[str, str 
 
 def is_for_a_users_path() -> bool:
     """Whether a library is expanding the "~" of a path, other than one of its own hidden folders."""
-    frame = sys._getframe(1)
-    while frame.f_back and frame.f_code is not os.path.expanduser.__code__:
-        frame = frame.f_back
-    if frame.f_code is not os.path.expanduser.__code__:
-        return False
-    is_for_pathlib = frame.f_back and frame.f_back.f_code.co_qualname == "Path.expanduser"
-    path = frame.f_back.f_locals["self"] if frame.f_back and is_for_pathlib else frame.f_locals["path"]
-    return os.fsdecode(path)[2:3] not in ("", ".")
+    return path_being_expanded()[2:3] not in ("", ".")
 
 
 def home_for_a_library(login: Login, value: str) -> str:
