@@ -15,7 +15,7 @@ from test_out import SHAPE, SHOTS, assert_holds, dense, expected, new_array, win
 import treefold
 from treefold._driver import call, storer
 from treefold._driver.job import fail
-from treefold._storage import assigned, out, staging, target, zarr_folder
+from treefold._storage import locks, out, staging, target, zarr_folder, zarr_store
 
 UNTOUCHED, MARK = "out= is as it was before the call.", "treefold_unfinished"
 
@@ -168,26 +168,31 @@ def test_a_second_call_is_refused_until_the_first_is_cancelled(cluster, zarr, tm
 def test_neither_a_cancel_nor_a_timeout_stops_a_job_that_has_begun_to_publish(cluster):
     began, may_go_on = threading.Event(), threading.Event()
 
-    class Slow(Remote):
+    class Slow(np.ndarray):
         def __setitem__(self, box, numbers):
             began.set()
             may_go_on.wait()
             super().__setitem__(box, numbers)
 
-    job = cluster.submit(window, operator.add, SHOTS, out=Slow())
+    job = cluster.submit(window, operator.add, SHOTS, out=Slow(SHAPE, "f4"))
     began.wait()
     fail(job, treefold.JobTimeout())
     assert not job.cancel()
     may_go_on.set()
-    assert_holds(job.result().numbers, expected())
+    assert_holds(job.result(), expected())
 
 
-def test_a_passing_fault_of_the_store_is_retried_and_a_lasting_one_is_told(cluster):
-    store = Remote(ConnectionResetError(), KeyError(), None, TimeoutError())
-    assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=store, retry_on=KeyError).numbers, expected())
-    for faults in ([OSError(errno.ENOSPC, "full")], [ConnectionResetError()] * 3):
+def test_a_passing_fault_of_the_store_is_retried_and_a_lasting_one_is_told(cluster, monkeypatch):
+    def faulty(*faults):
+        remote = Remote(*faults)
+        return remote.numbers.view(type("Faulty", (np.ndarray,), {"__setitem__": remote.__setitem__}))
+
+    monkeypatch.setattr(target, "PAUSES_S", (0, 0, 0))
+    store = faulty(ConnectionResetError(), KeyError(), None, TimeoutError())
+    assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=store, retry_on=KeyError), expected())
+    for faults in ([OSError(errno.ENOSPC, "full")], [ConnectionResetError()] * 4):
         with pytest.raises(type(faults[0])) as raised:
-            cluster.map_reduce(window, operator.add, SHOTS, out=Remote(None, *faults))
+            cluster.map_reduce(window, operator.add, SHOTS, out=faulty(None, *faults))
         assert "may hold parts of both" in raised.value.__notes__[-1]
 
 
@@ -226,15 +231,15 @@ def test_all_targets_stay_marked_if_any_is_unfinished_and_so_do_their_handles(cl
 
 
 def test_a_call_that_was_overtaken_in_a_store_with_no_lock_marks_it_again(cluster, zarr, monkeypatch):
-    array, publish = new_array(zarr, zarr.storage.MemoryStore()), assigned.Assigned.publish
+    array, publish = new_array(zarr, zarr.storage.MemoryStore()), zarr_store.ZarrStore.publish
 
     def overtaken(self, check):
-        monkeypatch.setattr(assigned.Assigned, "publish", publish)
+        monkeypatch.setattr(zarr_store.ZarrStore, "publish", publish)
         monkeypatch.setattr(out, "_open", set())  # as in another process
         cluster.map_reduce(dense, operator.add, SHOTS, out=zarr.open_array(array.store))
         publish(self, check)
 
-    monkeypatch.setattr(assigned.Assigned, "publish", overtaken)
+    monkeypatch.setattr(zarr_store.ZarrStore, "publish", overtaken)
     with pytest.raises(treefold.JobError, match="at the same time"):
         cluster.map_reduce(window, operator.add, SHOTS, out=array)
     assert MARK in zarr.open_array(array.store).attrs
@@ -289,7 +294,7 @@ def test_an_array_that_is_resized_during_the_job_is_left_alone(cluster, zarr, tm
 def test_a_call_whose_stage_a_later_one_has_swept_changes_nothing_more(cluster, zarr, tmp_path, monkeypatch):
     """As where a lock does not reach across machines."""
     array, rename, later = new_array(zarr, tmp_path), zarr_folder.ZarrFolder._rename, []
-    monkeypatch.setattr(zarr_folder.fcntl, "flock", lambda *_: None)
+    monkeypatch.setattr(locks.fcntl, "flock", lambda *_: None)
 
     def overtaken(self, source, path):
         if "/c/" in path and not later:

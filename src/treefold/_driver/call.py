@@ -112,7 +112,7 @@ class Call:
             in_the_way += ["checkpoint"] * (options.get("checkpoint") is not None)
             self.out.choose_route(in_the_way, memory_bytes())
             self.job._out = self.out if self.is_submitted else None
-            self.out.open()
+            self.out.open(is_submitted=self.is_submitted, is_in_an_item=_worker.inside)
 
     def stored(self, result: Any) -> Any:
         """For a result that no job has made."""

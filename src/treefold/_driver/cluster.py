@@ -514,8 +514,10 @@ def _show_progress(job: Job[Any], progress: ProgressOption, updates: Updates) ->
 
 
 def _cancel_all(jobs: set[Job[Any]]) -> None:
-    for job in list(jobs):
-        job.cancel()
+    """One that has begun to write to `out=` cannot be cancelled, so it is waited for."""
+    for job in [each for each in list(jobs) if not each.cancel()]:
+        if job._out and not job.done():
+            job._ended.wait()
 
 
 def _close_if_owner(pid: int, resources: contextlib.ExitStack) -> None:

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from .._call.packed_job import PackedJob
-from .._core.grid import Grid
+from .._core.grid import Grid, Stage
 from .._core.job.reduction import CollectRoot, Reduction
 from .._core.job.storing import BoxId, Storing, StoringPlan, Writers, lane_bytes
 from .._core.messages import DRIVER, JobId, NodeId
@@ -21,6 +21,7 @@ from .._partials.layout import Layout, add_flags, combine_headers
 from .._sizes import format_size
 from .._storage.out import Out
 from .._storage.remainder import Remainder
+from .._storage.zarr_folder import ZarrFolder
 from .._values.arrays import aligned
 from .._wire.box_frames import exchange, receive_bytes
 from .._wire.channel import Channel
@@ -90,8 +91,8 @@ class Storer:
         share_out(survey, len(present), min(len(present), SURVEYS_AT_ONCE), scope)
         self._storing.begin(plan.storing, touched, remainder.boxes_to_write())
         for box in self._staged.keys() - self._storing.staged:
-            if (target := remainder.targets.get(box[0])) and (stale := self._staged[box][0]):
-                target.discard(stale)
+            if target := remainder.targets.get(box[0]):
+                target.discard(target.grid[box[1]])
             del self._staged[box]
         likes = {self._plan.holders[span]: span for span in present}
         lanes = [(node, span) for node, span in likes.items() for _ in range(self._plan.lanes[node])]
@@ -160,23 +161,24 @@ class Storer:
         sources = [(span, self._plan.reach(node, holder)) for span, holder in pieces]
         request = SumBox(self._job, plan.part.id, plan.goal.span, like, array, box, sources, absent)
 
-        def have_it_staged(channel: Channel) -> tuple[Any, Summed]:
-            assert target
-            channel.send(replace(request, stage=(stage := target.new_stage()), write_s=self._writers.patience_s))
-            reply = self._reply(channel, Summed)
-            return (stage, reply.units), reply
+        def have_it_staged(stage: Stage, channel: Channel) -> Summed:
+            channel.send(replace(request, stage=stage, write_s=self._writers.patience_s))
+            return self._reply(channel, Summed)
 
         def fetch(channel: Channel) -> tuple[Any, Summed]:
             channel.send(request)
             reply = self._reply(channel, Summed)
             return None if reply.is_broken else receive_bytes(channel, self._count), reply
 
-        while target and target.new_stage() and self._writers.may_stage(node, began := time.monotonic()):
-            receipt, reply = self._exchange(plan, node, scope, have_it_staged)
-            _check(reply)
-            if reply.units is not None:
-                self._writers.staged(node, time.monotonic() - began)
-                return receipt, reply.flags
+        while isinstance(target, ZarrFolder) and self._writers.may_stage(node, began := time.monotonic()):
+            with contextlib.ExitStack() as unless_staged:
+                unless_staged.callback(target.discard, box)
+                stage = target.new_stage(box)
+                _check(reply := self._exchange(plan, node, scope, functools.partial(have_it_staged, stage)))
+                if reply.units is not None and target.can_read(stage, reply.units):
+                    unless_staged.pop_all()
+                    self._writers.staged(node, time.monotonic() - began)
+                    return (stage, reply.units), reply.flags
             self._writers.refused(node, time.monotonic())
         with self._room:
             elements, reply = self._exchange(plan, node, scope, fetch)

@@ -24,9 +24,11 @@ def folder_of(array: Any) -> str:
 
 
 def identity_of(array: Any) -> object:
+    if root := root_behind(array.store):
+        return os.path.realpath(os.path.join(root, array.path))
     if system := getattr(array.store, "fs", None):  # fsspec's, whose path may be divided anywhere
         return type(system), repr(system.storage_options), os.path.normpath(f"{array.store.path}/{array.path}")
-    return folder_of(array) or str(array.store_path)
+    return str(array.store_path)
 
 
 def unit_of(array: Any) -> tuple[int, ...]:
@@ -56,8 +58,42 @@ def description_of(array: Any) -> bytes:
     return json.dumps(metadata | {"attributes": {}}, sort_keys=True).encode()
 
 
-def key_of(array: Any, place: tuple[int, ...]) -> str:
-    return str(array.metadata.encode_chunk_key(place))
+def key_of(array: Any, start: tuple[int, ...]) -> str:
+    """Of the unit that starts there."""
+    place = tuple(at // edge for at, edge in zip(start, unit_of(array), strict=True))
+    return str((array.store_path / array.metadata.encode_chunk_key(place)).path)
+
+
+def read_key(store: Any, key: str) -> bytes | None:
+    prototype = sys.modules["zarr.core.buffer"].default_buffer_prototype()
+    found = sys.modules["zarr.core.sync"].sync(store.get(key, prototype))
+    return None if found is None else bytes(found.to_bytes())
+
+
+def write_key(store: Any, key: str, data: bytes) -> None:
+    buffer = sys.modules["zarr.core.buffer"].default_buffer_prototype().buffer.from_bytes(data)
+    sys.modules["zarr.core.sync"].sync(store.set(key, buffer))
+
+
+def root_behind(store: Any) -> str:
+    """The folder that it keeps its keys in, if it has one."""
+    if isinstance(store := _unwrapped(store), sys.modules["zarr.storage"].LocalStore):
+        return os.path.realpath(str(store.root))
+    protocols = getattr(getattr(store, "fs", None), "protocol", ())
+    return os.path.realpath(store.path) if "file" in ([protocols] if isinstance(protocols, str) else protocols) else ""
+
+
+def sync_if_zipped(store: Any) -> None:
+    """A zip cannot be read without its directory, which `zipfile` writes only as it closes."""
+    if isinstance(store := _unwrapped(store), sys.modules["zarr.storage"].ZipStore):
+        with store._lock:
+            store._zf.fp.seek(store._zf.start_dir)
+            store._zf._write_end_record()
+            os.fsync(store._zf.fp.fileno())
+
+
+def _unwrapped(store: Any) -> Any:
+    return _unwrapped(store._store) if isinstance(store, sys.modules["zarr.storage"].WrapperStore) else store
 
 
 def encoder_for(description: bytes) -> Callable[[tuple[slice, ...], Any], memoryview]:

@@ -1,5 +1,8 @@
 """A call's `out=`: its targets, from the checks before the job to the last rename."""
 
+import contextlib
+import functools
+import importlib
 import os
 import threading
 from collections.abc import Callable, Iterator
@@ -9,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import OutOfMemory
-from treefold._libraries import netcdf_handles, zarr_arrays
+from treefold._libraries import datasets, netcdf_handles, zarr_arrays
 from treefold._libraries.jax import is_jax_array
 from treefold._partials.splitting import replaced
 from treefold._python.containers import children_of, container_kind, is_literal
@@ -18,15 +21,18 @@ from treefold._python.objects import reachable
 from treefold._python.reached import reached_from
 from treefold._sizes import format_size
 from treefold._storage.assigned import Assigned
+from treefold._storage.in_file import InDataset, InMemory
 from treefold._storage.overlap import overlap
 from treefold._storage.parts import Expected, KeyPath, Wanted
-from treefold._storage.target import MARK, Target
+from treefold._storage.target import MARK, RetryOn, Target
 from treefold._storage.zarr_folder import ZarrFolder
+from treefold._storage.zarr_store import ZarrStore
+from treefold._system.memory_maps import memory_maps
 
 _UNTOUCHED = "out= is as it was before the call."
 _TOUCHED = (
-    "out= was being written, so it may hold parts of both its old values and the result. A Zarr array that does has "
-    f"the attribute {MARK!r}."
+    "out= was being written, so it may hold parts of both its old values and the result. If it does, it has the "
+    f"attribute {MARK!r}, or a file beside it has that in its name."
 )
 _FINISHED = "out= holds the whole result."
 _open: set["Out"] = set()
@@ -36,6 +42,9 @@ _open: set["Out"] = set()
 class Out:
     def __init__(self, out: Any, retry_on: Any = ()) -> None:
         self.targets: dict[KeyPath, Target] = {}
+        self._given: dict[KeyPath, Any] = {}
+        self._writing = threading.RLock()
+        """Held while the targets are being changed."""
         self.wanted: list[Wanted] = []
         self.expected: Expected | None = None
         self.may_bypass_the_caller = False
@@ -61,11 +70,16 @@ class Out:
 
     def _add(self, part: Any, name: str, path: KeyPath, lengths: tuple[int | None, ...]) -> None:
         if all(hasattr(part, each) for each in ("shape", "dtype", "__setitem__")):
-            _check_target(part, name)
-            if twin := next((each for each in self.targets.values() if overlap(each.array, part)), None):
+            if (array := datasets.behind(part)) is None:
+                raise ValueError(
+                    f"{name} is a lazy {type(part).__name__}, so an assignment would not reach its store. Open the"
+                    f" array with {datasets.WRITERS}."
+                )
+            _check_target(array, name)
+            if twin := next((each for each in self.targets.values() if overlap(each.array, array)), None):
                 raise ValueError(f"{twin.name} and {name} are the same target, or overlap")
-            kind = ZarrFolder if zarr_arrays.is_zarr(part) and zarr_arrays.folder_of(part) else Assigned
-            self.targets[path] = target = kind(part, name, self._retry_on)
+            self.targets[path] = target = _target_for(array, name, self._retry_on)
+            self._given[path] = part
             self.wanted.append(Wanted(name, path, lengths, target.shape, target.dtype))
         elif container := container_kind(part.__class__):
             for key, child in children_of(part):
@@ -90,7 +104,14 @@ class Out:
         )
         self.expected = Expected(wanted, why_no_room, has_initial="initial" in options_in_the_way)
 
-    def open(self) -> None:
+    def open(self, *, is_submitted: bool, is_in_an_item: bool) -> None:
+        for target in self.targets.values():
+            target.lock.is_in_an_item = is_in_an_item
+            if is_submitted and not target.is_safe_in_threads:
+                raise ValueError(
+                    f"submit would write to {target.name} in another thread, and a {type(target.array).__name__} is not"
+                    " known to be safe there. Use map_reduce, or assign the job's result yourself."
+                )
         _open.add(self)  # first, so that of two calls at once at least one sees the other
         others = [each for out in _open - {self} if out._pid == self._pid for each in out.targets.values()]
         for target in self.targets.values():
@@ -101,10 +122,11 @@ class Out:
 
     def refuse_if_held_by(self, **holders: Any) -> None:
         """A call that broke off while publishing would have destroyed its own input."""
+        maps = functools.cache(memory_maps)
         for holder, value in holders.items():
             for each in _held_by(value):
                 for target in self.targets.values():
-                    if overlap(target.array, each):
+                    if overlap(target.array, each, maps):
                         raise ValueError(f"{holder} holds {target.name}, which the call replaces. Store into another.")
 
     def check(self, value: Any) -> None:
@@ -118,12 +140,20 @@ class Out:
         rest = {each.path: each.array_in(value) for each in self.wanted if each.path not in self.by_nodes}
         for path, array in rest.items():
             target = self.targets[path]
-            target.grid, target.staged = target.grid_for(()), {}
+            target.start_over(())
             for box in target.grid:
                 self._check_wanted()
                 target.staged[box] = target.stage(box, array[(*box.slices, ...)])
+        with self._writing:
+            self._publish()
+        return replaced(value, self._given)
+
+    def _publish(self) -> None:
+        self._check_wanted()
         for target in self.targets.values():
             target.prepare()
+        for target in self.targets.values():
+            target.claim()
         with self._lock:
             self._check_wanted()
             self._state = _TOUCHED
@@ -135,7 +165,6 @@ class Out:
         for target in self.targets.values():
             target.unmark()
         self._state = _FINISHED
-        return replaced(value, {path: target.array for path, target in self.targets.items()})
 
     def call_off(self, claim: Callable[[], bool]) -> bool:
         """False if it is too late to leave the targets as they were, or if `claim` then says so."""
@@ -148,15 +177,24 @@ class Out:
         """Nothing more is published, and what was staged is removed. `error` is what the call ends with."""
         with self._lock:
             self._is_given_up = True
+        with self._writing if self._pid == os.getpid() else contextlib.nullcontext():
             if error is not None and self._state not in vars(error).get("__notes__", ()):
                 add_note(error, self._state)
-        for target in self.targets.values() if self._pid == os.getpid() else ():
-            target.close()
+            for target in self.targets.values() if self._pid == os.getpid() else ():
+                target.close()
         _open.discard(self)
 
     def _check_wanted(self) -> None:
         if self._is_given_up:
             raise CancelledError
+
+
+def _target_for(array: Any, name: str, retry_on: RetryOn) -> Target:
+    if zarr_arrays.is_zarr(array):
+        return (ZarrFolder if zarr_arrays.folder_of(array) else ZarrStore)(array, name, retry_on)
+    if dataset := datasets.dataset_of(array):
+        return InDataset(array, name, retry_on, dataset)
+    return (InMemory if isinstance(array, np.ndarray) else Assigned)(array, name, retry_on)
 
 
 def _check_target(array: Any, name: str) -> None:
@@ -176,3 +214,16 @@ def _check_target(array: Any, name: str) -> None:
 
 def _held_by(value: Any) -> Iterator[Any]:
     return reachable(reached_from([value, getattr(value, "__self__", None)])[1])
+
+
+def _wait_for_writes() -> None:
+    for out in _open.copy():
+        if out._pid == os.getpid():
+            with out._writing:
+                pass
+
+
+# Zarr needs the standard pools, which end before `atexit` begins. Of these hooks the last to be registered runs first.
+with contextlib.suppress(RuntimeError):  # The exit has begun.
+    importlib.import_module("concurrent.futures.thread")
+    threading._register_atexit(_wait_for_writes)  # type: ignore[attr-defined]

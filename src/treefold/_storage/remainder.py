@@ -31,7 +31,7 @@ class Remainder:
             if path in wanted:
                 wanted[path].check(leaf.shape, np.dtype(leaf.code), "the result")
                 self.targets[number] = target = out.targets[path]
-                target.grid, target.staged = target.grid_for(leaf.order), {}
+                target.start_over(leaf.order)
                 self.grids.append(target.grid)
                 arrays.append(type(leaf)(leaf.operation, leaf.code, (0,)))
             else:

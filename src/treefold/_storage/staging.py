@@ -14,6 +14,11 @@ _OPEN_FILES = 8  # a sync of the first then commits the others too
 _GLANCE = 64
 
 
+def as_stored(numbers: NDArray[Any]) -> NDArray[Any]:
+    """In C order and the machine's byte order, as every target takes them. Files and codecs go by the raw bytes."""
+    return np.asarray(numbers, numbers.dtype.newbyteorder("="), order="C")
+
+
 def is_zero(numbers: NDArray[Any]) -> bool:
     """Bit for bit."""
     if any(numbers.flat[:: max(numbers.size // _GLANCE, 1)].tobytes()):
@@ -29,8 +34,9 @@ def stage_box(stage: Stage, box: Box, numbers: NDArray[Any]) -> list[int]:
     encode, written, unsynced = encoder_for(stage.description), [], list[int]()
     try:
         for number, (within, unit) in enumerate(box.parts(stage.unit)):
-            if not (stage.skips_zeros and is_zero(numbers[within.slices])):
-                unsynced.append(write_new(stage.path_of(number), [encode(unit.slices, numbers[within.slices])]))
+            part = as_stored(numbers[within.slices])
+            if not (stage.skips_zeros and is_zero(part)):
+                unsynced.append(write_new(stage.path_of(number), [encode(unit.slices, part)]))
                 written.append(number)
             if len(unsynced) == _OPEN_FILES:
                 _sync(unsynced)

@@ -1,36 +1,41 @@
 """What all targets have in common."""
 
+import contextlib
 import errno
 import secrets
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from math import prod
 from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from treefold._core.grid import Box, Grid, Index, Stage, grown
+from treefold._core.grid import Box, Grid, Index, grown
+from treefold._storage.locks import Lock
 
 MARK = "treefold_unfinished"
-"""An attribute that a Zarr array has while it may hold parts of two results."""
+"""What a target has, as an attribute or in the name of a file beside it, while it may hold parts of two results."""
 LEAST_BOX_BYTES, MOST_BOX_BYTES, LEAST_BOXES = 1 << 20, 16 << 20, 256
 PAUSES_S = (0.1, 0.4, 1.5, 4.0, 8.0)
 _LASTING = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.ENOENT, errno.EXDEV}
+RetryOn = tuple[type[Exception], ...]
 _Result = TypeVar("_Result")
 
 
 class Target(ABC):
     skips_zeros = True
     """Whether a box that is never staged ends up zero."""
+    is_safe_in_threads = False
+    """Whether it may be written while other threads use its library."""
 
-    def __init__(self, array: Any, name: str, unit: Index, retry_on: tuple[type[Exception], ...]) -> None:
+    def __init__(self, array: Any, name: str, unit: Index, retry_on: RetryOn) -> None:
         self.array, self.name, self.unit = array, name, unit
-        self._passing: tuple[type[Exception], ...] = (OSError, *retry_on)
+        self._passing: RetryOn = (OSError, *retry_on)
         self.shape, self.dtype = tuple(map(int, array.shape)), np.dtype(array.dtype).newbyteorder("=")
         self.nbytes = prod(self.shape) * self.dtype.itemsize
-        self.token = secrets.token_hex(8)
+        self.token, self.lock = secrets.token_hex(8), Lock()
         self.staged: dict[Box, Any] = {}
         """What `stage` has given for the attempt that counts."""
         self.grid = self.grid_for(())
@@ -48,9 +53,11 @@ class Target(ABC):
         """`order` is that of the result's axes in memory."""
         return Grid(self.shape, grown(self.unit, self.shape, self._wanted_bytes // self.dtype.itemsize, order))
 
-    def new_stage(self) -> Stage | None:
-        """None if only the caller can stage it."""
-        return None
+    def start_over(self, order: Index) -> None:
+        """What has been staged so far makes way."""
+        for box in self.grid:
+            self.discard(box)
+        self.grid, self.staged = self.grid_for(order), {}
 
     @abstractmethod
     def open(self) -> None: ...
@@ -60,12 +67,16 @@ class Target(ABC):
         """From any thread. It leaves the array as it is."""
 
     @abstractmethod
-    def discard(self, staged: Any) -> None:
-        """It will not be published."""
+    def discard(self, box: Box) -> None:
+        """No attempt at it so far will be published."""
 
     @abstractmethod
     def prepare(self) -> None:
         """Raises whatever can be found out before the array is touched."""
+
+    @abstractmethod
+    def claim(self) -> None:
+        """Keeps other processes' calls out until `close`, or raises. It leaves the array as it is."""
 
     @abstractmethod
     def mark(self) -> None:
@@ -87,11 +98,20 @@ class Target(ABC):
         pauses = iter(PAUSES_S)
         while True:
             try:
-                return step()
+                with self.naming(path):
+                    return step()
             except self._passing as error:
                 is_lasting = isinstance(error, FileNotFoundError) or getattr(error, "errno", None) in _LASTING
                 if is_lasting or (pause_s := next(pauses, None)) is None:
-                    if isinstance(error, OSError) and error.errno and path and error.filename is None:
-                        error.filename = path
                     raise
             time.sleep(pause_s)
+
+    @staticmethod
+    @contextlib.contextmanager
+    def naming(path: str) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if error.errno and path and error.filename is None:
+                error.filename = path
+            raise

@@ -1,0 +1,165 @@
+"""Targets that are a part of one file: memory maps, and the datasets of HDF5 and netCDF."""
+
+import contextlib
+import fcntl
+import functools
+import os
+import threading
+import weakref
+from abc import abstractmethod
+from collections.abc import Callable
+from typing import Any
+
+from treefold._libraries.datasets import Dataset
+from treefold._storage.assigned import Assigned
+from treefold._storage.file_marks import FileMark
+from treefold._storage.regions import Region, is_of_an_mmap, map_under
+from treefold._storage.target import MARK, RetryOn
+from treefold._system import mapped_writes
+from treefold._system.descriptors import open_paths
+from treefold._system.durable_files import is_file
+from treefold._system.memory_maps import memory_maps
+
+_shared_maps = functools.partial(memory_maps, only_shared=True)
+_turns = weakref.WeakValueDictionary[tuple[int, str], Any]()
+"""One call at a time writes a file and flushes it, or one could be told of the failure that has cost another's data."""
+
+
+class InFile(Assigned):
+    is_safe_in_threads = True
+
+    def __init__(self, array: Any, name: str, retry_on: RetryOn, path: str, part: Region | str) -> None:
+        """`path` is empty if there is no file."""
+        super().__init__(array, name, retry_on)
+        self._path, self._part, self._is_touched = path, part, False
+        self._mark: FileMark | None = None
+        self._turn = _turns.setdefault((os.getpid(), path or self.token), threading.RLock())
+
+    def open(self) -> None:
+        if mark := self._new_mark():
+            self.retrying(mark.rivals)
+        super().open()
+
+    def claim(self) -> None:
+        self._mark = self._new_mark()
+        if self._mark:
+            self.retrying(self._mark.place, self._path)
+
+    def mark(self) -> None:
+        self._is_touched = True
+
+    def publish(self, check: Callable[[], None]) -> None:
+        def check_both() -> None:
+            check()
+            self._check_mark()
+
+        # A cache may drop any earlier box when a write fails, so a retry starts from the first.
+        with self._turn:
+            self.retrying(functools.partial(super().publish, check_both), self._path)
+            self._sync()
+
+    def unmark(self) -> None:
+        self._check_mark()
+        if self._mark:
+            self.retrying(self._mark.finish)
+
+    def close(self) -> None:
+        super().close()
+        if self._mark:
+            if not self._is_touched:
+                with contextlib.suppress(OSError):
+                    self._mark.withdraw()
+            self._mark.let_go()
+
+    @abstractmethod
+    def _sync(self) -> None:
+        """What is left to do after `_flush`, and cannot be made good by writing again."""
+
+    def _new_mark(self) -> FileMark | None:
+        has_a_name = self._path and self.retrying(functools.partial(is_file, self._path))
+        return FileMark(self._path, self._part, self.name, self.lock) if has_a_name else None
+
+    def _check_mark(self) -> None:
+        if self._mark:
+            self.retrying(self._mark.check)
+
+
+class InMemory(InFile):
+    """An ndarray of any class. The memory under it says whether it has a file."""
+
+    def __init__(self, array: Any, name: str, retry_on: RetryOn) -> None:
+        self._region, self._map = Region.of(array), map_under(array, _shared_maps)
+        if not self._map and is_of_an_mmap(array) and (private := map_under(array, memory_maps)):
+            raise ValueError(
+                f"{name} is a copy-on-write map, so nothing would reach {private.path}. Open it with the mode 'r+'."
+            )
+        in_the_file = Region.of(array, self._map)
+        self._shift = in_the_file.start - self._region.start
+        super().__init__(array, name, retry_on, self._map.path if self._map else "", in_the_file)
+
+    def prepare(self) -> None:
+        super().prepare()
+        if self._map:
+            if not (now := map_under(self.array, _shared_maps)) or now.inode != self._map.inode:
+                raise ValueError(f"the memory map of {self.name} has been closed")
+            self._path, descriptor = now.path, _descriptor_of(now.path)
+            for start, length in self._region.stretches():
+                reserve = functools.partial(mapped_writes.reserve, descriptor, start + self._shift, start, length)
+                self.retrying(reserve, self._path)
+
+    def _flush(self) -> None:
+        if self._map:
+            mapped_writes.sync(self._region.start, self._region.stop - self._region.start)
+
+    def _sync(self) -> None:
+        """Nothing."""
+
+
+class InDataset(InFile):
+    def __init__(self, array: Any, name: str, retry_on: RetryOn, dataset: Dataset) -> None:
+        self._dataset, self.is_safe_in_threads, self.name = dataset, dataset.is_safe_in_threads, name
+        super().__init__(array, name, retry_on, self._find_path(), dataset.name())
+
+    def prepare(self) -> None:
+        self._path = self._find_path()
+        super().prepare()
+
+    def mark(self) -> None:
+        super().mark()
+        self._set_mark(self.token)
+
+    def unmark(self) -> None:
+        self._set_mark(None)
+        super().unmark()
+
+    def _set_mark(self, token: str | None) -> None:
+        """With no retry, since what a failure drops from the cache may be the user's own writes."""
+        with self._turn, self.naming(self._path):
+            self._dataset.set_attribute(MARK, token)
+            self._flush()
+            self._sync()
+
+    def _find_path(self) -> str:
+        if not self._dataset.is_open():  # netCDF gives its number to the next file
+            raise ValueError(f"the file of {self.name} has been closed")
+        file = self._dataset.file()
+        return os.readlink(f"/proc/self/fd/{file}") if isinstance(file, int) else file and os.path.realpath(file)
+
+    def _flush(self) -> None:
+        self._dataset.flush()
+
+    def _sync(self) -> None:
+        """The pages that a failure drops may hold the file's index, which the library would not write again."""
+        file = self._dataset.file()
+        if (descriptor := file if isinstance(file, int) else _descriptor_of(self._path)) is not None:
+            with self.naming(self._path):
+                os.fsync(descriptor)
+
+
+def _descriptor_of(path: str) -> int | None:
+    """One that is open already, since closing a new one would drop the process's `fcntl` locks on the file."""
+    for descriptor in (number for number, each in open_paths().items() if each == path):
+        with contextlib.suppress(OSError):
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
+                return descriptor
+    return None

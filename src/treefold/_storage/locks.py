@@ -1,0 +1,60 @@
+"""Locks that show other processes that a call is alive. They end with the process, whatever it has forked."""
+
+import fcntl
+import os
+
+from treefold._errors import JobError
+
+_held: set[int] = set()
+
+
+class Lock:
+    def __init__(self) -> None:
+        self._descriptors: list[int] = []
+        self.is_in_an_item = False
+
+    def take(self, path: str, flags: int = os.O_RDONLY) -> bool:
+        """False if another call has it. An item keeps none, since its attempt may be paused while the next runs."""
+        if self.is_in_an_item:
+            return not is_locked(path)
+        self._descriptors.append(descriptor := os.open(path, flags))
+        _held.add(descriptor)
+        return _flock(descriptor, fcntl.LOCK_EX)
+
+    def overtaken(self, message: str) -> Exception:
+        """An item may have been overtaken by its own repeat, so it gets an error that has it mapped again."""
+        return FileNotFoundError(message) if self.is_in_an_item else JobError(message)
+
+    def release(self) -> None:
+        while self._descriptors:
+            _held.discard(descriptor := self._descriptors.pop())
+            _close(descriptor)
+
+
+def is_locked(path: str) -> bool:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        return not _flock(descriptor, fcntl.LOCK_SH)
+    finally:
+        _close(descriptor)
+
+
+def _flock(descriptor: int, how: int) -> bool:
+    try:
+        fcntl.flock(descriptor, how | fcntl.LOCK_NB)
+    except OSError as error:  # Where a file system has no locks, the later call wins, and fences the earlier.
+        return not isinstance(error, BlockingIOError)
+    return True
+
+
+def _close(descriptor: int) -> None:
+    _flock(descriptor, fcntl.LOCK_UN)  # or a child that C code has forked would keep it
+    os.close(descriptor)
+
+
+def _let_go_in_child() -> None:
+    while _held:
+        os.close(_held.pop())
+
+
+os.register_at_fork(after_in_child=_let_go_in_child)

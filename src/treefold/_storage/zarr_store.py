@@ -1,0 +1,121 @@
+"""A Zarr array in any store but a plain folder. The caller writes each unit by a request of its own."""
+
+import concurrent.futures
+import functools
+import os
+import threading
+from collections.abc import Callable, Iterable
+from pathlib import PurePosixPath
+from typing import Any
+
+from numpy.typing import NDArray
+
+from treefold._core.grid import Box
+from treefold._libraries import zarr_arrays
+from treefold._storage.assigned import Assigned
+from treefold._storage.staging import as_stored
+from treefold._storage.target import MARK, RetryOn
+from treefold._storage.zarr_marks import Document, documents, editing
+from treefold._system.durable_files import sync_and_close, sync_folder
+from treefold._system.threads import Threads
+
+_WRITES_AT_ONCE = 10  # as in Zarr
+
+
+class ZarrStore(Assigned):
+    is_safe_in_threads = True
+
+    def __init__(self, array: Any, name: str, retry_on: RetryOn) -> None:
+        super().__init__(array, name, retry_on)
+        self._root = zarr_arrays.root_behind(array.store)
+        self._read = functools.partial(zarr_arrays.read_key, array.store)
+        self._documents = functools.partial(documents, array.path, array.metadata.zarr_format, self._read)
+        self._unsynced: set[PurePosixPath] = set()
+
+    def prepare(self) -> None:
+        self._written = self.retrying(functools.partial(zarr_arrays.reopened, self.array))
+        super().prepare()
+
+    def claim(self) -> None:
+        folder = os.path.join(self._root, self.array.path)
+        if self._root and not self.retrying(functools.partial(self.lock.take, folder)):
+            raise ValueError(f"another call is writing to {self.name}, the Zarr array {folder}")
+
+    def mark(self) -> None:
+        self.array.metadata.attributes[MARK] = self.token
+        self._set_marks(self.token)
+
+    def unmark(self) -> None:
+        self._check_mark()
+        self.array.metadata.attributes.pop(MARK, None)
+        self._set_marks(None)
+
+    def publish(self, check: Callable[[], None]) -> None:
+        for box in self.grid:
+            check()
+            self._check_mark()
+            numbers = self._staged_numbers(box)
+            parts = box.parts(self.unit if zarr_arrays.unit_of(self.array) else box.shape)
+            self._run(functools.partial(self._write, unit, numbers[within.slices]) for within, unit in parts)
+        self._flush()
+
+    def close(self) -> None:
+        super().close()
+        self.lock.release()
+
+    def _run(self, writes: Iterable[Callable[[], None]]) -> None:
+        """Neither an error nor Ctrl-C leaves one on its way, to land on what is stored later."""
+        futures, may_begin = list[concurrent.futures.Future[None]](), threading.Event()
+
+        def unless_given_up(write: Callable[[], None]) -> None:
+            if may_begin.is_set():
+                write()
+
+        with Threads(_WRITES_AT_ONCE, "treefold-store") as threads:
+            try:
+                may_begin.set()
+                futures.extend(threads.submit(self.retrying, functools.partial(unless_given_up, it)) for it in writes)
+                for future in futures:
+                    future.result()
+            finally:
+                may_begin.clear()
+                concurrent.futures.wait(futures)
+
+    def _write(self, unit: Box, numbers: NDArray[Any]) -> None:
+        self._written[unit.slices] = as_stored(numbers)
+        if zarr_arrays.unit_of(self.array):
+            self._sync(zarr_arrays.key_of(self._written, unit.start))
+
+    def _check_mark(self) -> None:
+        """Most stores have no lock. So a call that finds that another has written meanwhile marks it again."""
+        own = next(self._documents())
+        if own.mark_in(self.retrying(functools.partial(self._read, own.key))) != self.token:
+            self.mark()
+            raise self.lock.overtaken(f"another call has written to {self.name} at the same time")
+
+    def _set_marks(self, token: str | None) -> None:
+        def edit(document: Document) -> None:
+            with editing.lock:
+                if data := document.marked(self._read(document.key), token):
+                    zarr_arrays.write_key(self.array.store, document.key, data)
+                    edited.add(document)
+            if document in edited:
+                self._sync(document.key)
+
+        edited: set[Document] = set()
+        self._run(functools.partial(edit, each) for each in self.retrying(lambda: [*self._documents()]))
+        self._flush()
+
+    def _sync(self, key: str) -> None:
+        if self._root:
+            try:
+                sync_and_close(os.open(os.path.join(self._root, key), os.O_RDONLY))
+            except FileNotFoundError:  # A wrapper may keep it under another name.
+                return
+            self._unsynced.update(PurePosixPath(key).parents)
+
+    def _flush(self) -> None:
+        while self._unsynced:
+            folder = os.path.join(self._root, self._unsynced.pop())
+            self.retrying(functools.partial(sync_folder, folder), folder)
+        zarr_arrays.sync_if_zipped(self.array.store)

@@ -1,0 +1,195 @@
+"""Each kind of target gets exactly its result, for good, whatever the layout and whichever file call fails."""
+
+import builtins
+import errno
+import fcntl
+import itertools
+import operator
+import os
+import shutil
+import subprocess
+import sys
+import threading
+
+import numpy as np
+import pytest
+from test_failed_calls import MARK, Remote, never
+from test_out import SHOTS, window
+
+import treefold
+from treefold._storage import in_file, out, target
+
+SHAPE, CHUNKS = (8, 6), (4, 6)
+KINDS = ["map", "view", "h5py", "netCDF4", "tables", "zarr", "wrapped zarr"]
+
+
+def made(kind, folder, dtype="f4", **options):
+    """A target full of sevens, and a function that reads a copy of its files, as they would be after a kill."""
+    folder.mkdir()
+    path, old = folder / "a.npy", np.full(SHAPE, 7, dtype)
+    library = np if kind in ("map", "view") else pytest.importorskip(kind.split()[-1])
+    if library is np:
+        np.save(path, old)
+        array = np.load(path, mmap_mode="r+").view(np.ndarray if kind == "view" else np.memmap)
+    elif kind == "h5py":
+        array = library.File(path, "w").create_dataset("a", data=old, chunks=CHUNKS, compression="gzip")
+    elif kind == "netCDF4":
+        file = library.Dataset(path, "w")
+        array = file.createVariable("a", old.dtype.name, [*map(file.createDimension, "xz", SHAPE)], zlib=True)
+        array[...] = old
+    elif kind == "tables":
+        array = library.open_file(path, "w").create_carray("/", "a", obj=old)
+    else:
+        store = library.storage.LocalStore(path)
+        store = store if kind == "zarr" else library.storage.WrapperStore(store)
+        array = library.create_array(store, data=old, **{"chunks": CHUNKS} | options)
+
+    def read():
+        copy = shutil.copytree(folder, folder.with_suffix(".copy")) / path.name
+        if library is np or "zarr" in kind:
+            return np.load(copy) if library is np else library.open_array(copy)[...]
+        with pytest.importorskip("h5py").File(copy) as file:
+            assert MARK not in file["a"].attrs
+            return file["a"][...]
+
+    return array, read
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("seed", range(56))
+def test_stored_values_never_depend_on_the_layout(cluster, tmp_path, seed):
+    random, kind, options = np.random.default_rng(seed), KINDS[seed % len(KINDS)], {}
+    code = str(random.choice(["i2", "i4", "f4", "f8"]))
+    ours, theirs = (str(random.choice([*"<>"])) + code for _ in range(2))
+    value = np.asarray(random.integers(0, 99, SHAPE), ours, order=str(random.choice([*"CF"])))
+    if "zarr" in kind and random.random() < 0.8:
+        options = {"filters": [pytest.importorskip("zarr.codecs.numcodecs").Delta(dtype=code)], "chunks": SHAPE}
+        theirs = code
+    (array, read), count = made(kind, tmp_path / "a", theirs, **options), int(random.choice([1, 3]))
+    assert cluster.map_reduce(lambda _: value.copy("K"), operator.iadd, range(count), out=array) is array
+    assert np.array_equal(read(), count * value) and os.listdir(tmp_path / "a") == ["a.npy"]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_each_file_call_fails_in_turn(tmp_path, monkeypatch, kind):
+    value, left = np.zeros(SHAPE, "f4"), [0]
+    value[:4] = 4
+    monkeypatch.setattr(target, "PAUSES_S", (0,))
+
+    def failing(real):
+        def call(*arguments, **options):
+            if sys._getframe(1).f_globals["__name__"].startswith(("treefold._storage", "treefold._system.durable")):
+                left[0] -= 1
+                if not left[0]:
+                    raise OSError(errno.EIO, "injected")
+            return real(*arguments, **options)
+
+        return call
+
+    for turn in itertools.count(1):
+        (array, read), left[0] = made(kind, tmp_path / str(turn)), turn
+        call = out.Out(array)
+        try:
+            with monkeypatch.context() as patch:
+                for name in ("stat", "open", "listdir", "replace", "unlink", "fsync", "fdatasync", "pwritev", "preadv"):
+                    patch.setattr(os, name, failing(getattr(os, name)))
+                patch.setattr(builtins, "open", failing(open))
+                call.open(is_submitted=False, is_in_an_item=False)
+                call.finish(value)
+        except OSError as error:
+            assert error.strerror == "injected"
+        else:
+            assert np.array_equal(read(), value)
+        finally:
+            call.close()
+        if left[0] > 0:
+            break
+    assert turn > 10
+
+
+def ones(item):
+    return np.ones(SHAPE, "f4")
+
+
+@pytest.mark.parametrize("kind", ["netCDF4", "tables", "unknown"])
+def test_submit_refuses_what_is_not_safe_in_threads(cluster, tmp_path, kind):
+    with pytest.raises(ValueError, match="Use map_reduce"):
+        cluster.submit(never, np.add, SHOTS, out=Remote() if kind == "unknown" else made(kind, tmp_path / "a")[0])
+
+
+def test_an_unknown_class_gets_no_retry(cluster):
+    with pytest.raises(ConnectionResetError):
+        cluster.map_reduce(window, operator.add, SHOTS, out=Remote(ConnectionResetError()))
+
+
+def test_what_would_not_reach_its_store_is_refused(cluster, tmp_path):
+    with pytest.raises(ValueError, match="copy-on-write"):
+        cluster.map_reduce(never, np.add, SHOTS, out=np.load(made("map", tmp_path / "a")[0].filename, mmap_mode="c"))
+    lazy = pytest.importorskip("dask.array").ones(SHAPE)
+    for given in (lazy, pytest.importorskip("xarray").DataArray(lazy)):
+        with pytest.raises(ValueError, match="would not reach its store"):
+            cluster.map_reduce(never, np.add, SHOTS, out=given)
+
+
+def test_a_slice_of_a_map_touches_neither_the_rest_nor_the_callers_lock(cluster, tmp_path):
+    volume = np.memmap(tmp_path / "a", "f4", "w+", shape=(500_000, *SHAPE))
+    probe = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+b'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    with open(tmp_path / "a", "r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        blocks = os.fstat(file.fileno()).st_blocks
+        assert (cluster.map_reduce(ones, np.add, range(2), out=volume[1]) == 2).all()
+        assert (
+            b"BlockingIOError" in subprocess.run([sys.executable, "-c", probe, file.name], capture_output=True).stderr
+        )
+        assert os.fstat(file.fileno()).st_blocks - blocks < 20_000
+
+
+def test_a_map_is_locked_and_marked_by_the_part(cluster, tmp_path, monkeypatch):
+    volume = np.memmap(tmp_path / "a", "f4", "w+", shape=(*SHAPE, 2))
+
+    def meanwhile(self):
+        monkeypatch.undo()
+        monkeypatch.setattr(out, "_open", set())  # as in another process
+        with pytest.raises(ValueError, match="another call is writing"):
+            cluster.map_reduce(never, np.add, range(2), out=volume[..., 0])
+        cluster.map_reduce(ones, np.add, range(3), out=volume[..., 1])
+        raise KeyError
+
+    monkeypatch.setattr(in_file.InMemory, "_flush", meanwhile)
+    with pytest.raises(KeyError):
+        cluster.map_reduce(ones, np.add, range(2), out=volume[..., 0])
+    assert len([*tmp_path.glob(f"a.{MARK}-*")]) == 1
+    cluster.map_reduce(ones, np.add, range(3), out=volume[..., 0])
+    assert (volume == 3).all() and os.listdir(tmp_path) == ["a"]
+
+
+def test_a_group_shows_the_mark_and_an_attribute_set_meanwhile_stays(cluster, zarr, tmp_path, monkeypatch):
+    array = zarr.create_group(tmp_path).create_array("a", shape=SHAPE, dtype="f4")
+    zarr.consolidate_metadata(tmp_path)
+
+    def meanwhile(self, check):
+        assert MARK in zarr.open_group(tmp_path)["a"].attrs
+        array.attrs["survey"] = "north"
+
+    monkeypatch.setattr(out.ZarrFolder, "publish", meanwhile)
+    cluster.map_reduce(ones, np.add, range(2), out=array)
+    assert dict(zarr.open_array(tmp_path / "a").attrs) == {"survey": "north"}
+    assert MARK not in zarr.open_group(tmp_path)["a"].attrs
+
+
+def test_close_waits_for_a_job_that_is_publishing():
+    began, refused = threading.Event(), threading.Event()
+
+    class Slow(np.ndarray):
+        def __setitem__(self, box, numbers):
+            began.set()
+            refused.wait()
+            super().__setitem__(box, numbers)
+
+    cluster = treefold.Cluster.local(workers=1)
+    job = cluster.submit(ones, np.add, range(2), out=Slow(SHAPE, "f4"))
+    began.wait()
+    wait = job._ended.wait
+    job._ended.wait = lambda *timeout: refused.set() or wait(*timeout)
+    cluster.close()
+    assert job.done() and (job.result() == 2).all()
