@@ -1,6 +1,8 @@
 """Each kind of target gets exactly its result, for good, whatever the layout and whichever file call fails."""
 
+import asyncio
 import builtins
+import contextlib
 import errno
 import fcntl
 import itertools
@@ -13,14 +15,35 @@ import threading
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from test_failed_calls import MARK, Remote, never
 from test_out import SHOTS, window
 
 import treefold
+from treefold._driver import storer
 from treefold._storage import in_file, out, target
 
 SHAPE, CHUNKS = (8, 6), (4, 6)
 KINDS = ["map", "view", "h5py", "netCDF4", "tables", "zarr", "wrapped zarr"]
+
+
+@pytest.fixture(autouse=True)
+def _close_tables():
+    yield
+    for file in [*tables.file._open_files.handlers] if (tables := sys.modules.get("tables")) else ():
+        file.close()
+
+
+@contextlib.contextmanager
+def opened(array, is_in_an_item=False):
+    with contextlib.closing(out.Out(array)) as call:
+        call.open(is_submitted=False, is_in_an_item=is_in_an_item)
+        yield call
+
+
+def store(value, array):
+    with opened(array) as call:
+        return call.finish(value)
 
 
 def made(kind, folder, dtype="f4", **options):
@@ -193,3 +216,113 @@ def test_close_waits_for_a_job_that_is_publishing():
     job._ended.wait = lambda *timeout: refused.set() or wait(*timeout)
     cluster.close()
     assert job.done() and (job.result() == 2).all()
+
+
+EXITS_WHILE_PUBLISHING = """
+import sys, threading, numpy as np, treefold
+began, exiting = threading.Event(), threading.Event()
+
+class Slow(np.memmap):
+    def __setitem__(self, box, numbers):
+        began.set()
+        exiting.wait()
+        threading.Event().wait(0.5)
+        super().__setitem__(box, numbers)
+
+cluster = treefold.Cluster.local(workers=1)
+cluster.submit(np.ones, np.add, [(8, 6)] * 2, out=np.load(sys.argv[1], mmap_mode="r+").view(Slow))
+began.wait()
+threading._register_atexit(exiting.set)
+"""
+
+
+def test_so_does_the_scripts_exit(tmp_path):
+    array, read = made("map", tmp_path / "a", "f8")
+    subprocess.run([sys.executable, "-c", EXITS_WHILE_PUBLISHING, array.filename], check=True)
+    assert (read() == 2).all() and os.listdir(tmp_path / "a") == ["a.npy"]
+
+
+def test_a_retry_writes_again_what_a_cache_has_dropped():
+    class Cached(np.ndarray):
+        writes = itertools.count()
+
+        def __setitem__(self, box, numbers):
+            if next(self.writes) == 1:
+                self.fill(7)
+                raise OSError(errno.EIO, "an earlier box was dropped")
+            super().__setitem__(box, numbers)
+
+    assert (store(np.ones((1000, 1000)), Cached((1000, 1000))) == 1).all()
+
+
+def test_no_write_of_a_failed_call_is_still_on_its_way(zarr):
+    flying = set()
+
+    class Uneven(zarr.storage.WrapperStore):
+        async def set(self, key, value):
+            if key == "c/0/0":
+                while not flying:
+                    await asyncio.sleep(0.01)
+                raise KeyError(key)
+            if key == "c/1/0":
+                flying.add(key)
+                await asyncio.sleep(0.5)
+            await super().set(key, value)
+            flying.discard(key)
+
+    array = zarr.create_array(Uneven(zarr.storage.MemoryStore()), shape=SHAPE, chunks=CHUNKS, dtype="f4")
+    with pytest.raises(KeyError):
+        store(ones(0), array)
+    assert not flying
+
+
+@pytest.mark.parametrize("kind", ["h5py", "netCDF4", "tables"])
+def test_a_file_that_was_closed_meanwhile_is_not_taken_for_the_next(tmp_path, kind):
+    with opened(array := made(kind, tmp_path / "a")[0]) as call:
+        (array.file if kind == "h5py" else array.group() if kind == "netCDF4" else array._v_file).close()
+        other, _ = made(kind, tmp_path / "b")
+        with pytest.raises(ValueError, match="has been closed"):
+            call.finish(ones(0))
+    assert (other[...] == 7).all()
+
+
+KILLED_AFTER_A_FORK = """
+import os, sys, zarr
+from treefold._storage.out import Out
+Out(zarr.open_array(sys.argv[1])).open(is_submitted=False, is_in_an_item=False)
+if not os.fork():
+    print(flush=True)
+    sys.stdin.read()
+os._exit(0)
+"""
+
+
+def test_neither_a_dead_callers_child_nor_an_items_paused_attempt_keeps_the_lock(tmp_path, monkeypatch):
+    array, read = made("zarr", tmp_path / "a")
+    command = [sys.executable, "-c", KILLED_AFTER_A_FORK, array.store.root]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller:
+        assert caller.stdout.readline() and caller.wait() == 0
+        with opened(array, is_in_an_item=True) as paused:
+            monkeypatch.setattr(out, "_open", set())  # as in another process
+            store(ones(0), array)
+            with pytest.raises(OSError, match="a later call"):
+                paused.finish(3 * ones(0))
+    assert (read() == 1).all()
+
+
+def test_a_boxs_earlier_attempts_make_way(tmp_path):
+    with opened(made("zarr", tmp_path / "a")[0]) as call:
+        for _ in range(3):
+            call.targets[()].stage(call.targets[()].grid[0], ones(0))
+        assert len([*tmp_path.glob("a/a.npy/.treefold-*/[0-9]*")]) == 2
+
+
+def test_a_node_that_stages_into_a_copy_of_the_folder_has_refused(cluster, tmp_path, monkeypatch):
+    def to_a_copy(request, stage, **others):
+        stem = os.path.join(os.fsencode(tmp_path), os.path.basename(stage.stem))
+        return replace(request, stage=replace(stage, stem=stem), **others)
+
+    array, read = made("zarr", tmp_path / "a")
+    monkeypatch.setattr(storer, "replace", to_a_copy)
+    cluster.map_reduce(ones, np.add, range(12), out=array)
+    assert (read() == 12).all() and [*tmp_path.glob("[0-9]*")]

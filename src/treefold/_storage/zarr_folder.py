@@ -18,9 +18,9 @@ from numpy.typing import NDArray
 
 from treefold._core.grid import Box, Stage
 from treefold._libraries import zarr_arrays
+from treefold._libraries.zarr_attributes import Document, documents, editing
 from treefold._storage.staging import is_zero, stage_box
 from treefold._storage.target import MARK, RetryOn, Target
-from treefold._storage.zarr_marks import Document, documents, editing
 from treefold._system.durable_files import exists, is_folder, sync_and_close, sync_folder, write_new
 from treefold._system.threads import Threads
 
@@ -148,7 +148,7 @@ class ZarrFolder(Target):
             return path
 
         read = functools.partial(self.retrying, functools.partial(_read, document.key))
-        while new := document.marked(old := read(), token):
+        while new := document.edited(old := read(), MARK, token):
             draft = self.retrying(functools.partial(write, new), self._folder)
             if read() == old:
                 self._rename(draft, document.key)

@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 
 from treefold._core.grid import Box
 from treefold._libraries import zarr_arrays
+from treefold._libraries.zarr_attributes import Document, documents, editing
 from treefold._storage.assigned import Assigned
 from treefold._storage.staging import as_stored
 from treefold._storage.target import MARK, RetryOn
-from treefold._storage.zarr_marks import Document, documents, editing
 from treefold._system.durable_files import sync_and_close, sync_folder
 from treefold._system.threads import Threads
 
@@ -89,14 +89,14 @@ class ZarrStore(Assigned):
     def _check_mark(self) -> None:
         """Most stores have no lock. So a call that finds that another has written meanwhile marks it again."""
         own = next(self._documents())
-        if own.mark_in(self.retrying(functools.partial(self._read, own.key))) != self.token:
+        if own.attribute(self.retrying(functools.partial(self._read, own.key)), MARK) != self.token:
             self.mark()
             raise self.lock.overtaken(f"another call has written to {self.name} at the same time")
 
     def _set_marks(self, token: str | None) -> None:
         def edit(document: Document) -> None:
             with editing.lock:
-                if data := document.marked(self._read(document.key), token):
+                if data := document.edited(self._read(document.key), MARK, token):
                     zarr_arrays.write_key(self.array.store, document.key, data)
                     edited.add(document)
             if document in edited:

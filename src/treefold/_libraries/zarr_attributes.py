@@ -1,4 +1,4 @@
-"""The mark of a Zarr array, in its own metadata and in every copy that a group has consolidated."""
+"""One attribute of a Zarr array, in its own metadata and in every copy that a group has consolidated."""
 
 import json
 import threading
@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator
 from pathlib import PurePosixPath
 from typing import Any, NamedTuple
 
-from treefold._storage.target import MARK
 from treefold._system.waiting import renew_after_fork
 
 
@@ -28,16 +27,16 @@ class Document(NamedTuple):
     array: str
     """The way from the group to the array. Empty in the array's own."""
 
-    def mark_in(self, data: bytes | None) -> Any:
-        return (self._attributes(json.loads(data or b"{}")) or {}).get(MARK)
+    def attribute(self, data: bytes | None, name: str) -> Any:
+        return (self._attributes(json.loads(data or b"{}")) or {}).get(name)
 
-    def marked(self, data: bytes | None, token: str | None) -> bytes | None:
-        """With only the mark set, or removed if `token` is None. None if there is nothing to change."""
+    def edited(self, data: bytes | None, name: str, text: str | None) -> bytes | None:
+        """With only that attribute set, or removed if `text` is None. None if there is nothing to change."""
         attributes = self._attributes(whole := json.loads(data or b"{}"))
-        if attributes is None or attributes.pop(MARK, None) == token:
+        if attributes is None or attributes.pop(name, None) == text:
             return None
-        if token:
-            attributes[MARK] = token
+        if text:
+            attributes[name] = text
         return json.dumps(whole, indent=2).encode()
 
     def _attributes(self, whole: Any) -> Any:

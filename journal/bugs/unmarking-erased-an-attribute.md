@@ -1,0 +1,11 @@
+# Unmarking erased an attribute
+
+Found by an independent model tester at 90993cce. An attribute that the script set while a job published was gone afterwards.
+
+**Cause.** The mark was removed by writing back the metadata as it had been before publishing.
+
+**Fix.** The document is read again just before it is replaced, and only the mark is changed. Zarr's writers take no lock, so the time between that read and the rename remains.
+
+**Test.** `test_a_group_shows_the_mark_and_an_attribute_set_meanwhile_stays`, in `tests/storage/test_every_target.py`.
+
+**Cost.** A few more small reads.
