@@ -319,8 +319,8 @@ def test_a_boxs_earlier_attempts_make_way(tmp_path):
 
 def test_a_node_that_stages_into_a_copy_of_the_folder_has_refused(cluster, tmp_path, monkeypatch):
     def to_a_copy(request, stage, **others):
-        stem = os.path.join(os.fsencode(tmp_path), os.path.basename(stage.stem))
-        return replace(request, stage=replace(stage, stem=stem), **others)
+        prefix = os.path.join(os.fsencode(tmp_path), os.path.basename(stage.prefix))
+        return replace(request, stage=replace(stage, prefix=prefix), **others)
 
     array, read = made("zarr", tmp_path / "a")
     monkeypatch.setattr(storer, "replace", to_a_copy)
