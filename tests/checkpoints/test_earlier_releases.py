@@ -46,9 +46,9 @@ def unpack(commit, folder):
         shutil.copy(compiled, folder / "treefold/_native")
 
 
-@pytest.mark.parametrize(("commit", "resumes"), [("f0e4781", True), ("b040fc4", False)])
-def test_a_killed_job_of_an_earlier_release(tmp_path, commit, resumes):
-    """b040fc4 digested functions in another way, so nothing shows that its job is the same."""
+@pytest.mark.parametrize("commit", ["90993cce", "f0e4781", "b040fc4"])
+def test_a_killed_job_of_an_earlier_release(tmp_path, commit):
+    """It can be read and is kept. It is not resumed, since its items' outputs were never synced."""
     unpack(commit, release := tmp_path / "release")
     (project := tmp_path / "project").joinpath("out").mkdir(parents=True)
     (project / "job.py").write_text(JOB)
@@ -61,7 +61,4 @@ def test_a_killed_job_of_an_earlier_release(tmp_path, commit, resumes):
     assert saved.count == 64 and saved.value["shots"] == [*saved.items] != []
     done = subprocess.run(command, cwd=project, capture_output=True, text=True)
     assert not done.returncode, done.stderr
-    if resumes:
-        assert int(done.stdout) >= len(saved.items), done.stderr
-    else:
-        assert int(done.stdout) == 0 and "starting afresh, since" in done.stderr and [*entry.glob("*.value")]
+    assert int(done.stdout) == 0 and "starting afresh, since" in done.stderr and [*entry.glob("*.value")]

@@ -16,11 +16,9 @@ import pytest
 
 import treefold
 from treefold._checkpoint.contents import FileContents
-from treefold._checkpoint.data_files import DataFiles
 from treefold._checkpoint.left_files import left_files
 from treefold._evidence.made_files import MadeFiles
-from treefold._evidence.states import ADDED, BYTES, LEFT, MISSING, Addition, Use, state_of
-from treefold._pack.ignored_files import IgnoredFiles
+from treefold._evidence.states import ADDED, BYTES, MISSING, Addition, Use
 
 COUNT = 16
 
@@ -260,29 +258,6 @@ def test_an_ignored_file_that_items_could_write_but_only_read_stays_an_input(run
     run(read, dies=True, ignore_files=["out"])
     shell("echo 7 >out/rows.log")
     assert run(read, ignore_files=["out"]) == 0
-
-
-@pytest.mark.parametrize(
-    ("marks", "change", "resumes"),
-    [
-        ([], "true", True),
-        ([], "echo 2 >>rows", False),
-        (["appended"], "echo 2 >>rows", True),
-        (["appended"], ": >rows", False),
-        (["no file", "appended"], "echo 2 >>rows", True),
-        (["updated"], "echo 2 >>rows", False),
-        (["no file", "updated"], "true", False),
-    ],
-)
-def test_the_outputs_of_a_save_that_has_no_digests_of_parts(tmp_path, monkeypatch, marks, change, resumes):
-    """Commit f0e4781 wrote these. It has no state of a file that stayed open, unless it was appended to."""
-    monkeypatch.chdir(tmp_path)
-    shell("echo 1 >rows")
-    path = os.path.realpath("rows")
-    states = marks + [state_of(LEFT, path)] * ("no file" not in marks or "appended" in marks)
-    shell(change)
-    files = DataFiles(lambda uses, *_: [{state_of(*use)} for use in uses], "/", IgnoredFiles(), is_vouched_for=False)
-    assert (files.obstacle([{"unwatched": [], "left": [[path, each] for each in states]}]) is None) == resumes
 
 
 def test_what_unsaved_items_added_to_a_dead_workers_log_may_be_read(run):

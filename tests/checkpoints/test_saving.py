@@ -205,7 +205,7 @@ def test_a_damaged_file_is_never_used(tmp_path, how):
     Driver(sound).finish((0, 32), (64, 72), (32, 48), (48, 56), (56, 64)).die()
     (entry,) = CheckpointFolder(sound).entries()
     (newest_name, newest), _ = entry.indexes([])
-    for name in sorted({*os.listdir(entry.path)} - {"lock"}):
+    for name in sorted({*os.listdir(entry.path)} - {"lock", f"needed-by-{script.run}"}):
         shutil.rmtree(folder, ignore_errors=True)
         file = shutil.copytree(sound, folder) / entry.path.name / name
         file.write_bytes(DAMAGE[how](file.read_bytes())) if DAMAGE[how] else file.unlink()

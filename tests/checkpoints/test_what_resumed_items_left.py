@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import itertools
 import logging
 import operator
@@ -84,6 +85,29 @@ def test_a_call_that_ended_in_its_last_merges_is_unfinished_so_its_file_may_have
     restart()
     round_("of another program")(0)
     assert call(round_(0)) == (0, True)
+
+
+def test_so_is_one_that_had_saved_its_result_but_never_returned(call, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(CheckpointedJob, "finish", lambda *_: 1 / 0)
+        call(round_(0))
+    restart()
+    round_("of the script")(0)
+    for _ in range(2):
+        assert call(round_(0)) == (0, True)
+        restart()
+
+
+def test_a_call_that_begins_on_a_full_disk_resumes_or_goes_on(call, monkeypatch):
+    def full(_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    call(abs)
+    restart()
+    monkeypatch.setattr(os, "fsync", full)
+    assert call(abs) == (6, True)
+    with pytest.warns(UserWarning, match="No space left"):
+        assert call(float) == (6, False)
 
 
 def test_a_saved_call_that_read_an_earlier_rounds_rows_resumes(call):

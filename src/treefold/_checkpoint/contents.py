@@ -49,9 +49,11 @@ class FileContents:
         """Of those wanted, the smallest first. Inputs may be terabytes, so a large one waits for the call to age."""
         if self._idle.is_set and (batch := self._affordable()):
             self._idle = Latch()
-            with contextlib.suppress(RuntimeError):  # No thread is to be had.
+            try:
                 threading.Thread(target=self._find, args=(batch,), daemon=True, name="treefold-contents").start()
-                self._idle.wait(_SAVE_WAITS_S)
+            except RuntimeError:  # No thread is to be had.
+                self._find(batch)
+            self._idle.wait(_SAVE_WAITS_S)
         return [self._found.pop() for _ in range(len(self._found))]
 
     def now(self, versions: Iterable[Use]) -> dict[Use, str]:

@@ -50,6 +50,7 @@ from treefold._evidence.states import (
     size_in,
     state_of,
 )
+from treefold._evidence.syncing import Syncer
 from treefold._pack.ignored_files import IgnoredFiles
 from treefold._report.words import first_few
 from treefold._report.written_files import WrittenFiles
@@ -109,6 +110,7 @@ class DataFiles:
         self._temporary: dict[str, deque[tuple[Span, list[Use]]]] = {}
         """What tasks have left in each node's folder of $TMPDIRs."""
         self._named_folders: set[str] = set()
+        self._syncer, self._unsynced_logs = Syncer(), dict[str, OSError]()
         self.added_to: set[str] = set()
         """The files that may not grow once all items are done."""
         weakref.finalize(self, setattr, self._contents, "is_stopped", True)
@@ -172,6 +174,10 @@ class DataFiles:
             self._add(Use(LEFT, path, AT_THE_END + times_at(path)) for path in self.added_to)
         if sum(map(len, self._open.values())) >= _LEAST_SEALED:
             self._sealed, self._open = [*self._sealed, self._open], _empty()
+        logs = {*self._unsynced_logs, *(use.name for use in uses if use.how == LOGGED)}
+        self._unsynced_logs = self._syncer.failures_among(logs)
+        for error in self._unsynced_logs.values():
+            raise error
         return [*self._sealed, {how: [*pairs] for how, pairs in self._open.items()}]
 
     def adopt(self, lists: list[FileList], entry: Path) -> None:
@@ -319,14 +325,12 @@ class DataFiles:
 
 
 def _empty() -> FileList:
-    return {"read": [], "named": [], "unwatched": []}
+    return {"read": []}
 
 
 def _uses_in(lists: list[FileList]) -> Iterable[Use]:
     for each in lists:
-        if "unwatched" not in each:
-            yield Use("unwatched", "an earlier release saved it", SPECIAL)
-        yield from (Use(how, name, state) for how, pairs in each.items() if how != "named" for name, state in pairs)
+        yield from (Use(how, name, state) for how, pairs in each.items() for name, state in pairs)
 
 
 def _without_looks_at_outputs(uses: Collection[Use], ignored: set[str]) -> Iterable[Use]:

@@ -1,12 +1,10 @@
 """One file of a checkpoint: its version, a checksum, a line of JSON and raw arrays. It appears whole or not at all."""
 
-import contextlib
 import errno
 import io
 import json
 import os
 import re
-import secrets
 import stat
 from collections.abc import Sequence
 from pathlib import Path
@@ -15,13 +13,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from blake3 import blake3
 
+from treefold._system import durable_files
 from treefold._values.arrays import ALIGNMENT, Array, aligned
 
 VERSION = 1
 VALUES_VERSION = 2
 """Only a value that needs its forms has it."""
 FIRST_LINE = b"treefold checkpoint %d\n" % VERSION
-UNFINISHED = ".unfinished"
 _CHECKSUM_BYTES = 65
 _LARGEST_INDEX_BYTES = 1 << 30  # Every job reads every index, and a stranger's may be sparse and endless.
 _MODE = 0o644  # Only its owner can write to it, whatever the umask.
@@ -33,6 +31,10 @@ class Damaged(Exception):
 
 class Unreadable(Damaged):
     """A file cannot be used now. It may be sound, so it is never removed."""
+
+
+class Foreign(Unreadable):
+    """Another account could have written a file."""
 
 
 class NewerFormat(ValueError):
@@ -82,26 +84,7 @@ def reader(path: Path, folder: int | None = None) -> io.BufferedReader:
 
 
 def write_whole(path: Path, pieces: list[Any], folder: int | None = None) -> None:
-    path = path if folder is None else Path(path.name)
-    draft = path.with_name(f"{path.name}.{secrets.token_hex(4)}{UNFINISHED}")
-    try:
-        with open(open_plain(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, folder), "wb") as file:
-            file.writelines(pieces)
-            file.flush()
-            os.fsync(file.fileno())
-        os.rename(draft, path, src_dir_fd=folder, dst_dir_fd=folder)
-    except BaseException:
-        with contextlib.suppress(OSError):
-            os.unlink(draft, dir_fd=folder)
-        raise
-
-
-def sync_folder(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    durable_files.write_whole(path if folder is None else path.name, pieces, folder, _MODE)
 
 
 class Loaded(NamedTuple):

@@ -16,9 +16,12 @@ import msgspec
 
 from treefold._checkpoint import files
 from treefold._checkpoint.durable import FindClass, decode
-from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
+from treefold._checkpoint.files import Content, Damaged, Foreign, NewerFormat, Unreadable
 from treefold._core.tree import Span
-from treefold._system.file_stamps import boot_id, locks_reach_all_users
+from treefold._evidence import states
+from treefold._system.durable_files import UNFINISHED, exists, remove, sync_folder
+from treefold._system.file_stamps import boot_id, locks_reach_all_users, server_of
+from treefold._system.machine import core_versions
 from treefold._values.arrays import copying_arrays
 
 MOST_FINISHED, MOST_UNFINISHED = 4, 16
@@ -33,11 +36,17 @@ _FORMAT, _LOCK, _MOST_TRIES = "format", "lock", 100
 _HOLDER = re.compile(r"held-by-[0-9a-f-]{36}")
 """With a boot id. It stands for a lock that other machines may not see."""
 _OURS = re.compile(
-    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|outputs|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{files.UNFINISHED})?"
+    rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|outputs|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{UNFINISHED})?"
 )
-"""No other name is ever removed."""
+VOID, RETURNED, NEEDED_BY, RUNNING = "void", "returned", "needed-by-", "running-"
+_FLAG = re.compile(rf"{VOID}|{RETURNED}|({NEEDED_BY}|{RUNNING}).+")
+"""An empty file that outlasts saves. No name but these and `_OURS` is ever removed."""
 _AS_A_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 _IN_USE_S = 24 * 3600  # Without locks, an entry that has changed since then may be in use.
+
+
+def this_build() -> str:
+    return f"{core_versions()['treefold']} {states.VERSION}"
 
 
 class Part(msgspec.Struct, frozen=True):
@@ -59,6 +68,7 @@ class Index(msgspec.Struct):
     repeat: int
     bad_items: list[tuple[int, str]]
     all_items: str = ""
+    build: str = ""
 
     @property
     def is_finished(self) -> bool:
@@ -93,14 +103,17 @@ class Entry:
 
     # Reading
 
-    def indexes(self, damage: list[Damaged]) -> Iterator[tuple[str, Index]]:
+    def indexes(self, damage: list[Damaged], *, of_anybody: bool = False) -> Iterator[tuple[str, Index]]:
         """Each with its file's name, newest first. What is wrong with the others is added to `damage`."""
         try:
             with self._opened() as folder:
-                serials, newer = _serials(folder), 0
+                serials, newer = [] if exists(VOID, folder, follow=False) else _serials(folder), 0
                 for _, name in serials:
                     try:
-                        yield name, msgspec.convert(files.load(self.path / name, folder).data, Index)
+                        # It has the checksums of all else, so it alone need be this user's.
+                        if not ((loaded := files.load(self.path / name, folder)).is_ours or of_anybody):
+                            raise Foreign(self.path.name)
+                        yield name, msgspec.convert(loaded.data, Index)
                     except Damaged as error:
                         damage.append(error)
                     except msgspec.ValidationError:
@@ -195,7 +208,8 @@ class Entry:
         """Whether a later run would find it, and find it locked. It raises `OSError` if that is not known."""
         try:
             held = zip((self.path, self.path / _LOCK), self._claim or (), strict=False)
-            return bool(self._claim) and all(os.path.samestat(os.lstat(path), os.fstat(each)) for path, each in held)
+            is_held = all(os.path.samestat(os.lstat(path), os.fstat(each)) for path, each in held)
+            return bool(self._claim) and is_held and not self.has_flag(VOID)
         except OSError as error:
             if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ESTALE):
                 raise
@@ -206,6 +220,11 @@ class Entry:
         if self._claim:
             self._keep_only(set())
             with contextlib.suppress(OSError):
+                if _serials(self._claim[0]):
+                    return self.release()
+                if flags := [*filter(_FLAG.fullmatch, self.names())]:
+                    sync_folder(".", self._claim[0])  # No index may outlast `VOID`.
+                    self.clear_flags(*flags)
                 os.unlink(_LOCK, dir_fd=self._claim[0])
             self.release()  # NFS keeps a removed file for as long as it is open.
             with contextlib.suppress(OSError):
@@ -232,7 +251,34 @@ class Entry:
 
     def has_ended(self) -> bool:
         """Whether its script will not ask for it again."""
-        return os.path.lexists(self.path / ENDED)
+        return self.has_flag(ENDED)
+
+    def has_flag(self, name: str) -> bool:
+        return exists(self.path / name, follow=False)
+
+    def flags(self, kind: str) -> list[str]:
+        """What follows that in their names."""
+        return [name.removeprefix(kind) for name in self.names() if name.startswith(kind)]
+
+    def set_flag(self, name: str) -> None:
+        """It takes no lock and hardly any room, and outlasts a power cut."""
+        with self._opened() as folder:
+            if not exists(name, folder, follow=False):
+                os.close(files.open_plain(self.path / name, os.O_WRONLY | os.O_CREAT, folder))
+                sync_folder(".", folder)
+
+    def clear_flags(self, *names: str) -> None:
+        with contextlib.suppress(OSError), self._opened() as folder:
+            for name in names:
+                remove(name, folder)
+
+    def needed_by(self) -> dict[str, float]:
+        """The runs of scripts that have used it and have not ended, each with when it first did."""
+        return {run: os.lstat(self.path / (NEEDED_BY + run)).st_mtime for run in self.flags(NEEDED_BY)}
+
+    def may_be_held_by_the_dead(self) -> bool:
+        """Whether a machine that has lost its power keeps it for a while."""
+        return bool(server_of(status := os.lstat(self.path))) or not locks_reach_all_users(status)
 
     def has(self, name: str) -> bool:
         with self._opened() as folder:
@@ -257,9 +303,9 @@ class Entry:
         """Once this returns, the save outlasts a power cut."""
         with self._opened() as folder:
             name = f"{max(_serials(folder), default=(0, ''))[0] + 1:06}.index"
-            os.fsync(folder)
+            sync_folder(".", folder)
             self.write(name, Content(msgspec.to_builtins(index)))
-            os.fsync(folder)
+            sync_folder(".", folder)
         earlier = self._kept
         self.continue_from((name, index))
         self._keep_only(earlier | self._kept | self.pinned)
@@ -291,33 +337,37 @@ class CheckpointFolder:
         except (FileNotFoundError, NotADirectoryError):
             return []
 
-    def still_needed(self, used: set[Path], before: float) -> set[Path]:
-        """Those of the `used` entries that an interrupted run may have passed on its way to a later one."""
-        times, latest = dict[Path, float](), 0.0
+    def abandoned(self) -> Iterator[tuple[Entry, list[str]]]:
+        """The entries whose callers have died during a call, with their jobs' ids."""
         for entry in self.entries():
+            jobs = []
             with _releasing(entry):
-                if save := _last_save(entry):
-                    times[entry.path] = saved_at = save.content.saved_at
-                    if entry.path not in used and saved_at < before and not save.entry.has_ended():
-                        latest = max(latest, saved_at)
-        return {path for path in used if times.get(path, latest) < latest}
+                jobs = entry.flags(RUNNING) if entry.flags(RUNNING) and entry.claim() else []
+            if jobs:
+                yield entry, jobs
 
-    def check_writable(self) -> None:
+    def first_entry(self) -> Entry:
+        """For a call that begins. On a full disk it is not in place, so each save tries to make another."""
         try:
-            self.new_entry().remove()
+            return self.new_entry()
         except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                return self._unmade_entry()
             raise OSError(
                 error.errno, f"checkpoint= needs a folder that it can write to: {error.strerror}", str(self.path)
             ) from None
 
+    def _unmade_entry(self) -> Entry:
+        return Entry(self.path / f"job-{secrets.token_hex(8)}")
+
     def new_entry(self) -> Entry:
         """An empty one, with its lock held. It raises `OSError` if the folder cannot be written."""
-        missing = [each for each in (self.path, *self.path.parents) if not each.exists()]
+        missing = [each for each in (self.path, *self.path.parents) if not exists(each)]
         self.path.mkdir(parents=True, exist_ok=True)
-        if not os.path.lexists(self.path / _FORMAT):
+        if not exists(self.path / _FORMAT, follow=False):
             files.write_whole(self.path / _FORMAT, [files.FIRST_LINE])
         for _ in range(_MOST_TRIES):  # Another job may take it for litter before it is locked.
-            entry = Entry(self.path / f"job-{secrets.token_hex(8)}")
+            entry = self._unmade_entry()
             entry.path.mkdir(0o755)
             if entry.claim(is_idle=True):
                 break
@@ -326,7 +376,7 @@ class CheckpointFolder:
         try:
             entry.write(_FORMAT, Content(None))  # A full disk may still have room for names.
             for each in (self.path, *(each.parent for each in missing)):
-                files.sync_folder(each)
+                sync_folder(each)
         except BaseException:
             entry.remove()
             raise
@@ -351,7 +401,7 @@ class CheckpointFolder:
         given_up = [each for each in _oldest(unfinished, MOST_UNFINISHED) if _age_s(each) > GIVEN_UP_S]
         for save in given_up + _oldest(ended, MOST_FINISHED):
             with _releasing(save.entry):
-                if _lock(save) and (not save.content.is_finished or save.entry.has_ended()):
+                if _lock(save) and not _is_needed(save):
                     save.entry.remove()
         for save in _oldest(finished, MOST_FINISHED):
             with _releasing(save.entry):
@@ -372,9 +422,13 @@ def _last_save(entry: Entry) -> _Save | None:
     return _Save(entry, *newest) if newest and not any(isinstance(each, Unreadable) for each in damage) else None
 
 
+def _is_needed(save: _Save) -> bool:
+    return save.content.is_finished and (bool(save.entry.flags(NEEDED_BY)) or not save.entry.has_ended())
+
+
 def _is_litter(entry: Entry) -> bool:
-    names = (name for name in entry.names() if name != _LOCK and not _HOLDER.fullmatch(name))
-    return all(_OURS.fullmatch(name) and not _INDEX.fullmatch(name) for name in names)
+    names = (name for name in entry.names() if not (name == _LOCK or _HOLDER.fullmatch(name) or _FLAG.fullmatch(name)))
+    return entry.has_flag(VOID) or all(_OURS.fullmatch(name) and not _INDEX.fullmatch(name) for name in names)
 
 
 def _this_holder() -> str:
@@ -423,8 +477,10 @@ def _lock(save: _Save) -> bool:
 
 
 def _keep_one_value(entry: Entry, name: str, index: Index) -> None:
-    """The parts serve only a longer job."""
+    """The parts serve only a longer job. Another build may keep things in its entry of which this one knows nothing."""
     assert index.total
+    if index.build != this_build():
+        return
     if sum(each.endswith(".value") for each in entry.names()) > 1 and _lock(_Save(entry, name, index)):
         entry.load(index.total.file)
         entry.pinned = {ENDED, EXITED}

@@ -9,7 +9,6 @@ from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_
 from treefold._evidence.states import (
     A_LINK,
     ADDED,
-    APPENDED,
     AT_THE_END,
     BYTES,
     LEFT,
@@ -19,7 +18,6 @@ from treefold._evidence.states import (
     OUTPUTS_LINK,
     PARTS,
     REMOVED,
-    SPECIAL,
     Addition,
     Use,
     claim_of,
@@ -39,7 +37,7 @@ class LeftFile(NamedTuple):
     states: Collection[str]
     """The last that a saved item saw. There are several if they fell within a tick of the file system's clock."""
     parts: list[Addition] | None = None
-    """What it must still hold, if it may have grown. An older save has none, so only its size can tell."""
+    """What it must still hold, if it may have grown."""
 
 
 def left_files(uses: Iterable[Use]) -> Iterator[LeftFile]:
@@ -69,8 +67,8 @@ def _as_last_left(path: str, uses: list[Use]) -> Iterator[LeftFile]:
         parts = _fewest_that_cover(additions)
         has_a_gap = bool(written) and parts[0].start > 0
         yield LeftFile(path, last([*written, *(each.times for each in additions)]), None if has_a_gap else parts)
-    if not copies and (written or Use(LEFT, path, SPECIAL) in uses):  # Older saves have no state of an open file.
-        yield LeftFile(path, last(written), [] if Use(LEFT, path, APPENDED) in uses else None)
+    if written and not copies:
+        yield LeftFile(path, last(written))
 
 
 def _fewest_that_cover(additions: list[Addition]) -> list[Addition]:
@@ -100,7 +98,7 @@ class LeftFiles:
 
     def added_to(self, uses: Iterable[Use]) -> set[str]:
         """But for the file of the process's stderr, to which every restart adds treefold's own notes."""
-        paths = {use.name for use in uses if use.how in (ADDED, LOGGED) or use.state == APPENDED}
+        paths = {use.name for use in uses if use.how in (ADDED, LOGGED)}
         return {path for path in paths if not self._ignored.matches(path)} - {os.path.realpath("/proc/self/fd/2")}
 
     def some_grown(self, uses: Collection[Use]) -> list[str]:
@@ -137,8 +135,6 @@ class LeftFiles:
             if parts := file.parts:
                 groups = (parts[at : at + _PARTS_A_CLAIM] for at in range(0, len(parts), _PARTS_A_CLAIM))
                 grown += (Use(PARTS, file.path, claim_of(each)) for each in groups)
-            elif parts is not None and sizes and any(size_in(each) > max(sizes) for each in now):
-                continue
             elif saved and as_long:
                 rewritten |= {Use(BYTES, file.path, each): saved for each in as_long}
             elif {*map(with_any_ctime, now)}.isdisjoint(map(with_any_ctime, file.states)):

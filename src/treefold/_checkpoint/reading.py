@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from treefold._checkpoint.durable import loaded_class
-from treefold._checkpoint.files import Damaged
+from treefold._checkpoint.files import Damaged, Foreign
 from treefold._checkpoint.folder import CheckpointFolder, Entry, Index
 from treefold._values.collect import with_lists
 from treefold._values.window import densify
@@ -35,6 +35,11 @@ def read_checkpoint(folder: str | os.PathLike[str]) -> Checkpoint:
     while True:
         damage: list[Damaged] = []
         saves = [(entry, index) for entry in place.entries() for _, index in entry.indexes(damage)]
+        if saves:  # Another account's entry never stands in for one's own.
+            damage = [each for each in damage if not isinstance(each, Foreign)]
+        else:
+            damage = []
+            saves = [(entry, it) for entry in place.entries() for _, it in entry.indexes(damage, of_anybody=True)]
         saves.sort(key=lambda save: -save[1].saved_at)
         latest_job = [(entry, index) for entry, index in saves if entry is saves[0][0]]
         found = next(filter(None, (_read(entry, index, damage) for entry, index in latest_job)), None)

@@ -14,14 +14,25 @@ from typing import Any, Protocol
 from treefold._call.parts import Parts
 from treefold._checkpoint.data_files import FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, FindClass
-from treefold._checkpoint.files import Content, Damaged, NewerFormat, Unreadable
-from treefold._checkpoint.folder import CheckpointFolder, Entry, Index, Part
+from treefold._checkpoint.files import Content, Damaged, Foreign, NewerFormat, Unreadable
+from treefold._checkpoint.folder import (
+    NEEDED_BY,
+    RETURNED,
+    RUNNING,
+    VOID,
+    CheckpointFolder,
+    Entry,
+    Index,
+    Part,
+    this_build,
+)
 from treefold._checkpoint.script import script
 from treefold._checkpoint.stored import Stored
 from treefold._core import ranges
 from treefold._core.tree import Span, first_span
 from treefold._errors import InputChanged
 from treefold._report.words import first_few
+from treefold._system.durable_files import exists
 
 KEPT_BYTES = 4 << 20
 """A larger value is kept only on disk, once it is saved."""
@@ -82,8 +93,8 @@ class _Match:
         return ranges.size(ranges.union(part.span for part in self.parts()))
 
     def is_finished(self) -> bool:
-        """A call that stopped in its last merges has all its items, but never returned."""
-        return self.size() == self.count and (self.newest.is_finished or self.newest.count != self.count)
+        """A call that stopped in its last merges, or as it wrote to `out=`, has all its items, but never returned."""
+        return self.size() == self.count and (self.entry.has_flag(RETURNED) or self.newest.count != self.count)
 
     def is_outdated(self) -> bool:
         return next(self.entry.indexes([]), None) != self.saves[0]
@@ -108,6 +119,11 @@ class FinishedWork(Parts[Stored]):
         self._blocked: list[tuple[Index, Entry, Obstacle]] = []
         """Saves of this job of which no item can be used."""
         self._damage: list[Damaged] = []
+        self._written: dict[Path, str] = {}
+        """The entries that this call has saved to, with their kinds of node."""
+        self._adopted: set[Path] = set()
+        """Those of this very job that it has resumed from."""
+        self._job_id = ""
         self.saved: ranges.Ranges = []
         self.failure = ""
         """Why the last save failed, if it did."""
@@ -119,6 +135,30 @@ class FinishedWork(Parts[Stored]):
     @property
     def _spans(self) -> tuple[set[Span], set[Span]]:
         return {*self._parts}, {*self._total}
+
+    def note_job(self, job_id: str) -> None:
+        """If this machine dies the nodes go on with it, until the run that finds this ends it."""
+        self._job_id = job_id
+        with contextlib.suppress(OSError):  # Each save tries again, and tells of a failure.
+            self._set_flags()
+
+    def _set_flags(self) -> None:
+        self._entry.set_flag(NEEDED_BY + script.run)
+        if self._job_id:
+            self._entry.set_flag(RUNNING + self._job_id)
+
+    def note_return(self) -> None:
+        script.passed.update(self._adopted, self._written)
+        with contextlib.suppress(OSError):
+            Entry(self.path).set_flag(RETURNED)
+
+    def doubtful_jobs(self) -> set[str]:
+        """Earlier runs of this one whose entries are still held, which does not show that their callers live."""
+        jobs = set[str]()
+        for entry in map(Entry, self._adopted - {self.path}):
+            with contextlib.suppress(FileNotFoundError):
+                jobs.update(entry.flags(RUNNING) if entry.may_be_held_by_the_dead() else ())
+        return jobs
 
     # Resuming
 
@@ -154,6 +194,13 @@ class FinishedWork(Parts[Stored]):
         for match in sorted(matches, key=lambda each: (-each.size(), not each.is_the_same_job)):
             if match.items and not self._parts:
                 self._take_up(match, processors)
+        foreign = sorted({str(each) for each in self._damage if isinstance(each, Foreign)})
+        self._damage = [each for each in self._damage if not isinstance(each, Foreign)]
+        if foreign and not self._parts:
+            self._say(
+                f"another account could have written {first_few(foreign)}, so that is not used. If you trust it, "
+                "resume from a copy that only you can write to"
+            )
         for text in dict.fromkeys(map(str, self._damage)):
             self._say(f"{text}, and is not used")
         if self._parts:
@@ -193,7 +240,7 @@ class FinishedWork(Parts[Stored]):
         if index.is_finished:
             values = {sys.intern(key): it for key, it in index.facts.items() if not key.startswith(_SELDOM_DIFFER)}
             script.facts[match.entry.path] = index.saved_at, values
-        differences = job.differences(index.facts)
+        differences = job.differences(index.facts) if index.build == this_build() else ["the version of treefold"]
         if processors and index.processor not in processors:
             differences.append(f"the nodes' processor (it was {index.processor})")
         if not differences:
@@ -242,7 +289,11 @@ class FinishedWork(Parts[Stored]):
             # The next save would remove what cannot be read now.
             is_mine &= match.is_the_same_job and not any(isinstance(each, Unreadable) for each in damage + match.damage)
             self.processor, self.saved = newest.processor, self.done
-            self._saved_spans = self._spans if is_mine and not damage else None
+            is_ending = newest.is_finished and not match.is_finished()  # Its logs' last sizes are yet to be taken.
+            self._saved_spans = self._spans if is_mine and not (damage or is_ending) else None
+            self._adopted.update([entry.path] * match.is_the_same_job)
+            with contextlib.suppress(OSError):  # A full disk is no reason not to resume.
+                entry.set_flag(NEEDED_BY + script.run)
             if is_mine:
                 self._entry.remove()
                 self._entry, self._has_entry, self._inherited = entry, True, self._earlier_runs.get(entry.path, newest)
@@ -322,12 +373,14 @@ class FinishedWork(Parts[Stored]):
             return
         try:
             if not self._entry.is_in_place():  # It has been closed, or somebody has removed it or its lock.
-                self._entry.release()
+                self._release()
                 self._entry, self._has_entry, self._inherited = (
                     CheckpointFolder(self._folder.path).new_entry(),
                     False,
                     None,
                 )
+            self._written[self.path] = self.processor
+            self._set_flags()
             self._entry.commit(self._store())
         except (OSError, NewerFormat) as error:
             self._entry.make_room()
@@ -368,22 +421,35 @@ class FinishedWork(Parts[Stored]):
             repeat=self._repeat,
             bad_items=_among(self.done, self._job.bad_items().items()),
             all_items=all_items,
+            build=this_build(),
         )
 
     def void(self) -> None:
-        """The job has proved to depend on the schedule, so none of its values can be used."""
+        """The job has proved to depend on the schedule, so none of its values can be used. It may raise `OSError`."""
+        self._reject({*self._written, *self._adopted})
+
+    def _reject(self, paths: set[Path]) -> None:
+        self.saved, failures = [], []
+        for path in paths | {self.path}:
+            try:
+                Entry(path).set_flag(VOID)
+            except OSError as error:
+                failures.append(OSError(error.errno, error.strerror, str(path)))
         self._entry.remove()
-        self.saved = []
+        for failure in failures:
+            if exists(failure.filename):
+                raise failure
 
     def withdraw(self) -> None:
-        """What this run has added is wrong, and what it began with is not."""
+        """What this run has added is wrong, and what it began with is not. It may raise `OSError`."""
+        written = {path for path, processor in self._written.items() if processor == self.processor}
         if not self._inherited:
-            self.void()
+            self._reject(written)
             return
         try:
             self._entry.commit(self._inherited)
         except OSError:
-            self.void()
+            self._reject(written)
         else:
             self._entry.make_room()
             self.saved = ranges.union(part.span for part in self._inherited.parts)
@@ -395,8 +461,12 @@ class FinishedWork(Parts[Stored]):
     def close(self) -> None:
         if not self._has_entry:
             self._entry.remove()
-        self._entry.release()
+        self._release()
         super().close()
+
+    def _release(self) -> None:
+        self._entry.clear_flags(RUNNING + self._job_id)
+        self._entry.release()
 
 
 def _read_back(entry: Entry, part: Part, find_class: FindClass, file: io.BufferedReader) -> Any:

@@ -6,7 +6,7 @@ from dataclasses import replace
 from typing import Any
 
 from .._checkpoint.call import CheckpointedJob
-from .._checkpoint.folder import CheckpointFolder
+from .._checkpoint.folder import RUNNING, CheckpointFolder
 from .._checkpoint.warm_workers import WarmWorkers
 from .._core.job.sections import SAVES
 from .._options import CallOptions
@@ -18,6 +18,7 @@ from .persisted import Connection
 from .preflight import Preflight
 from .purpose import Launch, Purpose
 from .saver import Saver
+from .steering import stop_jobs
 
 
 class Checkpointing(Purpose):
@@ -26,7 +27,7 @@ class Checkpointing(Purpose):
     def __init__(
         self, cluster: Connection, call: Call, folder: CheckpointFolder, preflight: Preflight, warm: WarmWorkers
     ) -> None:
-        folder.check_writable()  # before a generator is drawn or an item verified
+        folder.first_entry().remove()  # before a generator is drawn or an item verified
         self._session, self._loop, self._call = cluster._session, cluster._loop, call
         self._folder, self._preflight, self._warm = folder, preflight, warm
 
@@ -49,8 +50,14 @@ class Checkpointing(Purpose):
             preflight.waiting_for("the nodes to check the checkpoint's inputs", packed.count, len(links)),
         ):
             packed.instructions.nodes = [(it.processor_for(packed.libraries), it.facts.dispatch) for it in links]
+            for entry, jobs in self._folder.abandoned():  # first, since they may be changing their outputs
+                self._loop.run(stop_jobs(self._session, {*jobs}), preflight.tick)
+                entry.clear_flags(*(RUNNING + each for each in jobs))
             saver = Saver.resuming(self._folder, packed, {processor for processor, _ in packed.instructions.nodes})
             call.unless_launched = saver.work.close
+            if doubtful := saver.work.doubtful_jobs():
+                self._loop.run(stop_jobs(self._session, doubtful, only_if_silent=True), preflight.tick)
+            saver.work.note_job(admit.job)
         admit.environment += self._warm.token_for(call.job, (admit.kind, admit.evidence, packed.folder))
         save_before_signals(self._session, call.job)
         launch.taker, launch.policy = saver, replace(launch.policy, agenda=saver.agenda(), cadence=SAVES)

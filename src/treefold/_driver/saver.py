@@ -37,7 +37,7 @@ class Saver(Merger):
     @classmethod
     def resuming(cls, folder: CheckpointFolder, packed: CheckpointedJob, processors: set[str]) -> Self:
         script.begin_call()
-        saver = cls(folder, folder.new_entry(), packed)
+        saver = cls(folder, folder.first_entry(), packed)
         try:
             saver.work.resume(processors)
             saver._note_resumed()
@@ -68,6 +68,8 @@ class Saver(Merger):
         """A call is finished only when its caller has the result."""
         (script.finished.add if has_result else script.finished.discard)(self.work.path)
         script.is_cut_short = not has_result
+        if has_result:
+            self.work.note_return()
         if has_result and (paths := self._call.note_delivery()):
             self.say(
                 f"several calls add to {first_few(paths)}, so a later run resumes only if that is in ignore_files="
@@ -85,10 +87,13 @@ class Saver(Merger):
             self.say(text)
 
     def _note_failure(self, error: BaseException) -> None:
-        if isinstance(error, ImpureFunction | NotAssociative):
-            self.work.void()
-        elif isinstance(error, EnvironmentMismatch) and error._is_in_a_value:
-            self.work.withdraw()
+        try:
+            if isinstance(error, ImpureFunction | NotAssociative):
+                self.work.void()
+            elif isinstance(error, EnvironmentMismatch) and error._is_in_a_value:
+                self.work.withdraw()
+        except OSError as failure:
+            error.add_note(f"The job's saves are wrong, and could not be marked so ({failure}). Remove that entry.")
 
     def _take(self, job: RunningJob) -> list[Any]:
         while True:

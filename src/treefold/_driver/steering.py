@@ -1,9 +1,10 @@
 """What `treefold drain` and `treefold cancel` do to a running cluster."""
 
 import asyncio
+import time
 from typing import Any
 
-from .._core.timings import RECONNECT_S, REDIAL_S
+from .._core.timings import BLOCKED_S, RECONNECT_S, REDIAL_S
 from .._errors import ClusterUnreachable
 from .._wire.protocol import Cancel, Drain
 from .links import Link, Links
@@ -27,6 +28,21 @@ async def cancel(session: Session, id_or_name: str) -> dict[str, Any]:
         link.send(Cancel(job["id"]))
     await session.overview()  # its answers show that the nodes have heard
     return job
+
+
+async def stop_jobs(session: Session, ids: set[str], *, only_if_silent: bool = False) -> None:
+    """Returns once no node that answers runs an item of these, but in a worker that the kernel cannot end."""
+    was_told, deadline = False, time.monotonic() + BLOCKED_S
+    while shares := [job for node in await session.overview() for job in node.get("jobs", ()) if job["id"] in ids]:
+        if was_told and (time.monotonic() > deadline or not any(job["running"] for job in shares)):
+            return
+        if only_if_silent and not all(job["caller_silent"] for job in shares):
+            return
+        for link in session.links.all().values():
+            for each in ids:
+                link.send(Cancel(each))
+        was_told = True
+        await asyncio.sleep(POLL_S)
 
 
 async def drain(links: Links, addresses: list[str]) -> None:

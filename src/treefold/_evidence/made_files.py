@@ -6,7 +6,7 @@ import functools
 import os
 import stat
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import PurePath
 from typing import NamedTuple
@@ -34,6 +34,7 @@ from treefold._evidence.states import (
     size_in,
     state_of,
 )
+from treefold._evidence.syncing import Syncer
 from treefold._system.file_stamps import LATER_BYTES_PER_S, digest_of_part, opened, times_at
 from treefold._tracing.system_calls import path_of
 
@@ -82,6 +83,7 @@ class MadeFiles:
         self._last_digest = "", "", ""
         """A name, a state and that content."""
         self._began, self._digested_bytes = time.monotonic(), 0
+        self._syncer = Syncer()
 
     def named(self, how: str, path: str, real: str, state: str, flags: int = 0) -> None:
         """Before the call, with its flags if it opens. If it would keep a file that is there, it has not "emptied"."""
@@ -166,7 +168,7 @@ class MadeFiles:
                 continue
             state, first = look_at(real)[0], len(events)
             if real not in still_open and is_of_a_file(state) and self._may_be_torn(real, state):
-                events.append(Event(LEFT, real, f"{size_in(state) + 1} {state.partition(' ')[2]}"))  # No file has it.
+                events.append(_spoilt(real, state))
                 continue
             if real in self._signatures.unsigned:
                 events.append(Event(LEFT, real, UNSIGNED))
@@ -188,9 +190,15 @@ class MadeFiles:
                 kept[real] = replace(file, state=state, is_added_to=False, is_overwritten=False)
             elif is_emptied and not file.is_updated:
                 events += self._digests(events[first:])
+        events += self.sync(self._changed)
         self._files, self._changed, self._written_to = kept, dict.fromkeys(kept, False), {}
         self._signatures, self._inodes = Signatures(self._worker), {}
         return events
+
+    def sync(self, paths: Iterable[str]) -> list[Event]:
+        """After their states have been taken. No save vouches for a file that its disk has not taken."""
+        states = ((real, look_at(real)[0]) for real in self._syncer.failures_among(paths))
+        return [_spoilt(real, state if is_of_a_file(state) else f"0 0 {time.time_ns()}") for real, state in states]
 
     def _may_be_torn(self, real: str, state: str) -> bool:
         """It is not if the rival has put back all that it destroyed."""
@@ -250,6 +258,11 @@ class MadeFiles:
 def takes_what_is_there(flags: int) -> bool:
     """Whether an open makes the file only if it is missing."""
     return flags & (os.O_CREAT | os.O_EXCL | os.O_TRUNC) == os.O_CREAT
+
+
+def _spoilt(real: str, state: str) -> Event:
+    """With a state that no file has."""
+    return Event(LEFT, real, f"{size_in(state) + 1} {state.partition(' ')[2]}")
 
 
 def _left(real: str, file: _File, state: str) -> Iterator[Event]:

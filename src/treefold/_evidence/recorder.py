@@ -45,6 +45,7 @@ from treefold._evidence.states import (
     state_of,
 )
 from treefold._pack.packages import is_user_spec, top_of
+from treefold._system.durable_files import is_file
 from treefold._system.file_stamps import is_in_memory, with_any_ctime
 from treefold._tracing.late_cut import LateCut
 from treefold._tracing.system_calls import flags_of_an_open, internet_port, path_in, path_of, width_of_a_path
@@ -277,7 +278,7 @@ class Recorder:
                 is_written = real in still_open or look_at(real)[0] != event.state.partition(" -> ")[0]
                 self._write(event._replace(how="wrote" if is_written else "looked"))
             self._unwritten.clear()
-            for event in self._made.end_task(thread):
+            for event in self._made.end_task(thread) + self._made.sync(filter(is_file, self._made_temporary)):
                 self._write(event)
             while self._made_temporary:
                 if is_of_a_file(state := look_at(real := self._made_temporary.pop())[0]):

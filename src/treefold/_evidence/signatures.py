@@ -22,7 +22,7 @@ class Signatures:
     """Those of one task. All paths are real ones."""
 
     def __init__(self, worker: int) -> None:
-        self._token = f"{_this_machine()}-{worker}-{os.urandom(4).hex()}"
+        self._token = f"{this_machine()}-{worker}-{os.urandom(4).hex()}"
         self._mark, self._marked = f"{_ATTRIBUTE}.{self._token}", set[str]()
         self.cut: dict[str, str] = {}
         """Each with the content that it has destroyed, if that was another task's and is known."""
@@ -118,10 +118,16 @@ def _remove(real: str, attribute: str) -> None:
 
 
 @functools.cache
-def _this_machine() -> str:
+def this_machine() -> str:
     """Processes that agree on it see the same process ids."""
     place = f"{boot_id()} {os.readlink('/proc/self/ns/pid')}"
     return f"{zlib.crc32(place.encode()):x}"
+
+
+def is_running_here(token: str) -> bool:
+    """Whether it is that of another process on this machine, which has not ended."""
+    machine, _, rest = token.partition("-")
+    return machine == this_machine() and not rest.startswith(f"{os.getpid()}-") and not _is_dead(token)
 
 
 def _is_dead(token: str) -> bool:
@@ -130,5 +136,5 @@ def _is_dead(token: str) -> bool:
     try:
         os.readlink(f"/proc/{rest.partition('-')[0]}/exe")
     except OSError as error:
-        return machine == _this_machine() and isinstance(error, FileNotFoundError)
+        return machine == this_machine() and isinstance(error, FileNotFoundError)
     return False

@@ -21,6 +21,8 @@ from treefold._system.file_stamps import digest_at, digest_of_part, opened, time
 from treefold._system.machine import core_versions, installs, versions_in
 from treefold._system.threads import Threads
 
+VERSION = 3
+"""Of what is noted, and what it means. A save of another is not resumed, even if its build has the same name."""
 MISSING, OUT_OF_REACH, FOLDER, SPECIAL = "", "out of reach", "a folder", "no file"
 LISTINGS = ("listed", "searched")
 """Of a folder that was searched for modules, only those count."""
@@ -32,8 +34,8 @@ REWRITTEN = "rewritten"
 """The real path of a file that a task found and changed. It is an output, whichever task made it or looked at it."""
 LEFT = "left"
 """The real path of an output, with its state as the task ended."""
-UPDATED, APPENDED = "updated", "appended"
-"""A further state of one that was open for reading too. Older saves have the second in place of `ADDED`."""
+UPDATED = "updated"
+"""A further state of one that was open for reading too."""
 UNSIGNED = "unsigned"
 """A further state of one whose file system cannot show that a repeat has emptied it. See `signatures`."""
 CONTESTED = "contested"
