@@ -34,10 +34,10 @@ def run(cluster, tmp_path):
     return run
 
 
-def test_a_record_comes_in_the_run_that_maps_its_item(run):
+def test_a_record_comes_in_the_run_that_maps_its_item_and_in_one_that_resumes_it(run):
     first, second = [], []
     assert (run(first.append), run(second.append)) == (0, 4)
-    assert (sorted(first), second) == ([0, 1, 2, 3], [])
+    assert (sorted(first), second) == ([0, 1, 2, 3], first)
 
 
 def test_an_item_is_not_saved_if_the_handler_fails(run):

@@ -124,6 +124,7 @@ def fn(item):
     return item * int(pathlib.Path("scale").read_text())
 
 print(treefold.map_reduce(fn, operator.add, range(8), cluster=sys.argv[1], checkpoint="saves"))
+print(treefold.last_report().items_resumed)
 """
 
 
@@ -140,7 +141,7 @@ def test_a_checkpoint_resumes_on_a_cluster_that_has_no_node_yet(start, tmp_path)
                 printed.append(caller.stdout.read())
             node.kill()
             wait_until(lambda: not calls(watcher))
-    assert "mapped" in printed[0] and printed[0].endswith("84\n") and printed[1] == "84\n"
+    assert printed == ["mapped\n" * 8 + f"84\n{resumed}\n" for resumed in (0, 8)]
 
 
 def test_losing_the_head_costs_a_job_nothing_and_a_new_one_takes_its_place(start, tmp_path, caplog):

@@ -21,6 +21,7 @@ from treefold._checkpoint.contents import StatesOnNodes
 from treefold._checkpoint.data_files import DataFiles, FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import TIMES, Identity, types_in
+from treefold._checkpoint.kept_output import KeptOutput
 from treefold._checkpoint.script import script
 from treefold._core.tree import Span, floor_power_of_two
 from treefold._evidence.notes import is_of_uses, uses_in
@@ -54,6 +55,7 @@ class CheckpointedJob(PackedJob):
         self.repeated_items: Callable[[], list[Span]] = list
         """Those that may have run on two nodes at once."""
         self.on_unwatched: Callable[[Use], None] = lambda use: None
+        self.output = KeptOutput()
         self._unread_uses = deque[bytes]()
         self._read_notes: set[bytes] = set()
         self._roots = {

@@ -29,7 +29,7 @@ MOST_FINISHED, MOST_UNFINISHED = 4, 16
 GIVEN_UP_S = 14 * 24 * 3600
 """However many there are, a younger unfinished one may be waiting in a queue."""
 _ENTRY, _INDEX = re.compile(r"job-[0-9a-f]{16}"), re.compile(r"(\d+)\.index")
-_NAMED = re.compile(r"([0-9a-f]{32})\.(value|files)")
+_NAMED = re.compile(r"([0-9a-f]{32})\.(value|files|output)")
 ENDED, EXITED = "ended", "exited"
 """The script will not ask again, or has called `sys.exit`, and so may. That file has a digest of its command."""
 _FORMAT, _LOCK, _MOST_TRIES = "format", "lock", 100
@@ -69,13 +69,14 @@ class Index(msgspec.Struct):
     bad_items: list[tuple[int, str]]
     all_items: str = ""
     build: str = ""
+    output: list[str] = []
 
     @property
     def is_finished(self) -> bool:
         return self.total is not None and self.total.span == (0, self.count)
 
     def named_files(self) -> set[str]:
-        return {*self.files, *(part.file for part in (*self.parts, self.total) if part)}
+        return {*self.files, *self.output, *(part.file for part in (*self.parts, self.total) if part)}
 
 
 class Entry:

@@ -1,5 +1,6 @@
 """A resumed item writes nothing again, so a save is used only if every file that its items left is as they left it."""
 
+import contextlib
 import os
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
@@ -30,6 +31,8 @@ from treefold._pack.ignored_files import IgnoredFiles
 from treefold._system.file_stamps import times_at, with_any_ctime
 
 _FILES_AT_ONCE, _PARTS_A_CLAIM = 2000, 64
+OWN_NOTE, _LONGEST_NOTE_BYTES = "treefold: checkpoint ", 1 << 16
+"""Before a folder's path. Every restart logs some."""
 
 
 class LeftFile(NamedTuple):
@@ -114,7 +117,10 @@ class LeftFiles:
         def has_grown(path: str, now: str) -> bool:
             """If each node has a file of its own, one may have reached another's size, so the mtime counts too."""
             words = 1 + (copies[path] > 1)
-            return is_of_a_file(now) and now.split()[:words] not in [each.split()[:words] for each in known[path]]
+            if not is_of_a_file(now) or now.split()[:words] in [each.split()[:words] for each in known[path]]:
+                return False
+            is_here = now.split()[:2] == here[path].split()[:2]
+            return not (is_here and _has_only_own_notes(path, max(map(size_in, filter(None, known[path])), default=0)))
 
         here = {path: times_at(path) for path in known}
         elsewhere = [(LEFT, path) for path, count in copies.items() if count > 1 or here[path] not in known[path]]
@@ -174,6 +180,15 @@ class LeftFiles:
                 name, new_path = (each + path.removeprefix(target) for each in moved[target])
                 changed += [name] * (not self._ignored.matches(new_path))
         return changed
+
+
+def _has_only_own_notes(path: str, start: int) -> bool:
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        if file.seek(start) < os.fstat(file.fileno()).st_size:
+            return all(
+                f"{OWN_NOTE}/".encode() in line for line in iter(lambda: file.readline(_LONGEST_NOTE_BYTES), b"")
+            )
+    return False
 
 
 def _ctime_in(times: str) -> int:

@@ -43,6 +43,8 @@ class _Script:
         """By real path."""
         self.calls_that_added = Counter[str]()
         """By real path, how many finished calls' items have added to a file."""
+        self.played: set[int] = set()
+        """The serials of the saved prints that it has played."""
         self.is_cut_short = False
         """Whether its last call has given no result, so that it is likely to be run again."""
         self.was_warned = False

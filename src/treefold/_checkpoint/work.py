@@ -26,6 +26,7 @@ from treefold._checkpoint.folder import (
     Part,
     this_build,
 )
+from treefold._checkpoint.kept_output import KeptOutput
 from treefold._checkpoint.script import script
 from treefold._checkpoint.stored import Stored
 from treefold._core import ranges
@@ -101,14 +102,22 @@ class _Match:
 
 
 class FinishedWork(Parts[Stored]):
-    def __init__(self, folder: CheckpointFolder, entry: Entry, job: CallHooks, say: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        folder: CheckpointFolder,
+        entry: Entry,
+        job: CallHooks,
+        say: Callable[[str], None],
+        output: KeptOutput | None = None,
+    ) -> None:
         """`entry` is a new one. `say` is for what the user should know."""
         super().__init__(job.count, Stored)
         self._folder, self._entry, self._job, self._say = folder, entry, job, say
+        self._output = output or KeptOutput()
         self._items: dict[Span, str] = {}
         self._files: list[tuple[FileList, str]] = []
         """Each list of the job's files, and where it is stored."""
-        self._repeat, self._has_entry = 0, False
+        self._repeat, self._has_entry, self._has_played = 0, False, False
         self._saved_spans: tuple[set[Span], set[Span]] | None = None
         """Those of the parts and of the total in this entry's last save."""
         self._inherited: Index | None = None
@@ -204,7 +213,10 @@ class FinishedWork(Parts[Stored]):
         for text in dict.fromkeys(map(str, self._damage)):
             self._say(f"{text}, and is not used")
         if self._parts:
-            self._say(f"resuming with {ranges.size(self._parts):,} of {self._job.count:,} items done")
+            twice = (
+                ". Their output is played again, so a pipe or handler that has kept it has it twice" * self._has_played
+            )
+            self._say(f"resuming with {ranges.size(self._parts):,} of {self._job.count:,} items done{twice}")
         return bool(self._parts)
 
     def _worth_reading(self) -> list[Entry]:
@@ -264,6 +276,9 @@ class FinishedWork(Parts[Stored]):
         elif obstacle := job.obstacle(match.files, is_finished=match.is_finished()):
             self._blocked.append((index, match.entry, obstacle))
             match.items.clear()
+        else:
+            for name in index.output:  # If one is damaged, so is this save.
+                match.entry.load(name)
         return None if differences else match
 
     def _take_up(self, found: _Match, processors: set[str]) -> None:
@@ -286,6 +301,8 @@ class FinishedWork(Parts[Stored]):
             newest = match.newest
             self._items = {span: each for span, each in match.items.items() if ranges.contains(self.done, span)}
             self._job.adopt(newest.facts, match.files, dict(_among(self.done, newest.bad_items)), entry.path)
+            self._output.adopt(entry, newest.output)
+            self._has_played = bool(newest.output)
             # The next save would remove what cannot be read now.
             is_mine &= match.is_the_same_job and not any(isinstance(each, Unreadable) for each in damage + match.damage)
             self.processor, self.saved = newest.processor, self.done
@@ -343,6 +360,7 @@ class FinishedWork(Parts[Stored]):
         left = self.processor if self._parts else ""
         self._earlier_runs[self._entry.path] = self._inherited
         self.close()
+        self._output.forget()
         self._items, self._has_entry, self._inherited, self._damage = {}, False, None, []
         self.processor, self.saved, self._saved_spans = processor, [], None
         alike = [each for each in self._matches({processor}) if each.newest.repeat == self._repeat]
@@ -422,6 +440,7 @@ class FinishedWork(Parts[Stored]):
             bad_items=_among(self.done, self._job.bad_items().items()),
             all_items=all_items,
             build=this_build(),
+            output=self._output.store(self._entry),
         )
 
     def void(self) -> None:

@@ -1,6 +1,7 @@
 """What a call with `checkpoint=` does as it starts. It runs in the caller's thread."""
 
 import contextlib
+import functools
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -43,6 +44,8 @@ class Checkpointing(Purpose):
     def prepare(self, launch: Launch, links: list[Link]) -> None:
         call, preflight, packed, admit = self._call, self._preflight, launch.packed, launch.admit
         assert isinstance(packed, CheckpointedJob)
+        self._session.printing.keep(admit.job, packed.output.transcript)
+        packed.output.play = functools.partial(self._session.printing.play, admit.job, preflight.tick)
         with (
             progress_sink(self._progress, call.job.name)
             if call.shows_progress_later

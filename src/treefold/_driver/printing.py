@@ -18,6 +18,7 @@ from typing import Any
 
 from .._errors import JobError, JobTimeout
 from .._report.output import OutputPrinter
+from .._report.transcript import Line, Transcript
 from .._system.waiting import Latch, seconds_until
 from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output, size_of
@@ -36,7 +37,7 @@ class Printing:
         self._taken_bytes = self._shown_bytes = self._flushed_bytes = 0
         self._held_up: deque[tuple[int, Callable[[], None]]] = deque()
         """What goes on once so many bytes have been shown."""
-        self._room = threading.Lock()
+        self._room, self._counting = threading.Lock(), threading.Lock()
         self._flushes: set[Latch] = set()
         self._busy_since: float | None = None
         atexit.register(self._flush_at_exit)
@@ -44,15 +45,33 @@ class Printing:
 
     def show(self, node: str, output: Output | Logged) -> None:
         def show_it() -> None:
-            self._shown_bytes += size_of(output)
-            self._go_on()
             if isinstance(output, Output):
                 self._printer.write(node, output.stream, output.text.decode(errors="surrogateescape"))
             else:
                 self._printer.log(node, output.record)
 
-        self._taken_bytes += size_of(output)
-        self._put(show_it)
+        self._take(size_of(output), show_it)
+
+    def keep(self, call: str, transcript: Transcript) -> None:
+        self._printer.keep(call, transcript)
+
+    def play(self, call: str, meanwhile: Callable[[], None], line: Line, has_been_here: bool) -> None:
+        """A saved one. It waits for a slow reader."""
+        self._take(len(line.data), functools.partial(self._printer.play, call, line, has_been_here))
+        self.when_it_has_room((room := Latch()).set)
+        while not (room.is_set or self._ended.is_set):
+            room.wait(BRIEF_S)
+            meanwhile()
+
+    def _take(self, nbytes: int, show: Callable[[], None]) -> None:
+        def count_and_show() -> None:
+            self._shown_bytes += nbytes
+            self._go_on()
+            show()
+
+        with self._counting:
+            self._taken_bytes += nbytes
+        self._put(count_and_show)
 
     def when_it_has_room(self, go_on: Callable[[], None]) -> None:
         """With so much waiting for the reader, workers wait too, as a loop would."""

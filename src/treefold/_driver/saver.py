@@ -8,6 +8,7 @@ from typing import Any, Self
 from .._call.parts import Merge
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import CheckpointFolder, Entry
+from .._checkpoint.left_files import OWN_NOTE
 from .._checkpoint.script import script
 from .._checkpoint.stored import LostValue
 from .._checkpoint.work import FinishedWork
@@ -26,7 +27,7 @@ class Saver(Merger):
 
     def __init__(self, folder: CheckpointFolder, entry: Entry, packed: CheckpointedJob) -> None:
         self._path, self._call = folder.path, packed
-        self.work = FinishedWork(folder, entry, packed, self.say)
+        self.work = FinishedWork(folder, entry, packed, self.say, packed.output)
         super().__init__(packed, self.work)
         self.notes: list[str] = []
         packed.on_unwatched = self._warn_of_no_evidence
@@ -59,10 +60,16 @@ class Saver(Merger):
         self._is_output_out = is_output_out
         self._call.repeated_items = lambda: [span for each in [*members.values()] for span in each.spares]
 
+    def run(self, job: RunningJob) -> Any:
+        try:
+            return super().run(job)
+        finally:
+            self._call.output.transcript.is_open = False
+
     def say(self, text: str) -> None:
         """At once, since the process may not live to give a report."""
         self.notes.append(text)
-        logging.getLogger("treefold").warning("treefold: checkpoint %s: %s", self._path, text)
+        logging.getLogger("treefold").warning(f"{OWN_NOTE}%s: %s", self._path, text)
 
     def note_delivery(self, has_result: bool) -> None:
         """A call is finished only when its caller has the result."""

@@ -67,8 +67,15 @@ class SentRecord(msgspec.Struct):
                     vars(record)[name] = value
         return record
 
+    @classmethod
+    def parse(cls, data: bytes | bytearray) -> "SentRecord":
+        return cls(*pickle.loads(data))
+
+    def data(self) -> bytes:
+        return pickle.dumps(msgspec.structs.astuple(self))
+
     def pieces(self, call: str) -> Iterator[bytes]:
-        data, name = pickle.dumps(msgspec.structs.astuple(self)), os.urandom(8)
+        data, name = self.data(), os.urandom(8)
         for start in range(0, len(data), _PIECE_BYTES):
             yield msgspec.msgpack.encode(Piece(call, name, start, len(data), data[start : start + _PIECE_BYTES]))
 
@@ -91,7 +98,7 @@ class Assembler:
             return None
         data += piece.data
         if len(data) == piece.total:
-            return piece.call, SentRecord(*pickle.loads(data))
+            return piece.call, SentRecord.parse(data)
         self._unfinished[piece.record] = data
         return None
 

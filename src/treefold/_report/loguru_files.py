@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from treefold._report.log_handlers import is_the_console
-from treefold._report.written_files import before_writing
+from treefold._report.transcript import Passage
 
 SINK = "loguru's sink"
 """A line travels as a log record, whose name begins so."""
@@ -91,29 +91,28 @@ class _Forwarder:
         self._send(logging.makeLogRecord(held | {"fields": fields, "done": [*map(_name_of, _all_handlers())]}))
 
 
-def emit(sent: logging.LogRecord) -> None:
+def emit(sent: logging.LogRecord, passage: Passage) -> None:
     """In the caller."""
     held = vars(sent)
     extra = {name.removeprefix(_EXTRA): each for name, each in held.items() if name.startswith(_EXTRA)}
     exception = sent.exc_info and sys.modules["loguru._recattrs"].RecordException(*sent.exc_info)
     record = held["fields"] | {"message": sent.msg, "extra": extra, "exception": exception}
     for handler in _beside_the_console():
-        if _name_of(handler) not in held["done"]:
-            _before_writing(handler._sink)
+        if _name_of(handler) not in held["done"] and passage.enters(_stream_of(handler._sink)):
             handler.emit(record, record["level"].name, from_decorator=False, is_raw=False, colored_message=None)
 
 
-def write(name: str, text: str) -> None:
+def write(name: str, text: str, passage: Passage) -> None:
     """In the caller, which may have removed the sink since."""
-    if handler := _handlers().get(name):
+    if (handler := _handlers().get(name)) and passage.enters(_stream_of(handler._sink)):
         line = sys.modules["loguru._handler"].Message(text)
         line.record = {"time": datetime.datetime.now().astimezone()}  # A rotation reads it.
-        _before_writing(handler._sink)
         with handler._protected_lock():
             if not handler._stopped:
                 handler._queue.put(line) if handler._enqueue else handler._sink.write(line)
 
 
-def _before_writing(sink: Any) -> None:
-    if not getattr(sink, "_rotation_function", None):
-        before_writing(getattr(sink, "_file", None) or getattr(sink, "_stream", None))
+def _stream_of(sink: Any) -> Any:
+    if getattr(sink, "_rotation_function", None):  # That is meant to drop old records.
+        return None
+    return getattr(sink, "_file", getattr(sink, "_stream", sink))

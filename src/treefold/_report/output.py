@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 import warnings
+import weakref
 from collections.abc import Callable, Hashable, Iterator
 from contextvars import Context, copy_context
 from dataclasses import dataclass, field
@@ -18,8 +19,9 @@ from treefold._report import log_contexts, loguru_files, workers_warnings
 from treefold._report.log_handlers import is_the_processes_own, is_watched, loggers_from, target_of
 from treefold._report.log_records import Assembler, SentRecord
 from treefold._report.progress import bars_hidden
+from treefold._report.transcript import Line, Passage, Transcript, serials
 from treefold._report.whole_lines import between_lines, writing
-from treefold._report.written_files import before_writing
+from treefold._report.written_files import before_writing, ends_in_a_file
 from treefold._system.appending import append_with
 
 _FOLD_WINDOW_S = 10.0
@@ -55,9 +57,34 @@ class OutputPrinter:
         """When a print last could not be written or flushed, and why. A print does not say whose it is."""
         self.errors: dict[str, BaseException] = {}
         """By call, the first that a handler or a filter has raised."""
+        self._transcripts: dict[str, weakref.ref[Transcript]] = {}
+        self._serials = serials()
+
+    def keep(self, call: str, transcript: Transcript) -> None:
+        """From any thread."""
+        self._transcripts[call] = weakref.ref(transcript, lambda _: self._transcripts.pop(call, None))
+
+    def play(self, call: str, line: Line, has_been_here: bool) -> None:
+        passage = Passage(is_a_repeat=True, has_been_here=has_been_here)
+        if not line.stream:
+            self._log(line.node, call, SentRecord.parse(line.data), passage)
+        elif not passage.has_reached(file := _standard(line.stream)):
+            before_writing(file if ends_in_a_file(file) else None)
+            self._write(line.node, line.stream, line.data.decode(errors="surrogatepass"))
+
+    def _open_transcripts(self) -> dict[str, Transcript]:
+        return {call: it for call, each in self._transcripts.copy().items() if (it := each()) and it.is_open}
 
     def write(self, node: str, stream: int, text: str) -> None:
-        before_writing(file := sys.stdout if stream == 1 else sys.stderr)
+        if transcripts := self._open_transcripts():
+            (passage := Passage()).enters(_standard(stream))
+            line = Line(node, stream, text.encode(errors="surrogatepass"), next(self._serials))
+            for each in transcripts.values() if passage.is_to_be_kept else ():
+                each.lines.append(line)
+        self._write(node, stream, text)
+
+    def _write(self, node: str, stream: int, text: str) -> None:
+        file = _standard(stream)
         if file is not None and not is_watched(file):
             with self._noting_failure(), bars_hidden(), between_lines(file):  # It may lead to the console too.
                 self._unflushed[id(file)] = file
@@ -72,20 +99,25 @@ class OutputPrinter:
         if not (whole := self._assembler.add(datagram)):
             return
         call, sent = whole
+        self._log(node, call, sent, passage := Passage())
+        if passage.is_to_be_kept and (transcript := self._open_transcripts().get(call)):
+            transcript.lines.append(Line(node, 0, sent.data(), 0))
+
+    def _log(self, node: str, call: str, sent: SentRecord, passage: Passage) -> None:
         try:
             if sent.fields["name"].startswith(loguru_files.SINK):
-                loguru_files.write(sent.fields["name"], sent.fields["msg"])
+                loguru_files.write(sent.fields["name"], sent.fields["msg"], passage)
             elif sent.fields["name"] == loguru_files.RECORD:
-                loguru_files.emit(sent.load())
+                loguru_files.emit(sent.load(), passage)
             elif sent.fields["name"] == workers_warnings.RECORD:
                 workers_warnings.show(sent.load(), functools.partial(self.write, node, 2))
             else:
-                log_contexts.made_of(sent.context).run(self._handle, node, sent)
+                log_contexts.made_of(sent.context).run(self._handle, node, sent, passage)
         except BaseException as error:
             if self.errors.setdefault(call, error) is error:
                 raise
 
-    def _handle(self, node: str, sent: SentRecord) -> None:
+    def _handle(self, node: str, sent: SentRecord, passage: Passage) -> None:
         """As `Logger.handle` does, but for the handlers whose work the worker's own have done."""
         record, done = sent.load(), [*sent.handled_by]
         vars(record).setdefault("node", node)
@@ -103,8 +135,8 @@ class OutputPrinter:
             if done and (target := target_of(each, handler)) in done:
                 done.remove(target)
                 continue
-            if not isinstance(handler, BaseRotatingHandler):  # That is meant to drop old records.
-                before_writing(getattr(handler, "stream", None))
+            if not passage.enters(_stream_of(handler)):
+                continue
             if is_watched(getattr(handler, "stream", None)):
                 extras = frozenset(each for each in sent.fields.items() if each[0] not in _NO_EXTRAS)
                 identity = id(handler), record.name, record.levelno, record.getMessage(), record.exc_text, extras
@@ -152,6 +184,16 @@ class OutputPrinter:
             shown.emit(origin, f" [{shown.repeats:,} more times]" if shown.repeats > 1 else "")
 
 
+def _standard(stream: int) -> Any:
+    return sys.stdout if stream == 1 else sys.stderr
+
+
+def _stream_of(handler: logging.Handler) -> Any:
+    if isinstance(handler, BaseRotatingHandler | logging.NullHandler):  # Those are meant to drop records.
+        return None
+    return getattr(handler, "stream", handler)
+
+
 def _write_as_it_is(file: Any, text: str) -> None:
     if not is_the_processes_own(file):
         file.write(text.encode(errors="surrogateescape").decode(errors="replace"))
@@ -165,8 +207,7 @@ def _write_as_it_is(file: Any, text: str) -> None:
 
 
 def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
-    file = sys.stdout if stream == 1 else sys.stderr
-    if file is None:
+    if (file := _standard(stream)) is None:
         return
     encoding = getattr(file, "encoding", None) or "utf-8"
     # A terminal that has gone keeps no rows, and must not fail the job.

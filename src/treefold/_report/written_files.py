@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
+from treefold._pack.packages import top_of
 from treefold._system.file_stamps import digest_of_part, opened, times_of
 
 
@@ -43,6 +44,14 @@ def before_writing(stream: Any) -> None:
     for each in _listeners if stream is not None and stream is not sys.__stderr__ else ():
         if listener := each():
             listener.note(stream)
+
+
+def ends_in_a_file(stream: Any) -> bool:
+    """Or in a device. Any class but Python's own may write to more places than its descriptor shows."""
+    with contextlib.suppress(AttributeError, OSError, TypeError, ValueError):
+        mode = os.fstat(stream.fileno()).st_mode
+        return top_of(type(stream).__module__) in sys.stdlib_module_names and (stat.S_ISREG(mode) or stat.S_ISCHR(mode))
+    return False
 
 
 def _end_of(stream: Any) -> tuple[str, int]:

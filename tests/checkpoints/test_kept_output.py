@@ -1,0 +1,131 @@
+"""Output that went where it cannot be compared is played again, so a resumed run lacks no row."""
+
+import contextlib
+import io
+import logging
+import operator
+import os
+import queue
+import shutil
+from logging.handlers import QueueHandler, QueueListener
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoints.test_saving import Driver
+from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa: F401
+from treefold._report.transcript import Line
+
+# ruff: noqa: F811
+
+ROWS = ["0", "1", "2", "3"]
+
+
+def rows_in(name):
+    return sorted(Path(name).read_text().split())
+
+
+def log(shot):
+    logging.getLogger("picks").warning("%d", shot)
+    return 0
+
+
+@contextlib.contextmanager
+def handled_by(handler, name="picks"):
+    logging.getLogger(name).addHandler(handler)
+    with contextlib.closing(handler):
+        try:
+            yield
+        finally:
+            logging.getLogger(name).removeHandler(handler)
+
+
+@contextlib.contextmanager
+def a_tee_object():
+    class Tee:
+        def write(self, text):
+            rows.write(text)
+
+        def __getattr__(self, name):
+            return getattr(console, name)
+
+    with open("rows", "w") as rows, open(os.devnull, "w") as console, contextlib.redirect_stdout(Tee()):
+        yield lambda shot: print(shot) or 0
+
+
+@contextlib.contextmanager
+def a_queue():
+    (listener := QueueListener(queue.Queue(), file := logging.FileHandler("rows", "w"))).start()
+    with contextlib.closing(file), handled_by(QueueHandler(listener.queue)), handled_by(logging.FileHandler("plain")):
+        yield log
+        listener.stop()
+    assert rows_in("plain") == ROWS
+
+
+@contextlib.contextmanager
+def a_function_of_logurus():
+    logger, lines = pytest.importorskip("loguru").logger, []
+    sink = logger.add(lines.append, format="{message}")
+    try:
+        yield lambda shot: __import__("loguru").logger.info(str(shot)) or 0
+    finally:
+        logger.remove(sink)
+    Path("rows").write_text("".join(lines))
+
+
+@pytest.mark.parametrize("same_inputs", [False, True])
+@pytest.mark.parametrize("way", [a_tee_object, a_queue, a_function_of_logurus])
+def test_every_run_has_each_row_once(call, caplog, way, same_inputs):
+    for resumes in (False, True, True):
+        with way() as fn:
+            assert call(fn, same_inputs=same_inputs)[1] == resumes
+        assert rows_in("rows") == ROWS and ("played again" in caplog.text) == resumes
+        restart()
+
+
+TWO_AT_ONCE = """
+import operator, os, sys, treefold
+with treefold.Cluster(os.environ["TREEFOLD_CLUSTER"]) as cluster:
+    show = lambda shot: print(shot) or 0
+    jobs = [cluster.submit(show, operator.add, range(at, at + 2), checkpoint="saved") for at in (0, 2)]
+    [job.result() for job in jobs]
+sys.exit(sum(job.report.items_resumed for job in jobs) != int(sys.argv[1]))
+"""
+
+
+def test_so_has_a_pipe_although_two_calls_printed_at_once(run_script, tmp_path):
+    (tmp_path / "job.py").write_text(TWO_AT_ONCE)
+    assert [sorted(run_script(resumed)[0].split()) for resumed in (0, 4, 4)] == [ROWS] * 3
+
+
+def test_a_longer_job_keeps_the_output_too_and_damage_costs_only_time(cluster, tmp_path):
+    def run(count):
+        restart()
+        with contextlib.redirect_stdout(io.StringIO()) as printed:
+            cluster.map_reduce(lambda shot: print(shot) or 0, operator.add, range(count), checkpoint=tmp_path)
+        assert sorted(map(int, printed.getvalue().split())) == [*range(count)]
+        return cluster.last_report.items_resumed
+
+    run(4)
+    (shorter,) = tmp_path.glob("job-*")
+    assert run(8) == 4
+    shutil.rmtree(shorter)
+    assert run(8) == 8
+    for file in tmp_path.glob("*/*.output"):
+        file.write_text("damaged")
+    assert run(8) == 0
+
+
+def test_it_is_saved_again_if_the_folder_is_removed(tmp_path):
+    driver = Driver(folder := tmp_path / "saved")
+    driver.work._output.transcript.lines.append(Line("node", 1, b"row", 1))
+    driver.finish((0, 8))
+    shutil.rmtree(folder)
+    assert driver.finish((8, 16)).work.saved == [(0, 16)] and len([*folder.glob("*/*.output")]) == 1
+
+
+def test_the_notes_of_restarts_are_no_growth_of_a_log(call):
+    for resumes in (False, True, True):
+        with handled_by(logging.FileHandler("round.log"), ""):
+            assert [call(abs)[1], call(log)[1]] == [resumes] * 2
+        restart()
