@@ -7,6 +7,9 @@ import os
 import signal
 import subprocess
 import sys
+import uuid
+import warnings
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -15,7 +18,11 @@ import pytest
 import treefold
 from tests.answers.test_imap import wait_until
 from tests.answers.test_persist import held, record
-from treefold._launch.local import LocalNodes
+from tests.usercode.test_kinds_of_nodes import DISPATCHED, OLDER
+from treefold._driver import persist, persisted
+from treefold._launch.group import NodeGroup
+from treefold._launch.launch import Launch
+from treefold._launch.local import LocalNodes, local_launches
 from treefold._report.status import format_status
 
 KEY, SHOTS = "k" * 64, 12
@@ -149,3 +156,139 @@ def test_the_callers_death_frees_them(nodes, cluster):
         assert held(cluster) >= 10
         os.kill(caller.pid, signal.SIGKILL)
     wait_until(lambda: not held(cluster))
+
+
+def kill(node):
+    node.kill()
+    wait_until(lambda: has_ended(node))
+
+
+def tagged(shot):
+    """As a library's object may, it has a random name."""
+    return shot, uuid.uuid4()
+
+
+def test_a_librarys_objects_and_their_children_have_two_copies_at_once_and_again_after_a_loss(cluster):
+    values = cluster.persist(tagged, range(SHOTS))
+    expected = [*values]
+    with cluster.persist(tagged, range(SHOTS)) as parent:
+        children = cluster.persist(operator.itemgetter(0), parent)
+    kill(holders(cluster)[0])
+    assert [*values] == expected and [*children] == [*range(SHOTS)]
+    wait_until(lambda: held(cluster) == 4 * SHOTS)
+    kill(holders(cluster)[0])
+    assert [*values] == expected and [*children] == [*range(SHOTS)]
+
+
+@pytest.mark.parametrize("fault", [kill, psutil.Process.suspend])
+def test_those_that_are_lost_before_their_copy_are_made_anew(cluster, monkeypatch, fault):
+    finish, struck = persist.Persisting.finish, []
+
+    def after_a_loss(*arguments):
+        struck.append(holders(cluster)[0])
+        fault(struck[0])
+        return finish(*arguments)
+
+    monkeypatch.setattr(persist.Persisting, "finish", after_a_loss)
+    try:
+        expected = [*(values := cluster.persist(tagged, range(SHOTS)))]
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            struck[0].resume()
+    assert [shot for shot, _ in expected] == [*range(SHOTS)]
+    assert cluster.map_reduce(lambda it: [it], operator.add, values) == expected
+
+
+@pytest.mark.parametrize("error", [FileNotFoundError, ValueError])
+def test_stand_ins_are_repaired_with_the_first_errors(cluster, tmp_path, error):
+    def load(shot):
+        if shot >= 2 and not (tmp_path / "mended").exists():
+            raise error(shot)
+        return shot
+
+    with pytest.warns(match="on_error"):
+        values = cluster.persist(load, range(6), on_error=lambda shot, error: error, rebalance=False)
+    expected = repr([(it, getattr(it, "__notes__", None)) for it in values])
+    if error is FileNotFoundError:
+        (tmp_path / "mended").touch()
+    holdings, series = cluster._session.custody.holdings, values._series
+
+    def lose_the_stand_ins():
+        for parcel in [*series.touching((2, 6))]:
+            holdings._drop(series, parcel, series.holders[parcel])
+
+    cluster._loop.call(lose_the_stand_ins)
+    assert repr([(it, getattr(it, "__notes__", None)) for it in values]) == expected
+
+
+@pytest.mark.parametrize("name", ["model.npy", "model.npz"])
+def test_a_repair_takes_a_file_by_its_content(cluster, tmp_path, name):
+    def save(array):
+        (np.save if name == "model.npy" else np.savez)(new := tmp_path / f"new {name}", array)
+        new.replace(tmp_path / name)
+
+    save(np.arange(4e6))
+    model = np.load(tmp_path / name, mmap_mode="r")
+    values = cluster.persist(lambda at: (model if name == "model.npy" else model["arr_0"])[at], [7])
+    for node in holders(cluster):
+        kill(node)
+    save(np.zeros(4_000_000))
+    with pytest.raises(treefold.InputChanged):
+        values[0]
+    save(np.arange(4e6))
+    assert values[0] == 7
+
+
+@pytest.mark.skipif(not DISPATCHED, reason="numpy has no optional instructions here")
+def test_a_repair_runs_on_the_first_runs_kind_of_processor():
+    def start(count, prefix):
+        launches = [Launch(each.name, [*prefix, *each.command]) for each in local_launches(count, 1, "2GB")]
+        return contextlib.closing(NodeGroup(launches, KEY))
+
+    def features(_):
+        return [*filter((known := np._core._multiarray_umath.__cpu_features__).get, known)]
+
+    with start(2, OLDER) as older, start(1, []) as newer:
+        port = int(newer.address.rpartition(":")[2])
+        children = (it for it in psutil.Process().children() if not has_ended(it))
+        late = next(it for it in children if any(each.laddr.port == port for each in it.net_connections()))
+        with treefold.Cluster(f"{older.address},{newer.address}", min_nodes=3, key=KEY) as cluster:
+            late.suspend()
+            try:
+                with warnings.catch_warnings(action="ignore"):
+                    expected = [*(values := cluster.persist(features, [0]))]
+            finally:
+                late.resume()
+            assert expected != [features(0)]
+            for node in holders(cluster):
+                kill(node)
+            assert [*values] == expected
+
+
+def test_values_that_a_disk_does_not_give_back_are_made_again(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    with treefold.Cluster.local(workers=1, memory="400MB") as small:
+        values = small.persist(lambda shot: np.full(2_000_000, shot), range(24))
+        (node,) = holders(small)
+        files = [
+            it for it in Path(f"/proc/{node.pid}/fd").iterdir() if it.is_file() and tmp_path in it.readlink().parents
+        ]
+        with max(files, key=lambda it: it.stat().st_blocks).open("r+b") as spill:
+            spill.seek(os.lseek(spill.fileno(), 0, os.SEEK_DATA) + 4096)
+            spill.write(b"rot")
+        assert small.map_reduce(np.sum, operator.add, values) == 2_000_000 * sum(range(24))
+        wait_until(lambda: "repair of" in format_status(small.status()))
+
+
+def test_a_fetch_that_never_gets_through_ends_in_an_error(cluster, monkeypatch):
+    values, pulls = cluster.persist(abs, [-3]), iter(range(100))
+
+    def time_out(*_):
+        assert next(pulls, None) is not None
+        raise TimeoutError
+
+    with monkeypatch.context() as patch, pytest.raises(treefold.NoProgress, match=r"persist\(abs"):
+        patch.setattr(persisted, "pull_value", time_out)
+        patch.setattr(persisted, "NO_PROGRESS_S", 0, raising=False)
+        values[0]
+    assert values[0] == 3

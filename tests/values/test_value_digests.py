@@ -7,11 +7,14 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._pack.identity import Originals
+from treefold._pack.persistence import ValueCodec
 from treefold._partials import value_digests
+from treefold._partials.parcels import encode_value
 
 
 def digest_of_value(value, key=bytes(value_digests.KEY_BYTES)):
-    return value_digests.digest_of_value(value, key)
+    return encode_value(value, ValueCodec(Originals()), key).digest
 
 
 @dataclasses.dataclass
@@ -67,3 +70,39 @@ def test_any_bit_of_a_large_array_counts_and_so_does_the_order_of_its_parts(monk
         others[-1][at] ^= 1
     assert digest_of_value([array], key) == digest_of_value([array.copy()], key) != digest_of_value([array])
     assert len({digest_of_value(each, key) for each in [array, *others]}) == 1 + len(others)
+
+
+class Gather(np.ndarray):
+    pass
+
+
+def with_a_gain(obj, gain):
+    obj.gain = gain
+    return obj
+
+
+HIDDEN = {
+    "fill value": lambda it: np.ma.array([1, 2], mask=[0, 1], fill_value=it),
+    "masked element": lambda it: np.ma.array([1, it], mask=[0, 1]),
+    "closure": lambda it: lambda: it,
+    "default": lambda it: lambda gain=it: gain,
+    "subclass's attribute": lambda it: with_a_gain(np.ones(2).view(Gather), it),
+    "new class's attribute": lambda it: type("Scale", (), {"gain": it})(),
+    "in an array of objects": lambda it: np.array([lambda: it]),
+    "in a set": lambda it: {lambda: it, 0},
+    "type in a set": lambda it: {(np.int8, np.int64)[it - 1](1)},
+    "last bit of a long double": lambda it: np.ones(1, "g") + it * np.finfo("g").eps,
+    "order of axes": lambda it: np.zeros((2, 2, 2)).swapaxes(0, it - 1),
+    "tensor's attribute": lambda it: with_a_gain(pytest.importorskip("torch").ones(2), it),
+}
+
+
+@pytest.mark.parametrize("kind", HIDDEN)
+def test_all_that_is_stored_counts(kind):
+    first, again, other = map(HIDDEN[kind], (1, 1, 2))
+    assert digest_of_value(first) == digest_of_value(again) != digest_of_value(other)
+
+
+def test_only_a_librarys_objects_are_taken_for_irreplaceable():
+    found = [it for it in VALUES if encode_value(it, ValueCodec(Originals()), bytes(16)).is_irreplaceable]
+    assert [*map(type, found)] == [np.ma.MaskedArray]

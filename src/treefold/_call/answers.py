@@ -79,6 +79,8 @@ class Answers:
                 return to_message(lambda _: self.items.expected[index])
             case ("must_send_map", key, _):
                 return to_message(lambda _: inputs.mapped_files.must_send(key))
+            case ("takes_any_stamp",):  # A repair may.
+                return to_message(lambda _: False)
             case ("map", key):
                 return to_message(lambda beside: payload_for(inputs.mapped_files.content(key), beside))
             case ("held_classes", names):

@@ -9,7 +9,7 @@ from typing import Any
 
 from treefold._call.findings import SharedContainers
 from treefold._call.inputs import PackedInputs
-from treefold._core.job.records import Verdict
+from treefold._core.job.goals import Verdict
 from treefold._core.tree import Span
 from treefold._errors import JobTimeout
 from treefold._ops.bad_items import BadItems

@@ -115,15 +115,17 @@ class Recipe:
         self.part_count, self.requirements = job.answers.parts(0), job.requirements
         later = range(len(job.inputs.manifest.parts), self.part_count)
         self.parts = {number: job.file.save(job.answers.answer(("part", number))) for number in later}
-        self.imports = job.answers.imports()
+        self.imports, bad_items = job.answers.imports(), job.bad_items()
         self.facts = {name: getattr(job, name) for name in ("count", "folder", "libraries", "processor", "page_items")}
+        self.verdicts = [each for each in job.answers.items.verdicts.items() if each[0] in bad_items]
 
 
 class RepeatedJob(PackedJob):
     """The caller's side is that of a job with no inputs. All that goes to nodes comes from the recipe."""
 
-    def __init__(self, recipe: Recipe) -> None:
-        self._recipe = recipe
+    def __init__(self, recipe: Recipe, *, is_compared: bool) -> None:
+        """If its values are compared with the first, they show whether a file with another stamp holds the same."""
+        self._recipe, self._is_compared = recipe, is_compared
         options: CallOptions = with_defaults({"check_op": False})
         super().__init__(bytes, operator.add, range(1), options, is_submitted=False, workers=1)
         vars(self).update(recipe.facts)
@@ -153,6 +155,8 @@ class RepeatedJob(PackedJob):
                 answer = recipe.part_count, [name] if name else []
             case ("imports",):
                 answer = recipe.imports
+            case ("takes_any_stamp",):
+                answer = self._is_compared
             case ("must_send_map", address, _):
                 answer = repr(("map", address)).encode() in recipe.answers
             case (kind, *_) if kind in _ABOUT_ALIASES:

@@ -20,7 +20,7 @@ COPY_TIMES = 8
 many times as long as the copy will. See journal/persist.md."""
 MOST_COPY_RATE = 250e6  # on any link, a copy takes a core from the maps for about so long
 STRETCHES_A_NODE = 4  # its copies go to so many others, which then share its items
-MOST_TRIES = 3  # in a row, at one parcel's copy
+MOST_TRIES = 3  # in a row, at one parcel's copy on one node
 
 
 @dataclass(frozen=True)
@@ -35,6 +35,8 @@ class Repair:
 
     series: Series
     items: Ranges
+    digests: bytearray | None = None
+    """For a series that is not settled: all of its digests, to be overwritten where new values are to count."""
 
 
 @dataclass(frozen=True)
@@ -60,7 +62,10 @@ class Holdings:
         self._cut: set[tuple[NodeId, NodeId]] = set()
         """The first has failed to pull from the second."""
         self._copying: dict[Parcel, tuple[NodeId, NodeId]] = {}
-        self._tries = Counter[Parcel]()
+        self._tries: dict[Parcel, Counter[NodeId]] = {}
+        """How often each node has failed to copy it."""
+        self._candidates: list[tuple[Parcel, NodeId]] = []
+        """Those that count if the repair's digests do."""
         self._wanted: dict[SeriesId, Series] = {}
         """Somebody has asked for a value of these that no node has."""
         self._repair: Repair | None = None
@@ -77,16 +82,30 @@ class Holdings:
         return series
 
     def finish(self, series: Series, digests: bytes | memoryview, seconds: float, link_rate: float) -> None:
-        series.digests, series.seconds, series.has_handle = digests, seconds, True
-        for parcel in [parcel for parcel in series.holders if not series.counts(parcel)]:
-            self._drop(series, parcel, series.holders[parcel])
-        for parcel, holders in series.holders.items():
-            for node in holders:
-                self._keeps[node].confirmed.append(parcel)
+        """Its call may return once `settle` says so."""
+        series.seconds, series.has_handle = seconds, True
+        self._go_by(series, digests)
+        own = (parcel.span for parcel in series.holders if parcel.is_irreplaceable)
+        series.irreplaceable = ranges.union(own, series.stand_ins, *(each.irreplaceable for each in series.parents))
         values = sum(parcel.stop - parcel.start for parcel in series.holders)
         series.nbytes = sum(parcel.nbytes for parcel in series.holders) * series.count // max(values, 1)
         self._copy_rate = min(link_rate, MOST_COPY_RATE)
         self._note_new_values(series)
+        self.settle(series)
+
+    def settle(self, series: Series) -> bool:
+        """False while an irreplaceable value is being copied, or is lost, which sets off its repair."""
+        if series.irreplaceable and not series.is_settled:
+            if self._may_lack_copies or any(parcel.series == series.id for parcel in self._copying):
+                return False
+            is_in_repair = self._repair and self._repair.series is series
+            if is_in_repair or self.locate([series], series.irreplaceable, DRIVER) is None:
+                return False
+        for parcel, holders in () if series.is_settled else series.holders.items():
+            for node in holders:
+                self._keeps[node].confirmed.append(parcel)
+        series.is_settled = True
+        return True
 
     def release(self, series: Series, user: object) -> None:
         """With None for `user`, it is the program that lets go."""
@@ -141,9 +160,13 @@ class Holdings:
     def repaired(self, *, has_failed: bool) -> list[Series]:
         """It gives those that it has failed for. They are tried again when they are next asked for."""
         assert self._repair
-        series, self._repair, self._served = self._repair.series, None, []
+        series, digests, self._repair, self._served = self._repair.series, self._repair.digests, None, []
         if not (has_failed or self._is_cancelled):
+            if digests:
+                self._go_by(series, bytes(digests))
             self._note_new_values(series)
+        while self._candidates:
+            self._add(*self._candidates.pop())
         self._has_news = True
         failed = [each for each in self._wanted.values() if has_failed and self._needs([each]).get(series)]
         for each in failed:
@@ -166,13 +189,12 @@ class Holdings:
         if holds.is_whole:
             self._forget(node, but={*holds.added})
         if holds.is_leaving:
+            if node not in self._leaving:  # Those that were full may have room by now.
+                self._tries.clear()
             self._leaving[node], self._may_lack_copies = holds.serial, True
             self._copying = {parcel: ends for parcel, ends in self._copying.items() if ends[0] != node}
         for parcel in holds.added:
-            if (series := self.kept.get(parcel.series)) and (not series.digests or series.counts(parcel)):
-                series.add(parcel, node)
-            else:
-                self._keeps[node].drop.append(parcel)
+            self._add(parcel, node)
             self._end_copy(parcel, node, has_failed=False)
         for parcel in holds.lacking:
             if (series := self.kept.get(parcel.series)) and node in series.holders.get(parcel, ()):
@@ -185,7 +207,25 @@ class Holdings:
         self._leaving.pop(node, None)
         self._keeps.pop(node, None)
 
+    def _add(self, parcel: Parcel, node: NodeId) -> None:
+        if (series := self.kept.get(parcel.series)) and (not series.digests or series.counts(parcel)):
+            series.add(parcel, node)
+        elif self._repair and self._repair.series is series and self._repair.digests:
+            self._candidates.append((parcel, node))
+        else:
+            self._keeps[node].drop.append(parcel)
+
+    def _go_by(self, series: Series, digests: bytes | memoryview) -> None:
+        series.digests = digests
+        for parcel in [parcel for parcel in series.holders if not series.counts(parcel)]:
+            self._drop(series, parcel, series.holders[parcel])
+
     # Decisions
+
+    @property
+    def copiers(self) -> set[NodeId]:
+        """The nodes that a copy waits for."""
+        return {node for ends in self._copying.values() for node in ends}
 
     def decide(self) -> list[Command]:
         commands: list[Command] = []
@@ -207,6 +247,7 @@ class Holdings:
         pending = {series.id: series for series in wanted}
         while pending:  # A child is younger than its parents.
             series = pending.pop(max(pending))
+            needs[series] = series.with_a_sound_item(needs[series])
             for parent in series.parents if needs[series] else ():
                 lost = ranges.intersect(needs[series], parent.missing(self._nodes))
                 needs[parent], pending[parent.id] = ranges.union(needs.get(parent, ()), lost), parent
@@ -222,7 +263,8 @@ class Holdings:
             return [CancelRepair(repair)]
         if not (oldest := min(filter(needs.get, needs), key=lambda series: series.id, default=None)):
             return []
-        self._repair, self._served, self._is_cancelled = Repair(oldest, needs[oldest]), [*self._wanted.values()], False
+        self._repair = Repair(oldest, needs[oldest], None if oldest.is_settled else bytearray(oldest.digests))
+        self._served, self._is_cancelled = [*self._wanted.values()], False
         return [self._repair]
 
     def _keep_only(self, needs: dict[Series, Ranges]) -> None:
@@ -252,15 +294,21 @@ class Holdings:
 
     def _plan_copies(self) -> None:
         staying, owed = self._staying(), set[NodeId]()
-        for series in (each for each in self.kept.values() if each.wants_two or self._leaving):
-            least, is_short = min(1 + series.wants_two, len(staying)), False
-            stretch = ceil_power_of_two(max(series.count // (STRETCHES_A_NODE * max(len(staying), 1)), 1))
+        for series in (each for each in self.kept.values() if each.wants_two or each.irreplaceable or self._leaving):
+            stretch, is_short = (
+                ceil_power_of_two(max(series.count // (STRETCHES_A_NODE * max(len(staying), 1)), 1)),
+                False,
+            )
             for parcel, holders in series.holders.items():
-                if sum(node not in self._leaving for node in holders) >= least or self._tries[parcel] >= MOST_TRIES:
+                is_irreplaceable = bool(ranges.touching(series.irreplaceable, parcel.span))
+                copies = sum(node in self._nodes and node not in self._leaving for node in holders)
+                if copies > (series.wants_two or is_irreplaceable):
                     continue
                 if parcel not in self._copying:
+                    if not (takers := self._takers(parcel, [node for node in staying if node not in holders])):
+                        owed.update(holders if is_irreplaceable and not copies else ())  # A node may be about to join.
+                        continue
                     # The choice depends on the items alone, so values that are zipped stay together.
-                    takers = [node for node in staying if node not in holders]
                     taker = takers[parcel.start // stretch % len(takers)]
                     if not (source := self._source(holders, taker)):
                         continue
@@ -274,15 +322,22 @@ class Holdings:
             if serial and node not in owed:
                 self._keeps[node].may_leave_after, self._leaving[node] = serial, 0
 
+    def _takers(self, parcel: Parcel, nodes: list[NodeId]) -> list[NodeId]:
+        """Those that have failed to copy it the least often."""
+        if not (tries := self._tries.get(parcel)):
+            return nodes
+        fewest = min([MOST_TRIES - 1, *(tries[node] for node in nodes)])
+        return [node for node in nodes if tries[node] == fewest]
+
     def _end_copy(self, parcel: Parcel, node: NodeId, *, has_failed: bool) -> None:
         if (ends := self._copying.get(parcel)) and ends[0] == node:
             del self._copying[parcel]
             if has_failed:
                 self._cut.add(ends)
-                self._tries[parcel] += 1
+                self._tries.setdefault(parcel, Counter())[node] += 1
             else:
-                del self._tries[parcel]
-            self._may_lack_copies |= not self._copying
+                self._tries.pop(parcel, None)
+            self._may_lack_copies |= not any(each.series == parcel.series for each in self._copying)
 
     def _stop_copies(self, is_away: Callable[[NodeId], bool]) -> None:
         self._copying = {parcel: ends for parcel, ends in self._copying.items() if not any(map(is_away, ends))}
@@ -309,5 +364,6 @@ class Holdings:
             for parcel in [each for each, holders in series.holders.items() if node in holders and each not in but]:
                 series.remove(parcel, node)
         self._stop_copies(node.__eq__)
+        self._candidates = [each for each in self._candidates if each[1] != node]
         self._cut = {ends for ends in self._cut if node not in ends or ends[0] == DRIVER}
         self._has_news = self._may_lack_copies = True

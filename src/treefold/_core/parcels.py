@@ -21,6 +21,8 @@ class Parcel(Struct, frozen=True, order=True, array_like=True, gc=False):
     name: bytes
     """The digest of its values' digests. An attempt that gave other values has made another parcel."""
     nbytes: int
+    is_irreplaceable: bool = False
+    """Some value is not known to get the same digest if it is made again."""
 
     @property
     def span(self) -> Span:

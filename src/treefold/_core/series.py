@@ -35,6 +35,12 @@ class Series:
     """The first to have had each comes first."""
     crowded: dict[Parcel, None] = field(default_factory=dict)
     """Those that have had more than two holders."""
+    stand_ins: Ranges = field(default_factory=list)
+    """The items whose values `on_error` gave."""
+    irreplaceable: Ranges = field(default_factory=list)
+    """Those that a repair might not bring back, and so need a second copy. Their children's are so too."""
+    is_settled: bool = False
+    """Whether its digests are final. Until then nobody has seen a value, so a repair may put another in its place."""
     wants_two: bool = False
     has_had_two: bool = False
     """Of every value. From then on repairs are taken to start here."""
@@ -79,6 +85,12 @@ class Series:
         """The items whose values none of those has."""
         held = (parcel.span for parcel, holders in self.holders.items() if any(node in nodes for node in holders))
         return ranges.subtract([(0, self.count)], ranges.union(held))
+
+    def with_a_sound_item(self, items: Ranges) -> Ranges:
+        """A job in which `fn` returns for no item cannot tell bad items from bad nodes."""
+        if not items or ranges.subtract(items, self.stand_ins):
+            return items
+        return ranges.union(items, ((at, at + 1) for at, _ in ranges.subtract([(0, self.count)], self.stand_ins)[:1]))
 
     def since_the_last_copies(self) -> dict["Series", int]:
         """Itself and the ancestors that a repair would go through or start from, each with its longest way to here."""

@@ -6,6 +6,7 @@ import functools
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError, Future
+from typing import TypeVar
 
 from .._call.recipes import RecipeFile
 from .._core.holdings import CancelRepair, Holdings, Repair, SendKeep
@@ -13,15 +14,18 @@ from .._core.messages import Admit, NodeId
 from .._core.parcels import Holds, Source
 from .._core.ranges import Ranges
 from .._core.series import Series
+from .._core.timings import ABSENCE_S
 from .._errors import JobError
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
-from .._wire.protocol import Locate, Located
+from .._wire.protocol import AskStamp, Locate, Located
 from .._wire.streams import saying_later
 from .job import Job, describe_error
 from .links import Links
 
 LOOK_S = 0.05  # at which nodes answer, while somebody waits for a lost value
+COPIERS_SILENCE_S = ABSENCE_S / 3  # A leaving node must still be there when another is asked to take its values.
+Found = TypeVar("Found")
 
 
 class Custody:
@@ -70,6 +74,7 @@ class Custody:
     def decide(self, *, looks_at_nodes: bool = True) -> None:
         links = self._links.by_node
         if looks_at_nodes:
+            self._watch_copiers()
             self.holdings.note_nodes({node: link.facts.address for node, link in links.items() if not link.silent})
         for command in self.holdings.decide():
             match command:
@@ -84,18 +89,38 @@ class Custody:
         self, read: Sequence[Series], items: Ranges, asker: NodeId, failed: list[Source], is_over: Callable[[], bool]
     ) -> list[Source]:
         """It waits for any repair."""
-        asked_at = time.monotonic()
         for parcel, source in failed:
             self.holdings.not_fetched(asker, parcel, source)
+        return await self._wait_for(lambda: self.holdings.locate(read, items, asker), read, is_over)
+
+    async def settle(self, series: Series) -> None:
+        """It waits until the values that cannot be replaced have two copies, or no node could take one."""
+        self.decide()
+        await self._wait_for(lambda: self.holdings.settle(series) or None, [series], lambda: not series.users)
+
+    async def _wait_for(
+        self, find: Callable[[], Found | None], read: Sequence[Series], is_over: Callable[[], bool]
+    ) -> Found:
+        asked_at = time.monotonic()
         while not is_over():
             for at, error in (self._errors[series] for series in read if series in self._errors):
                 if at >= asked_at:
                     raise error
-            if (sources := self.holdings.locate(read, items, asker)) is not None:
-                return sources
-            self.decide()
+            found = find()
+            self.decide(looks_at_nodes=found is None)
+            if found is not None:
+                return found
             await asyncio.sleep(LOOK_S)
         raise Cancelled
+
+    def _watch_copiers(self) -> None:
+        """There may be no job to find out that one has gone silent."""
+        now = time.monotonic()
+        for link in filter(None, map(self._links.by_node.get, self.holdings.copiers)):
+            if link.asked_at <= link.heard_at:
+                link.asked_at = now
+                link.send(AskStamp(b"/"))
+            link.silent |= now - link.asked_at > COPIERS_SILENCE_S
 
     def serve(self, channel: Channel, request: Locate, admit: Admit, is_over: Callable[[], bool]) -> None:
         async def locate() -> list[Source]:

@@ -10,15 +10,17 @@ from .merger import Delivered, RunningJob, Taker
 
 
 class DigestCheck(Taker):
-    """Nodes' parcels count only with the right digests, so it only words the error."""
+    """Parcels count only with the right digests, so it only words the error, or notes those that are to count."""
 
     def __init__(self, repair: Repair, packed: RepeatedJob) -> None:
         super().__init__()
         self._series, self._left, self._packed = repair.series, repair.items, packed
+        self._new_digests = repair.digests
 
     def agenda(self) -> Agenda:
         count = self._series.count
-        return Agenda.for_the_rest(count, ranges.subtract([(0, count)], self._left), self.destination)
+        agenda = Agenda.for_the_rest(count, ranges.subtract([(0, count)], self._left), self.destination)
+        return agenda._replace(verdicts=self._series.recipe.recipe.verdicts)
 
     def run(self, job: RunningJob) -> None:
         taken = 0
@@ -26,17 +28,28 @@ class DigestCheck(Taker):
             if isinstance(news := self.inbox.get(), BaseException):
                 raise news
             if isinstance(news, Delivered):
-                self._compare(news.span[0], self._packed.sections.decode(news.stored, news.span))
+                start, digests = news.span[0], self._packed.sections.decode(news.stored, news.span)
+                if self._new_digests and self._is_like_the_first_run(news):
+                    self._new_digests[DIGEST_BYTES * start : DIGEST_BYTES * news.span[1]] = digests
+                else:
+                    self._compare(start, digests)
                 self._left, taken = ranges.subtract(self._left, [news.span]), taken + 1
                 job.note_taken(taken, 0.0)
                 job.note_merged(taken)
             else:
                 job.go_on_with(self.agenda())
 
+    def _is_like_the_first_run(self, section: Delivered) -> bool:
+        stand_ins = ranges.union((item, item + 1) for item in section.bad_items)
+        is_same_kind = section.processor == self._packed.processor
+        return is_same_kind and stand_ins == ranges.intersect(self._series.stand_ins, [section.span])
+
     def _compare(self, start: int, digests: bytes) -> None:
         if digests != (first := self._series.digests[DIGEST_BYTES * start :][: len(digests)]):
-            at = next(at for at, byte in enumerate(digests) if byte != first[at])
+            item = start + next(at for at, byte in enumerate(digests) if byte != first[at]) // DIGEST_BYTES
             raise InputChanged(
-                f"{self._series.name} now gives another value for item {start + at // DIGEST_BYTES} than it gave at "
+                f"{self._series.name} now gives another value for item {item} than it gave at "
                 "first. A file that fn reads may have changed, or fn may depend on the time or on its node's processor."
+                + " Or it holds a library's object that never pickles the same way twice, and all its copies were lost."
+                * bool(ranges.touching(self._series.irreplaceable, (item, item + 1)))
             )

@@ -12,12 +12,14 @@ from typing import Any, Protocol
 from .. import _worker
 from .._call.packed_job import PackedJob
 from .._call.recipes import Recipe, RecordedJob
+from .._core import ranges
 from .._core.job.coordinator import ASSUMED_LINK_RATE
 from .._core.job.policy import Policy
-from .._core.messages import Admit, NodeId
+from .._core.messages import Admit, JobId, NodeId
 from .._core.ranges import Ranges
 from .._core.series import Series
 from .._core.tree import floor_power_of_two
+from .._errors import JobTimeout
 from .._options import CallOptions, for_persist, name_of_job
 from .._pack.persistence import HeldInputs, Named, Persistence
 from .._partials.value_digests import KEY_BYTES
@@ -55,6 +57,7 @@ class Persisting(Purpose):
         self.name, self.user = "", object()
         """With a name, the call's values are kept."""
         self.series: Series | None = None
+        self._processor = Outcome[str]()
         self._launched: tuple[RecordedJob, Admit, Policy, Outcome[None]] | None = None
 
     def pack(self, fn: Any, op: Any, items: Any, given: CallOptions, **how: Any) -> PackedJob:
@@ -86,6 +89,7 @@ class Persisting(Purpose):
             admit.keeps, self.series.count, job = self.series.id, packed.count, self._call.job
             if not self._read:
                 admit.held_bytes = self._cluster._loop.call(self._custody.holdings.companions_bytes, packed.count)
+            job.add_done_callback(lambda _: self._cluster._loop.post(self._note_processor, admit.job))
             saved = Outcome[None]()
             in_background(saved.settle, packed.save_blocks, lambda: job.done() and _has_failed(job))
             self._launched = packed, admit, dataclasses.replace(policy, costs=None), saved
@@ -97,10 +101,21 @@ class Persisting(Purpose):
             return Persisted(self._cluster, None, self.name)
         packed, admit, policy, saved = self._launched
         saved.result()
-        self.series.recipe = FirstRun(recipe := Recipe(packed, digests), admit, policy)
+        self.series.recipe = FirstRun(recipe := Recipe(packed, digests), admit, policy, self._processor)
         persisted = Persisted[Any](self._cluster, self.series, self.name)
-        self._cluster._loop.call(self._finish, self.series, recipe.digests.view())
+        self.series.stand_ins = ranges.union((item, item + 1) for item in packed.bad_items())
+        try:
+            self._cluster._loop.call(self._finish, self.series, recipe.digests.view())
+            if not self.series.is_settled:
+                self._cluster._loop.run(self._custody.settle(self.series), self._check_the_time)
+        except BaseException:
+            persisted.release()
+            raise
         return persisted
+
+    def _check_the_time(self) -> None:
+        if self._call.deadline is not None and time.monotonic() > self._call.deadline:
+            raise JobTimeout(f"{self.name} timed out while its values were being copied to a second node")
 
     def end(self) -> None:
         """However the call has ended."""
@@ -122,6 +137,10 @@ class Persisting(Purpose):
             self.series = self._custody.holdings.begin(0, self.name, self._read, self.user)
         self._custody.decide()
         return self._custody.holdings.homes(self._read, self._block)
+
+    def _note_processor(self, job: JobId) -> None:
+        run = self._cluster._session.runs.get(job)
+        self._processor.set_result(run.coordinator.processor if run else "")
 
     def _finish(self, series: Series, digests: memoryview) -> None:
         seconds, link_rate = time.monotonic() - self._call.tally.called_at, self._cluster._session.link_rate

@@ -3,17 +3,19 @@
 import dataclasses
 import operator
 import os
+import time
 import weakref
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, Generic, NoReturn, Protocol, Self, TypeVar, overload
 
 from .._call.iterators import as_sequence, in_blocks
-from .._core.messages import DRIVER
+from .._core.messages import DRIVER, NodeId
 from .._core.parcels import Parcel, Source
 from .._core.series import Series
-from .._core.timings import HEIRS_PATIENCE_S
+from .._core.timings import HEIRS_PATIENCE_S, NO_PROGRESS_S
 from .._core.tree import Span
-from .._errors import NotSerializable
+from .._errors import NoProgress, NotSerializable
 from .._pack.earlier_states import EarlierStates
 from .._pack.identity import Originals
 from .._pack.packet import new_memory
@@ -30,6 +32,7 @@ from .session import Session
 
 FETCHED_BYTES, MOST_FETCHED = 8 << 20, 8192
 """A loop fetches so much at a time."""
+MOST_FAILED_PULLS = 4  # from one node, which has answered in between
 _STAYS = "a Persisted cannot be captured or sent. Pass it as the items, alone or through its zip"
 Value = TypeVar("Value")
 
@@ -139,6 +142,7 @@ class Persisted(Generic[Value]):
         self, series: Series, span: Span, had: dict[Parcel, memoryview], scope: Scope
     ) -> dict[Parcel, memoryview]:
         session, failed = self._cluster._session, list[Source]()
+        failed_at = defaultdict[NodeId, list[float]](list)
         while True:
             sources = self._cluster._loop.run(
                 session.custody.locate([series], [span], DRIVER, failed, scope.cancelled.is_set)
@@ -154,8 +158,15 @@ class Persisted(Generic[Value]):
                     stored = memoryview(b"")
                 if not stored:
                     failed = [(parcel, source)]
+                    (times := failed_at[source.id]).append(time.monotonic())
+                    if len(times) >= MOST_FAILED_PULLS and times[-1] - times[0] > NO_PROGRESS_S:
+                        raise NoProgress(
+                            f"node {source.address} answers, but has failed {len(times)} times to send values of "
+                            f"{self._name}. Check its disk, and whether large packets pass between it and the caller."
+                        )
                     break
                 had[parcel] = stored
+                failed_at.pop(source.id, None)
             else:
                 return had
 

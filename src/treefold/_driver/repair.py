@@ -20,6 +20,7 @@ from .._wire.protocol import CallsNeed
 from .call import Call
 from .digest_check import DigestCheck
 from .job import Job, fail
+from .outcome import Outcome
 from .purpose import Launch
 from .session import Session
 
@@ -30,6 +31,8 @@ class FirstRun(NamedTuple):
     recipe: Recipe
     admit: Admit
     policy: Policy
+    processor: Outcome[str]
+    """That of its nodes. A repair prefers such nodes, as a call prefers those like its caller."""
 
 
 Homes = dict[NodeId, Ranges]
@@ -47,8 +50,9 @@ def start_repair(
 
 
 def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, priority: int, job: Job[Any]) -> None:
-    recipe, admit, policy = repair.series.recipe
-    check = DigestCheck(repair, packed := RepeatedJob(recipe))
+    recipe, admit, policy, processor = repair.series.recipe
+    check = DigestCheck(repair, packed := RepeatedJob(recipe, is_compared=repair.digests is None))
+    packed.processor = processor.result() or packed.processor
     admit = msgspec.structs.replace(admit, job=secrets.token_hex(6), name=f"repair of {admit.name or 'persist'}")
     admit.priority, admit.items_resumed = priority, admit.count - ranges.size(repair.items)
     job.id, job.name, call = admit.job, admit.name, Call(None, job)
@@ -56,4 +60,5 @@ def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, pr
     need = CallsNeed(job.id, job.name, priority, admit.threads, admit.gpus, admit.count, admit.items_resumed)
     session.heads.add(job, need)
     session.witnesses.add(job, need, call.tally.called_at)
-    launch(call, Launch(packed, admit, replace(policy, agenda=check.agenda(), homes=homes, away_since={}), check))
+    policy = replace(policy, agenda=check.agenda(), homes=homes, away_since={})
+    launch(call, Launch(packed, admit, policy, check))

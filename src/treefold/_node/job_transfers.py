@@ -191,7 +191,8 @@ class JobTransfers:
 
     def fetch_page(self, command: FetchPage) -> None:
         parcels = self._events.parcels.at_hand(self.client.id, self.admit, command.page)
-        if parcels is not None and self.admit.has_empty_pages:  # It needs no thread.
+        reads_a_disk = any(self._events.parcels.is_on_disk(self.client.id, each) for each in parcels or ())
+        if parcels is not None and self.admit.has_empty_pages and not reads_a_disk:  # It needs no thread.
             self._fetch_page(command, None, parcels)
         else:
             self._start(self._fetch_page, command, self._values.get(command.value), parcels)
@@ -286,6 +287,8 @@ class JobTransfers:
 
     def _fetch_page(self, command: FetchPage, kept: Segment | None, parcels: list[Parcel] | None) -> None:
         if self.admit.reads:
+            if not all(self._events.parcels.find_sound(self.client.id, each) for each in parcels or ()):
+                parcels = None
             gather = self._events.parcels.gather
             self._parcels[command.page] = parcels or gather(
                 self.client, self._job, command.page, self._scope, self._keep_trying

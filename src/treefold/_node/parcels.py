@@ -31,6 +31,9 @@ class Parcels:
         """From any thread."""
         return self._segments.get(self._store.parcels(driver).get(parcel, 0))
 
+    def is_on_disk(self, driver: DriverId, parcel: Parcel) -> bool:
+        return bool((segment := self.find(driver, parcel)) and segment.on_disk)
+
     def overview(self, client: Client) -> dict[str, int]:
         parcels = self._store.parcels(client.id)
         nbytes = sum(parcel.nbytes for parcel in parcels)
@@ -99,20 +102,27 @@ class Parcels:
         while True:
             retry(locate)
             lacking = (
-                each for each in sources if not (self.find(client.id, each[0]) or self._fetch(client, *each, scope))
+                each
+                for each in sources
+                if not (self.find_sound(client.id, each[0]) or self._fetch(client, *each, scope))
             )
             if not (first := next(lacking, None)):
                 return [parcel for parcel, _ in sources]
             failed[:] = [first]
 
-    def serve(self, channel: Channel, request: PullParcel) -> None:
-        if not (segment := self.find(request.driver, request.parcel)):
-            return channel.send(Done())
+    def find_sound(self, driver: DriverId, parcel: Parcel) -> Segment | None:
+        """One that its disk does not give back counts as lost, and so is fetched or made again."""
         try:
-            with saying_later(channel) if segment.on_disk else contextlib.nullcontext():
-                check_on_disk([segment])
+            check_on_disk(filter(None, [segment := self.find(driver, parcel)]))
         except BadReadBack:
-            self._owners.post(None, lambda: self._store.lacks(request.driver, [request.parcel]))
+            self._owners.ask(None, lambda: self._store.lacks(driver, [parcel] * (self.find(driver, parcel) is segment)))
+            return None
+        return segment
+
+    def serve(self, channel: Channel, request: PullParcel) -> None:
+        with saying_later(channel) if self.is_on_disk(request.driver, request.parcel) else contextlib.nullcontext():
+            segment = self.find_sound(request.driver, request.parcel)
+        if not segment:
             return channel.send(Done())
         return send_value(channel, [segment.view], request, lambda _: self._store.note_sending(time.monotonic()))
 

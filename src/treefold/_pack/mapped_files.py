@@ -115,13 +115,15 @@ def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -
     """In a worker. A node that joined later may lack the file, and sits out for its `OSError` while another has it."""
     try:
         with opened(path) as descriptor:
-            if stamp_of(os.fstat(descriptor)) != stamp:
+            if stamp and stamp_of(os.fstat(descriptor)) != stamp:
                 raise OSError(f"{os.fsdecode(path)} has changed, or is not the file of the caller's memory map")
             return mmap.mmap(descriptor, nbytes, access=mmap.ACCESS_READ, offset=offset)
     except OSError:
         # The token is new, so that no old answer is repeated.
         if (answer := receive("ask", "must_send_map", address, secrets.token_hex(8))[0]) in (False, stamp):
-            raise
+            if not (stamp and receive("ask", "takes_any_stamp")[0]):
+                raise
+            answer = ""
     if answer is not True:  # The caller has found the same bytes under a new stamp.
         return map_again(path, answer, offset, nbytes, address)
     return receive("ask", "map", address)[1][0].toreadonly()

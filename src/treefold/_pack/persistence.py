@@ -1,19 +1,25 @@
 """What a job's manifest says of persisted values, and how those are pickled."""
 
 import contextlib
+import functools
 import marshal
 import sys
 import types
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from treefold._core.parcels import SeriesId
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import Originals, ResultPickler, Space
-from treefold._pack.packages import is_importable, is_library_module, is_user_module
+from treefold._pack.packages import is_importable, is_library_module, is_user_module, top_of
 from treefold._pack.pickling import by_name
-from treefold._python.objects import CONSTANTS
+from treefold._python.objects import ATOMS, CONSTANTS, HEAP_TYPE
 from treefold._values.views import Views
+from treefold._values.window import Window
+
+_WITH_PLAIN_TYPES = {"abc", "collections", "datetime", "enum", "functools", "pathlib", "treefold", "types", "typing"}
 
 
 class Columns(NamedTuple):
@@ -85,6 +91,7 @@ class ValueCodec(Originals):
     def __init__(self, job: Originals) -> None:
         super().__init__()
         self._job, self.had = job, job.had
+        self._pickles_alike = functools.cache(_pickles_alike)
         self._named: set[Name] = set()
         self._code: set[tuple[Space, types.CodeType]] = set()
         self.objects, self.spaces, self.local = job.objects, job.spaces, dict(job.local)
@@ -95,6 +102,9 @@ class ValueCodec(Originals):
 
     def pickler(self, views: Views | None = None) -> ResultPickler:
         return ResultPickler(self, self._note_code, views)
+
+    def pickles_alike(self, kind: type) -> bool:
+        return self._pickles_alike(kind)
 
     def token_of(self, obj: Any) -> int | None:
         if token := super().token_of(obj):
@@ -118,6 +128,22 @@ class ValueCodec(Originals):
             self._named.add((obj.__name__, ""))
         if callable(obj) and is_user_module(getattr(obj, "__module__", None)) and is_importable(obj):
             self._named.add((obj.__module__, obj.__qualname__))
+
+
+def _pickles_alike(kind: type) -> bool:
+    """A library's object may hold a random name, an address or memory that was never set."""
+
+    def is_plain(base: type) -> bool:
+        if (module := str(base.__module__)) == "builtins":  # An extension's class may claim to be.
+            return not base.__flags__ & HEAP_TYPE
+        return top_of(module) in _WITH_PLAIN_TYPES or not is_library_module(module)
+
+    return (
+        kind in ATOMS
+        or kind in (np.ndarray, np.void, Window)
+        or issubclass(kind, CONSTANTS)
+        or all(map(is_plain, kind.__mro__))
+    )
 
 
 def _is_stateless(obj: Any) -> bool:

@@ -6,7 +6,7 @@ A parcel is a table with a row for each value, and then the values.
 import pickle
 from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from blake3 import blake3
@@ -23,6 +23,13 @@ _ROW_BYTES = 16
 _BARE = {int, bool, str, bytes, type(None), float, *(np.dtype(code).type for code in "?bhilqBHILQefdFD")}
 
 
+class DigestingCodec(Codec, Protocol):
+    def pickler(self) -> Any: ...
+
+    def pickles_alike(self, kind: type) -> bool:
+        """Whether two objects of it that were made alike are known to have the same pickle."""
+
+
 class Encoded(NamedTuple):
     digest: bytes
     """Equal, in any process, for values with the same bits."""
@@ -31,21 +38,23 @@ class Encoded(NamedTuple):
     is_bare: bool
     """Whether `pickle.loads` is enough for it."""
     nbytes: int
+    is_irreplaceable: bool = False
+    """Whether it might have another digest if it were made again."""
 
     def detached(self) -> "Encoded":
         return self if isinstance(self.stored, bytes) else self._replace(stored=_as_bytes(self.stored))
 
 
-def encode_value(value: Any, codec: Codec, key: bytes) -> Encoded:
+def encode_value(value: Any, codec: DigestingCodec, key: bytes) -> Encoded:
     if type(value) in _BARE and value == value:
         stored = pickle.dumps(value)
         return Encoded(blake3(stored).digest(DIGEST_BYTES), stored, True, len(stored))
-    pickled = PickledValue(value, "", codec)
+    pickled, kinds = PickledValue(value, "", codec), set[type]()
     try:
-        name = digest_of_value(value, key)
-    except TypeError:  # Only our own pickler knows some part of it.
-        name = digest(memoryview(_as_bytes(pickled)))
-    return Encoded(name, pickled, False, pickled.form.nbytes)
+        name = digest_of_value(value, key, codec.pickler, kinds)
+    except (RecursionError, ValueError):  # Without a memo, pickle cannot go as deep.
+        return Encoded(digest(memoryview(_as_bytes(pickled))), pickled, False, pickled.form.nbytes, True)
+    return Encoded(name, pickled, False, pickled.form.nbytes, not all(map(codec.pickles_alike, kinds)))
 
 
 def _as_bytes(pickled: PickledValue) -> bytes:
@@ -62,14 +71,15 @@ def pack(series: SeriesId, start: int, values: Sequence[Encoded]) -> tuple[Parce
 
     def write(out: memoryview) -> None:
         out[: len(table)] = table
-        for at, (_, stored, _, size) in zip(starts, values, strict=True):
+        for at, (_, stored, _, size, _) in zip(starts, values, strict=True):
             if isinstance(stored, bytes):
                 out[at : at + size] = stored
             else:
                 stored.write_into(out[at : at + size])
 
     name = digest(memoryview(b"".join(value.digest for value in values)))
-    return Parcel(series, start, start + len(values), name, nbytes), write
+    is_irreplaceable = any(value.is_irreplaceable for value in values)
+    return Parcel(series, start, start + len(values), name, nbytes, is_irreplaceable), write
 
 
 def unpack(parcel: Parcel, stored: memoryview, span: Span, codec: Codec) -> list[Any]:

@@ -1,22 +1,25 @@
 """A digest that a value has again wherever it is computed again. Its pickle depends on addresses, and this does not."""
 
+import marshal
 import pickle
 import types
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from blake3 import blake3
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from treefold._core.blocks import DIGEST_BYTES, digest
-from treefold._libraries.cupy import is_cupy_array
-from treefold._libraries.torch import is_tensor
-from treefold._python.objects import CONSTANTS
-from treefold._values import compare
+from treefold._values.arrays import memory_order
 
-_WRITTEN_OUT = {int, float, bool, str, bytes, type(None)}
+_WRITTEN_OUT = {int, float, bool, str, bytes, type(None), pickle.PickleBuffer}
 _MOST_IN_A_SMALL_TUPLE = 16
 _LEAST_TAGGED_BYTES, _TAGGED_BYTES = 64 << 10, 64 << 20
+_LONG_DOUBLE = np.dtype(np.longdouble)
+_LONG_DOUBLE_BYTES = 10 if np.finfo(_LONG_DOUBLE).nmant == 63 else _LONG_DOUBLE.itemsize
+"""On x86 it has arbitrary bytes behind it."""
 KEY_BYTES = 16
 
 
@@ -24,42 +27,61 @@ def is_plain_array(value: Any) -> bool:
     return type(value) is np.ndarray and value.dtype.kind in "biufc"
 
 
-def digest_of_value(value: Any, key: bytes) -> bytes:
-    """Only digests under one key can be compared. It has to be chosen at random, whatever the values."""
-    if is_plain_array(value):
-        return _of_an_array(value, key)
-    hasher, seen = blake3(), dict[int, tuple[int, Any]]()
+def digest_of_value(value: Any, key: bytes, new_pickler: Callable[[], Any], kinds: set[type]) -> bytes:
+    """It covers all that such a pickler stores. `kinds` gets the types of the parts that are not plain numbers or text.
 
-    def stand_in(obj: Any) -> bytes | str | int | None:
-        if type(obj) in _WRITTEN_OUT:
-            return None
-        if type(obj) is tuple and len(obj) <= _MOST_IN_A_SMALL_TUPLE and _WRITTEN_OUT.issuperset(map(type, obj)):
-            return None  # Python may share equal ones, as it does strings.
-        if id(obj) in seen:
-            return seen[id(obj)][0]
-        seen[id(obj)] = len(seen), obj
-        if is_plain_array(obj):
-            return _of_an_array(obj, key)
-        if issubclass(type(obj), (np.ndarray, set, frozenset, *CONSTANTS)) or is_tensor(obj) or is_cupy_array(obj):
-            return compare.digest(obj)
-        return None
+    Only digests under one key can be compared. It has to be chosen at random, whatever the values.
+    """
 
-    pickler: Any = pickle.Pickler(types.SimpleNamespace(write=hasher.update), 4)
-    pickler.fast, pickler.persistent_id = True, stand_in  # A memo would tell equal strings apart.
-    try:
-        pickler.dump(value)
-    except Exception:  # An object may need one of our reducers.
-        return bytes.fromhex(compare.digest(value))
-    return hasher.digest(DIGEST_BYTES)
+    def of_a_part(part: Any, outer: list[dict[int, tuple[int, Any]]]) -> bytes:
+        seen: dict[int, tuple[int, Any]] = {}
+        levels = [*outer, seen]
+
+        def stand_in(obj: Any) -> Any:
+            kind: Any = type(obj)
+            if kind in _WRITTEN_OUT:  # A class that `fn` has made has a random name.
+                return "a class" if kind is str and len(obj) == 32 and obj in _DYNAMIC_CLASS_TRACKER_BY_ID else None
+            if kind is tuple and len(obj) <= _MOST_IN_A_SMALL_TUPLE and _WRITTEN_OUT.issuperset(map(type, obj)):
+                return None  # Python may share equal ones, as it does strings.
+            for depth, known in enumerate(levels):
+                if id(obj) in known:
+                    return depth, known[id(obj)][0]
+            seen[id(obj)] = len(seen), obj
+            kinds.add(kind)
+            if kind is np.ndarray and obj.dtype.kind in "biufc":
+                return _of_an_array(obj, key)
+            if issubclass(kind, np.longdouble | np.clongdouble):
+                return (_of_an_array(np.asarray(obj), key),)
+            if kind in (np.ndarray, np.void) and obj.dtype.names:  # It may have arbitrary bytes between its fields.
+                return kind, obj.dtype, [obj[name] for name in obj.dtype.names]
+            if issubclass(kind, np.ma.MaskedArray) and obj is not np.ma.masked:
+                _ = obj.fill_value  # It is set when it is first read.
+            if kind in (set, frozenset):
+                parts = (pickle.dumps(it) if type(it) in _WRITTEN_OUT else of_a_part(it, levels) for it in obj)
+                return kind, sorted(parts)
+            return marshal.dumps(obj, 2) if kind is types.CodeType else None  # Later versions tell what is shared.
+
+        pickler = new_pickler()
+        pickler.fast, pickler.persistent_id = True, stand_in  # A memo would tell equal strings apart.
+        try:
+            pickler.dump(part)
+            hasher = blake3(b"".join(_of_an_array(array, key) for array, _ in pickler.arrays))
+        finally:
+            seen.clear()  # These functions are in a cycle.
+        for frame in pickler.frames:
+            hasher.update(frame)
+        return hasher.digest(DIGEST_BYTES)
+
+    return _of_an_array(value, key) if is_plain_array(value) else of_a_part(value, [])
 
 
 def _of_an_array(array: Any, key: bytes) -> bytes:
-    if array.dtype.char in "gG":  # A long double has arbitrary bytes behind it.
-        return bytes.fromhex(compare.digest(array))
-    is_transposed = array.flags.f_contiguous and not array.flags.c_contiguous
-    form = f"{array.dtype.str}{array.shape}{is_transposed}".encode()
-    data = (array.T if is_transposed else array).ravel().view(np.uint8).data
-    return digest(memoryview(form), data if len(data) < _LEAST_TAGGED_BYTES else _tags(data, key))
+    order = memory_order(array)
+    form = f"{array.dtype.str}{array.dtype.metadata}{array.shape}{order}".encode()
+    data = (array.transpose(order) if order else array).ravel().view(np.uint8)
+    if array.dtype.char in "gG" and array.dtype.isnative:
+        data = data.reshape(-1, _LONG_DOUBLE.itemsize)[:, :_LONG_DOUBLE_BYTES].ravel()
+    return digest(memoryview(form), data.data if len(data) < _LEAST_TAGGED_BYTES else _tags(data.data, key))
 
 
 def _tags(data: memoryview, key: bytes) -> memoryview:

@@ -28,6 +28,15 @@ class Goal(NamedTuple):
     destination: Destination = Destination.CALLER
 
 
+class Verdict(NamedTuple):
+    """What a worker needs to make the exception of an item that is at fault."""
+
+    exception: bytes
+    """It is empty after a crash."""
+    address: str
+    text: str
+
+
 class Agenda(NamedTuple):
     """What a job in sections starts with. More goals can be added as it runs."""
 
@@ -38,6 +47,8 @@ class Agenda(NamedTuple):
     """One of those for which `fn` returned. If all other items fail, a probe maps that one."""
     processor: str = ""
     """That of the nodes which mapped those."""
+    verdicts: Sequence[tuple[int, Verdict]] = ()
+    """The items that it has found at fault. They are not tried again."""
 
     @classmethod
     def for_the_rest(cls, items: int, done: Ranges, destination: Destination) -> "Agenda":
@@ -60,7 +71,7 @@ class Goals:
 
     def start(self, agenda: Agenda) -> None:
         """Or start again."""
-        goals, done, sound_item, _ = agenda
+        goals, done, sound_item, _, self.verdicts = agenda
         self.open: dict[Span, Goal] = {}
         """Those that have yet to be delivered, the oldest first."""
         self.ages: dict[Span, tuple[int, int]] = {}

@@ -3,12 +3,12 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
-from typing import NamedTuple
 
 from .. import ranges
 from ..messages import FailedAttempt
 from ..timings import BLOCKED_S, FIRST_TRIAL_S, MOST_TRIAL_S, RETRY_S, STALL_TRIAL_S
 from ..tree import Span
+from .goals import Verdict
 from .member import Member
 
 WAVES = 3
@@ -19,15 +19,6 @@ DOUBTFUL_SHARE = 0.01
 """From this on, its word alone is no verdict while a node that has stood in for it is silent."""
 MOST_REOPENINGS = 4
 """Of one item, since it may be what kills the nodes."""
-
-
-class Verdict(NamedTuple):
-    """What a worker needs to make the exception of an item that is at fault."""
-
-    exception: bytes
-    """It is empty after a crash."""
-    address: str
-    text: str
 
 
 @dataclass(eq=False)

@@ -10,8 +10,9 @@ from .. import ranges
 from ..ranges import Ranges
 from ..tree import Span
 from .census import Census
+from .goals import Verdict
 from .member import Member
-from .records import Attempt, Verdict, WorkRecord
+from .records import Attempt, WorkRecord
 from .standing import Cause
 
 MOST_SPARE_TRIES = 8
@@ -26,9 +27,9 @@ class Suspects:
         self._census, self._roster = census, census.roster
         self.waiting: dict[Span, tuple[WorkRecord, Attempt]] = {}
         """Each with its typical failure."""
-        self.verdicts: dict[int, Verdict] = {}
+        self.verdicts: dict[int, Verdict] = dict(self._roster.goals.verdicts)
         """Of the items that are replaced, by their indexes. They are final."""
-        self.replaced: Ranges = []
+        self.replaced = ranges.union((item, item + 1) for item in self.verdicts)
         self._settling_since: dict[Span, float] = {}
         """When only suspects were left of each goal."""
         self._spare_tries_left = MOST_SPARE_TRIES

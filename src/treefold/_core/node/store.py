@@ -78,6 +78,7 @@ class Store:
         if account := self._accounts.get(driver):
             account.untold[parcel], self._changed[driver] = True, None
             if account.parcels.setdefault(parcel, value) == value:
+                self._headway_at = inf  # Others get the whole wait for it, from the next look.
                 return True
         self._ledger.discard(value)
         return False
@@ -127,8 +128,9 @@ class Store:
         self._headway_at = now
 
     def is_needed(self, now: float) -> bool:
-        """While the node leaves. All can be computed again, so it waits only for as long as others are fetching."""
+        """While the node leaves. It waits only for as long as others are fetching."""
         is_owed = any(each.parcels and each.may_leave_after < each.told for each in self._accounts.values())
+        self._headway_at = min(self._headway_at, now)
         return is_owed and now < self._headway_at + ABSENCE_S
 
     def report(self) -> None:

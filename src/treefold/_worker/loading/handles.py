@@ -11,13 +11,14 @@ from treefold._libraries.c_libraries import OpenLibrary, load
 from treefold._libraries.row import OpenFile
 from treefold._python.contexts import around_users_code
 from treefold._system.file_stamps import stamp_at
+from treefold._worker.loading.fetching import Ask
 
 
 class Handles:
     _of_all_jobs: ClassVar[weakref.WeakSet["Handles"]] = weakref.WeakSet()
 
-    def __init__(self, lack_of_state: type[JobError]) -> None:
-        self._lack_of_state = lack_of_state
+    def __init__(self, lack_of_state: type[JobError], ask: Ask) -> None:
+        self._lack_of_state, self._ask = lack_of_state, ask
         self._opened: dict[OpenFile, tuple[Any, os.stat_result]] = {}
         self._lacking_state: set[str] = set()
         self._of_all_jobs.add(self)
@@ -27,13 +28,16 @@ class Handles:
         if file not in self._opened:
             # HDF5 would serve this job from what it has cached for an earlier one. A new worker has nothing cached.
             is_cached = any(file.path in other._changed() for other in self._of_all_jobs if other is not self)
-            if file.stamp and (is_cached or stamp_at(os.fsencode(file.path)) != file.stamp):
+            if file.stamp and (is_cached or not self._is_the_callers(file)):
                 raise OSError(
                     f"{file.path} is missing on this node, has changed, or is not known to be the very file that the "
                     "caller has open. To read each node's own copy, open it inside fn."
                 )
             self._opened[file] = file.open(file.path, *file.arguments), os.stat(file.path)
         return self._opened[file][0]
+
+    def _is_the_callers(self, file: OpenFile) -> bool:
+        return stamp_at(os.fsencode(file.path)) == file.stamp or bool(self._ask("takes_any_stamp")[0])
 
     def load(self, sent: OpenLibrary) -> Any:
         library, state = load(sent.path, *sent.arguments)

@@ -82,7 +82,7 @@ class LoadedJob(Originals):
         self.context_tokens: list[contextvars.Token[Any]] = []
         self.tables: list[tuple[bytes, Contents]] = []
         self._builds = builds
-        self.handles = Handles(EnvironmentMismatch if manifest.verified else NotSerializable)
+        self.handles = Handles(EnvironmentMismatch if manifest.verified else NotSerializable, ask)
         self._regions: list[memoryview] = []
         self.input_names = InputNames(self._regions)
         self._state = State()

@@ -1,0 +1,15 @@
+# One lost node cost persisted objects of a library
+
+**Found by** an independent model tester, at 90993cce.
+
+**How it showed.** `persist` of xarray datasets, splines or `cKDTree`s, and one killed node, gave `InputChanged` in every later call.
+
+**Cause.** Their pickles hold a random id or unset memory, so no repair had the first digest.
+
+**Fix.** A worker marks each parcel that holds a type not known to be plain. The driver copies those, stand-ins, and all values made from them to a second node before `persist` returns, and again after a loss. Until it returns nobody has seen a value, so one that is lost before its copy is made anew, and its new digest counts.
+
+**Not taken.** Teaching the digest each library, which is how other values passed for the first. Keeping a released parent's two copies in place of copying its children, since `release()` would then free nothing.
+
+**Cost.** Such values take twice the memory and cross the network once, while the call waits. That includes tensors and data frames, which mostly would repair. Not measured. A value that does pickle differently is still lost if both holders go before a third has it.
+
+**Test.** `tests/faults/test_persisted_values.py`.
