@@ -112,3 +112,24 @@ def test_a_random_day_keeps_the_bounds_and_leaves_nothing_behind(seed):
         site.run(draw.choice([3, 50, 1000]), items=draw.choice([0, 5, 200, 10**6]))
         assert len(site.staying) + len(site.queued) <= most * (1 if site.limit_s == inf else 2)
     assert site.run(300)[-1] == least and not site.timed_out
+
+
+@pytest.mark.parametrize("machines", [2, 4, 7])
+def test_nodes_hand_over_in_time_where_few_of_those_wanted_are_granted(machines):
+    site = Site(0, 16, machines, limit_s=1800)
+    assert min(site.run(6000, items=10**6)[30:]) >= machines // 2 and not site.timed_out
+
+
+@pytest.mark.parametrize(("state", "after_s"), [(BatchJob(True, is_held=True), 1), (BatchJob(True), IDLE_NODE_S)])
+def test_a_node_that_is_suspended_or_silent_gets_a_successor(state, after_s):
+    adapting, calls = Adapting(0, 4, IDLE_NODE_S, 32), [Unbegun(8, 1, 0)]
+    assert not adapting.decide({"1": BatchJob(True)}, {"1": NodeUse(32, 0, True, 0, False)}, [], 0).submit
+    assert adapting.decide({"1": state}, {}, calls, after_s).submit == 1
+
+
+def test_a_site_that_holds_every_job_is_not_flooded():
+    adapting, batch = Adapting(0, 4, IDLE_NODE_S, 32), {}
+    for now in range(100):
+        for _ in range(adapting.decide(batch, {}, [Unbegun(10**6, 1, 0)], now).submit):
+            batch[str(len(batch))] = BatchJob(is_held=True)
+    assert len(batch) == 8

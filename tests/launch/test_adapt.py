@@ -14,6 +14,7 @@ from users import PIPES, command_lines, treefold_runs_on
 
 from testbed.environments import Environment
 from tests.sharing.gates import Gates
+from treefold._driver.adapter import _use
 from treefold._launch.slurm_queue import _seconds
 
 # The command, after the seconds for which an idle node is kept.
@@ -219,3 +220,9 @@ def test_options_that_make_no_sense_are_refused(options, error):
 def test_squeues_times():
     times = {"0:07": 7, "59:00": 3540, "4:00:01": 14401, "2-01:00:00": 176400, "UNLIMITED": 0}
     assert {text: _seconds(text) for text in times} == times
+
+
+@pytest.mark.parametrize(("state", "stays"), [("ready", True), ("failed", False)])
+def test_a_silent_callers_results_keep_their_node_until_the_job_is_cancelled(state, stays):
+    job = {"id": "a", "running": 0, "items_done": 48, "caller_silent": True, "state": state}
+    assert _use({"jobs": [job], "workers": 1, "gpus": 0, "idle_s": 90, "leaving": False}).is_in_use == stays

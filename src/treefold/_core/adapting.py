@@ -16,6 +16,8 @@ class BatchJob(NamedTuple):
     is_running: bool = False
     limit_s: float = inf
     ends_at: float = inf
+    is_held: bool = False
+    """It has been suspended, or may not start."""
 
     def notices_left(self, now: float) -> float:
         """Its time left, as a multiple of what a node is given to finish its items and hand over its work."""
@@ -78,7 +80,9 @@ class Adapting:
         changes = self._review(batch, nodes, now)
         self._called_at = now if calls else self._called_at
         kept = sorted(batch.keys() - self._given_up, key=lambda job: (batch[job].ends_at, job))
-        lasting = [job for job in kept if batch[job].notices_left(now) > 2]
+        # If every new job stalls too, no more are asked for.
+        stalled = [job for job in kept if self._is_stalled(job, batch[job], now)][: self._most]
+        lasting = [job for job in kept if batch[job].notices_left(now) > 2 and job not in stalled]
         staying = [job for job in kept if job in nodes]
         level = self._level(sum(nodes[job].is_in_use for job in staying), calls, len(kept), now)
         if now >= self._submit_at:
@@ -86,7 +90,8 @@ class Adapting:
             trials = max(len(staying), 2) - (len(kept) - len(staying)) if self._pause_s > FIRST_RESUBMIT_S else level
             changes.submit = max(min(level - len(lasting), trials), 0)
 
-        changes.drain = _to_retire({job: batch[job].notices_left(now) for job in staying}, level)
+        granted = sum(job.is_running and not job.is_held for job in batch.values())
+        changes.drain = _to_retire({job: batch[job].notices_left(now) for job in staying}, level, granted)
         staying = staying[len(changes.drain) :]
         # Calls that are too short to be seen keep one node.
         needed = max(self._peak(), any(nodes[job].idle_s < self._idle_s for job in staying))
@@ -100,6 +105,9 @@ class Adapting:
         for job in changes.withdraw:
             del self._heard_at[job]  # so that its end is no failure
         return changes
+
+    def _is_stalled(self, job: BatchId, state: BatchJob, now: float) -> bool:
+        return state.is_held or (job in self._joined and now >= self._heard_at[job] + self._idle_s)
 
     def _review(self, batch: Mapping[BatchId, BatchJob], nodes: Mapping[BatchId, NodeUse], now: float) -> Changes:
         changes = Changes(failed=sorted(self._heard_at.keys() - batch.keys() - self._joined - self._given_up))
@@ -134,15 +142,19 @@ class Adapting:
         return max((level for _, level in self._levels), default=0)
 
 
-def _to_retire(notices_left: dict[BatchId, float], level: int) -> list[BatchId]:
+def _to_retire(notices_left: dict[BatchId, float], level: int, granted: int) -> list[BatchId]:
     """The first few of these nodes, which are in the order of their time limits.
 
     A node goes once its successor is there. On a full cluster that can start only on a machine which another has left.
-    So half of them then go first, and leave their work with the rest, who later leave it with the successors.
+    So half of those `granted` go first, and leave their work with the rest, who later leave it with the successors.
     """
     has_heir, retired = max(notices_left.values(), default=0) > 2, list[BatchId]()
     for job, left in notices_left.items():
         others = len(notices_left) - len(retired) - 1
-        if (left <= 2 and others >= level) or (left <= 1 and 2 * others >= level) or (left <= 0.5 and has_heir):
+        if (
+            (left <= 2 and others >= level)
+            or (left <= 1 and 2 * others >= min(level, granted))
+            or (left <= 0.5 and has_heir)
+        ):
             retired.append(job)
     return retired

@@ -83,12 +83,14 @@ class Adapter:
             say(without_key("\n  ".join(lines + queue.last_words(changes.failed[0])), self._key))
         if changes.unheard:
             say(f"cancelling Slurm job {first_few(changes.unheard)}, whose node does not answer")
-        for jobs in filter(None, (changes.withdraw, changes.unheard)):
-            self._listed_with = None
-            queue.cancel(*jobs, only_pending=jobs is changes.withdraw)
-        if changes.drain:  # only now, or queued jobs would start on their machines
-            say(f"draining {first_few([own[job]['address'] for job in changes.drain])}")
-        self._drain(changes.drain, own)
+        try:
+            for jobs in filter(None, (changes.withdraw, changes.unheard)):
+                self._listed_with = None
+                queue.cancel(*jobs, only_pending=jobs is changes.withdraw)
+        finally:  # only now, or queued jobs would start on their machines
+            if changes.drain:
+                say(f"draining {first_few([own[job]['address'] for job in changes.drain])}")
+            self._drain(changes.drain, own)
         if changes.submit:
             self._submit(changes.submit, now)
 
@@ -117,8 +119,8 @@ class Adapter:
 
 
 def _use(row: _Row) -> NodeUse:
-    """What it has done for a silent caller does not keep a node, or a closed laptop would keep hundreds."""
-    is_in_use = any(job["running"] or (job["items_done"] and not job["caller_silent"]) for job in row["jobs"])
+    """A silent caller's persisted values do not keep a node. A running job's results do."""
+    is_in_use = any(job["running"] or job["items_done"] for job in row["jobs"] if job["state"] != "failed")
     is_in_use |= any(not held["caller_silent"] for held in row.get("persisted", ()))
     return NodeUse(row["workers"], row["gpus"], is_in_use, row["idle_s"], row["leaving"])
 

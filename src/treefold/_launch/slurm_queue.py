@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import shlex
+import subprocess
 from collections.abc import Sequence
 from math import inf
 from pathlib import Path
@@ -15,6 +16,7 @@ from treefold._launch.tools import tool_output
 _UNWANTED_VARIABLES = re.compile(r"SLURM_(?!CONF|CLUSTERS$|JWT$)|SLURMD_|SQUEUE_|SCANCEL_|SBATCH_(WAIT|ARRAY_INX)$")
 _REFUSED_OPTIONS = re.compile(r"-[aJMNW]|--(array|job-name|clusters?|nodes|wait|wrap|test-only)(=|$)")
 _LAST_WORDS_LINES = 10
+_COMMAND_S = 120
 
 
 class SlurmQueue:
@@ -38,10 +40,10 @@ class SlurmQueue:
         return str(numbers[-1])
 
     def jobs(self, now: float) -> dict[BatchId, BatchJob]:
-        lines = self._run("squeue", "--all", "--noheader", "--format=%i %T %l %M", *self._own).splitlines()
+        lines = self._run("squeue", "--all", "--noheader", "--format=%i %T %l %M %r", *self._own).splitlines()
         return {
-            job: _running(limit, used, now) if state == "RUNNING" else BatchJob()
-            for job, state, limit, used in map(str.split, lines)
+            job: _batch_job(state, limit, used, " ".join(reason), now)
+            for job, state, limit, used, *reason in map(str.split, lines)
             if state != "COMPLETING"
         }
 
@@ -63,12 +65,17 @@ class SlurmQueue:
         return self._folder / f"node-{job}.log"
 
     def _run(self, *command: str) -> str:
-        return tool_output(command, environment=self._environment)
+        try:
+            return tool_output(command, _COMMAND_S, self._environment)
+        except subprocess.TimeoutExpired:
+            raise TimeoutError(f"{command[0]} gave no answer in {_COMMAND_S} s") from None
 
 
-def _running(limit: str, used: str, now: float) -> BatchJob:
+def _batch_job(state: str, limit: str, used: str, reason: str, now: float) -> BatchJob:
+    if state not in ("RUNNING", "SUSPENDED", "STOPPED"):
+        return BatchJob(is_held="held" in reason.lower())
     limit_s = _seconds(limit) or inf
-    return BatchJob(True, limit_s, now + limit_s - _seconds(used))
+    return BatchJob(True, limit_s, now + limit_s - _seconds(used), is_held=state != "RUNNING")
 
 
 def _seconds(text: str) -> int:
