@@ -186,3 +186,14 @@ def test_ctrl_z_does_not_stop_a_run_that_no_shell_could_continue():
                 os.killpg(run.pid, signal.SIGKILL)
             os.close(keyboard)
             os.close(terminal)
+
+
+def test_orphans_that_keep_ending_hold_back_no_signal():
+    script = "for _ in 1 2 3 4; do while :; do (true &); sleep 0.002; done & done; echo; wait"
+    with subprocess.Popen([*RUN, "bash", "-c", script], **PIPES) as run:
+        try:
+            run.stdout.readline()
+            run.terminate()
+            assert run.wait(60) == 128 + signal.SIGTERM
+        finally:
+            run.kill()

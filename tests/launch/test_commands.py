@@ -207,3 +207,17 @@ def test_a_node_starts_where_the_jobs_tmpdir_is_missing(monkeypatch, tmp_path):
     monkeypatch.setenv("TMPDIR", str(tmp_path / "on the first machine only"))
     with treefold.Cluster.local(workers=1) as cluster:
         assert cluster.map_reduce(abs, max, range(4)) == 3
+
+
+def test_a_pythons_path_may_have_an_equals_sign(tmp_path):
+    (python := tmp_path / "dt=4").write_text(f'#!/bin/sh\nexec {sys.executable} "$@"')
+    python.chmod(0o755)
+    (hosts := tmp_path / "hosts").write_text("localhost:1")
+    done = subprocess.run([*TREEFOLD, "run", "--hosts", hosts, "--python", python, "echo", "ran"], **PIPES)
+    assert done.stdout == "ran\n", done.stderr
+
+
+@pytest.mark.parametrize("log", ["2>/dev/full", "2>&-"])
+def test_a_log_that_cannot_be_written_stops_nothing(log):
+    done = subprocess.run(["sh", "-c", f'"$@" {log}', "sh", *TREEFOLD, "run", *SMALL, "echo", "ran"], **PIPES)
+    assert (done.stdout, done.returncode) == ("ran\n", 0)

@@ -192,3 +192,13 @@ def test_slurms_signals_reach_the_nodes(site, tmp_path):
     step = output(bed, 0, [*slurm, "squeue", "--steps", "--noheader", "--format=%i"]).strip()
     output(bed, 0, [*slurm, "scancel", "--signal=TERM", step])
     assert launcher.communicate()[1].count("has stopped (exit status 0)") == 3
+
+
+def test_an_srun_in_fn_does_what_the_scripts_own_would(site, tmp_path):
+    (script := tmp_path / "script.py").write_text(
+        "import subprocess, treefold\n"
+        "def solve(_): return subprocess.check_output('srun --overlap -N1 -n1 echo 7'.split(), input=b'')\n"
+        "print(solve(0), treefold.map_reduce(solve, max, [0]))\n"
+    )
+    printed, messages = salloc(*site, "--nodes=3 --mem=1000", *TREEFOLD, "run", script).communicate()
+    assert printed.split() == [repr(b"7\n")] * 2, messages

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import os
 import resource
 import shlex
 import signal
@@ -60,4 +61,9 @@ def say_how_to_connect(address: str) -> None:
 
 
 def say(message: str) -> None:
-    sys.stderr.write(f"treefold: {message}\n")
+    """A log that cannot be written must stop nothing. Python's buffer would fail again as the process ends."""
+    with contextlib.suppress(OSError):
+        if sys.stderr is not sys.__stderr__:
+            sys.stderr.write(f"treefold: {message}\n")
+        elif sys.stderr:
+            os.write(sys.stderr.fileno(), f"treefold: {message}\n".encode(errors="backslashreplace"))

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from treefold._launch.hostfile import Host, Hosts, add_slots
 from treefold._launch.launch import Launch
 from treefold._launch.ssh import Route, look_up, ssh_launch
-from treefold._launch.supervised import LOOPBACK, SINGLE_THREADED, NodeOptions, shielded
+from treefold._launch.supervised import LOOPBACK, SINGLE_THREADED, NodeOptions, shielded, under_env
 from treefold._wire.addresses import is_loopback, own_address_towards
 
 _COMMANDS: dict[str, Callable[[str, list[str]], list[str]]] = {
@@ -47,9 +47,9 @@ def host_launches(hosts: Hosts, launcher: str, program: Sequence[str], node: Nod
             # Over ssh a relative path starts at the home directory, and one path must serve all hosts.
             folder = os.path.expanduser("~") if launcher == "ssh" and "/" in node.python else ""
             python = os.path.join(folder, node.python)
-            return Launch(host.name, ["env", *node._replace(python=python).command(name, hosts[host])])
+            return Launch(host.name, under_env((), node._replace(python=python).command(name, hosts[host])))
         variables = (f"{variable}={value}" for variable, value in SINGLE_THREADED.items())
-        command = ["env", *variables, *node.command(name, hosts[host])]
+        command = under_env(variables, node.command(name, hosts[host]))
         if launcher == "ssh":
             return ssh_launch(program, host, gateway, command)
         arguments = _COMMANDS[launcher](host.name, shielded(command))

@@ -73,7 +73,7 @@ def keep(guard: int, argv: list[str]) -> int:
         is_waiting = signals.due_at or command.returncode is not None
         if got := signal.sigtimedwait(AWAITED, _POLL_S) if is_waiting else signal.sigwaitinfo(AWAITED):
             signals.note(got.si_signo, got.si_pid)
-        else:
+        if not signal.sigpending() & ({*AWAITED} - {signal.SIGCHLD}):  # Those tell whom a signal has reached.
             signals.send_those_due()
     _end_the_tree()
     return 1

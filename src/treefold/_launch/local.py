@@ -7,7 +7,7 @@ from treefold._errors import ClusterUnreachable
 from treefold._launch.group import NodeGroup
 from treefold._launch.launch import Launch
 from treefold._launch.resources import available_cores, available_memory
-from treefold._launch.supervised import LOOPBACK, NodeOptions
+from treefold._launch.supervised import LOOPBACK, NodeOptions, under_env
 from treefold._sizes import parse_size
 from treefold._system.gpus import NODES_GPUS, visible_gpus
 
@@ -28,8 +28,9 @@ def local_launches(nodes: int, workers: int | None, memory: int | str | None, po
     memory_bytes = available_memory() // nodes if memory is None else memory_in_bytes(memory)
     command = NodeOptions(sys.executable, workers, memory_bytes, ports).command(LOOPBACK)
     gpus = visible_gpus() if nodes > 1 else []
-    shares = (["env", f"{NODES_GPUS}={','.join(gpus[index::nodes])}"] if gpus else [] for index in range(nodes))
-    return [Launch(f"local node {index}", [*share, *command]) for index, share in enumerate(shares)]
+    shares = ([f"{NODES_GPUS}={','.join(gpus[index::nodes])}"] for index in range(nodes))
+    commands = (under_env(share, command) if gpus else command for share in shares)
+    return [Launch(f"local node {index}", each) for index, each in enumerate(commands)]
 
 
 def memory_in_bytes(memory: int | str) -> int:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from treefold._launch.host_ranges import expand_hosts
 from treefold._launch.launch import Launch
 from treefold._launch.slurm_job import Machine, read_job
-from treefold._launch.supervised import NodeOptions, shielded
+from treefold._launch.supervised import NodeOptions, shielded, under_env
 from treefold._launch.tools import tool_output
 
 _SRUN = (
@@ -33,6 +33,12 @@ _UNWANTED_VARIABLES = re.compile(
     r"|STD(OUT|ERR)MODE|OUTPUT|ERROR"
     r"|UNBUFFEREDIO)"  # a terminal, which would echo the key
 )
+_STEPS_OPTIONS = (
+    *("LABELIO", "MPI_TYPE", "JOB_NAME", "DISTRIBUTION", "MEM_PER_NODE", "GPUS", "GRES"),
+    *("NNODES", "JOB_NUM_NODES", "NTASKS", "NPROCS", "NTASKS_PER_NODE", "TASKS_PER_NODE"),
+    *("CPU_BIND", "CPU_BIND_TYPE", "CPU_BIND_LIST", "CPU_BIND_VERBOSE"),
+)
+"""srun hands these of our options to its tasks, as variables."""
 # A site may end the whole step when one worker is killed for memory. An srun before 24.11 would refuse the option.
 _SPARE_THE_STEP = "SLURM_OOM_KILL_STEP=0"
 _TASKS_ENDED = re.compile(r"srun: error: (\S+): tasks? [\d,-]+: (.+)")
@@ -86,7 +92,7 @@ def slurm_launches(node: NodeOptions, say: Callable[[str], None]) -> list[Launch
     for name, machine in read_job(os.environ["SLURM_JOB_ID"]).items():
         by_gpus.setdefault(machine.gpus, {})[name] = machine._replace(sums_resident_sizes=sums)
     none = "--gres=none" if any(by_gpus) else ""
-    task = shielded(node.command(None), "$SLURMD_NODENAME")
+    task = shielded(under_env(_jobs_own_options(), node.command(None)), "$SLURMD_NODENAME")
     return [_step(machines, task, f"--gres=gpu:{gpus}" if gpus else none) for gpus, machines in by_gpus.items()]
 
 
@@ -95,6 +101,13 @@ def sums_resident_sizes() -> bool:
     parameters = settings.get("jobacctgatherparams", "")
     kills = "linux" in settings.get("jobacctgathertype", "") and "overmemorykill" in parameters
     return kills and "usepss" not in parameters and "noshare" not in parameters
+
+
+def _jobs_own_options() -> list[str]:
+    """For `env`. An srun that `fn` starts must find the options that the script's would, and not those of our step."""
+    names = {*(f"SLURM_{each}" for each in _STEPS_OPTIONS), *filter(_UNWANTED_VARIABLES.fullmatch, os.environ)}
+    unset = [f"--unset={name}" for name in sorted(names - os.environ.keys())]
+    return unset + [f"{name}={os.environ[name]}" for name in sorted(names & os.environ.keys())]
 
 
 def _step(machines: dict[str, Machine], task: Sequence[str], devices: str) -> Launch:

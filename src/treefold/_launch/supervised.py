@@ -9,7 +9,7 @@ import json
 import os
 import re
 import shlex
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from treefold._launch.slurm_job import Machine, Share, own_machine
@@ -51,6 +51,11 @@ class NodeOptions(NamedTuple):
         if os.environ.get(NO_GUARD) == "1":  # ssh passes no variables on.
             command += ["--no-guard"]
         return command
+
+
+def under_env(settings: Iterable[str], command: Sequence[str]) -> list[str]:
+    """`env` would take a program's path that has a `=` for one more variable."""
+    return ["env", *settings, *["nice", "-n0"] * ("=" in command[0]), *command]
 
 
 def shielded(command: Sequence[str], machine: str = "") -> list[str]:
