@@ -4,6 +4,8 @@ import operator
 import secrets
 import socket
 import ssl
+import subprocess
+import types
 
 import numpy as np
 import pytest
@@ -11,9 +13,11 @@ import pytest
 import treefold
 from testbed.cluster import BedCluster
 from tests.memory.gauge import wait_until
+from tests.nodes import test_head
 from tests.nodes.test_forwarded_addresses import Forwarder
 from tests.nodes.test_head import start  # noqa: F401 (a fixture)
 from tests.sharing.gates import Gates
+from treefold._driver import links
 from treefold._driver.dialling import find_way
 from treefold._launch.key import find_key
 from treefold._wire.handshake import Connection, NotForwarded, credentials, dial
@@ -63,6 +67,40 @@ def test_its_job_outlives_a_node_and_a_restart_of_the_head(testbed, tmp_path):
     assert job.result() == ["lost", "ok"]
 
 
+@pytest.mark.parametrize("packets", ["meta l4proto tcp", "tcp flags == syn"], ids=["all connections", "new ones"])
+def test_a_job_goes_on_through_the_head_once_a_firewall_refuses_the_direct_way(testbed, tmp_path, packets):
+    bed, gates = testbed(3), Gates(tmp_path)
+    job = BedCluster(bed, tmp_path, hosts=[1], head=2).submit(migrate, gates)
+    wait_until(gates.arrived)
+    rule = f"type filter hook input priority 0; ip saddr {bed.address(0)} {packets} reject with tcp reset;"
+    subprocess.run(bed.command(1, ["nft", f"table inet wall {{ chain in {{ {rule} }}; }}"]), check=True)
+    gates.open_all()
+    assert job.result() == ["ok"]
+
+
+def test_a_head_that_was_last_reached_through_another_is_reached_by_its_tunnel_again(start, monkeypatch):  # noqa: F811
+    def from_a_laptop(address, *arguments, gateway="", **options):
+        if not gateway and address not in tunnels:
+            raise ConnectionRefusedError if address == to_second.address else TimeoutError
+        return dial(address, *arguments, gateway=gateway, **options)
+
+    first = start()
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            test_head, "TREEFOLD", ["sh", "-c", f'exec "$@" --join={first.address}', "sh", *test_head.TREEFOLD]
+        )
+        second = start()
+    start(types.SimpleNamespace(address=f"{first.address},{second.address}"))
+    monkeypatch.setattr(links, "dial_as_driver", from_a_laptop)
+    with Forwarder([first]) as to_first, Forwarder([second]) as to_second:
+        tunnels = {to_first.address}
+        with treefold.Cluster([to_first.address, to_second.address], min_nodes=1) as cluster:
+            wait_until(lambda: sum(row.get("workers") == 0 for row in cluster.status()) == 2)
+            tunnels.add(to_second.address)
+            first.kill(), first.wait()
+            assert cluster.map_reduce(abs, operator.add, range(4)) == 6
+
+
 def test_a_head_forwards_only_for_holders_of_the_key_and_only_to_members(start):  # noqa: F811
     head, keys = start(), credentials(find_key())
     node, other = start(head), start(head)
@@ -100,7 +138,9 @@ def test_a_head_behind_a_tunnel_is_not_taken_for_two_nodes(start):  # noqa: F811
         (None, [TimeoutError, None], "head"),
         (None, [ConnectionRefusedError, None], "head"),  # a firewall's refusal
         (None, [TimeoutError, NotForwarded, None], ""),
-        ("", [ConnectionRefusedError], ConnectionRefusedError),
+        ("", [ConnectionRefusedError, ConnectionRefusedError], ConnectionRefusedError),
+        ("", [ConnectionRefusedError, NotForwarded, ConnectionRefusedError], ConnectionRefusedError),
+        ("", [ConnectionRefusedError, None, ConnectionRefusedError], "head"),
         ("", [TimeoutError, None, None], ""),  # The node was away, and came back during the second try.
         ("", [TimeoutError, None, TimeoutError], "head"),
         ("head", [TimeoutError, ConnectionRefusedError], ConnectionRefusedError),

@@ -41,11 +41,8 @@ def find_way(
 ) -> tuple[Connection, Welcome, str]:
     """To a node, and by which gateway, or "" if by none. `last` is the way that has worked before, if any has."""
     if gateways:
-        try:
+        with contextlib.suppress(OSError):  # A refusal may be a firewall's, so the head is asked.
             return *dial_by("", brief_s), ""
-        except OSError as error:
-            if last == "" and isinstance(error, ConnectionRefusedError):
-                raise
     for gateway in gateways:
         with contextlib.suppress(NotForwarded):
             way = *dial_by(gateway, timeout_s), gateway

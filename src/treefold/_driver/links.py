@@ -77,6 +77,7 @@ class Link:
     builds_asked_at: float = 0.0
     supply: Supply = field(default_factory=Supply)
     """What it has last said, if it is a head."""
+    on_no_way: Callable[["Link"], None] = lambda _: None
 
     def processor_for(self, libraries: Container[str]) -> str:
         return for_a_job(self.facts.processor, self.facts.dispatch, libraries)
@@ -92,7 +93,11 @@ class Link:
 
     def dial(self, dial: Callable[..., tuple[Connection, Welcome]]) -> tuple[Connection, Welcome]:
         """A further connection, from any thread."""
-        connection, facts = dial(address := self.reached, gateway=self.gateway)
+        try:
+            connection, facts = dial(address := self.reached, gateway=self.gateway)
+        except OSError:
+            self.on_no_way(self)
+            raise
         if self.is_reached_by_chance(facts):
             self.reached = self.facts.address
         if facts.node != self.facts.node and self.reached != address:
@@ -335,10 +340,11 @@ class Links:
                 link.dialled = link.reached = link.facts.address
                 self.start_dialling(link.dialled)
             self._forget_nodes_at(address, but=facts.node)
-            link = (self.by_node if facts.workers else self.heads).setdefault(facts.node, Link(address, facts))
+            new = Link(address, facts, on_no_way=self._seek_another_way)
+            link = (self.by_node if facts.workers else self.heads).setdefault(facts.node, new)
             link.names.add(address)
             self._left_out.pop(facts.node, None)
-            has_moved = link.wants_redial.is_set() and link.dialled != facts.address
+            has_moved = link.wants_redial.is_set() and (link.dialled != facts.address or link.dialled in self.errors)
             if link.dialled == address or has_moved:
                 link.dialled, link.reached, link.gateway = address, reached, gateway
                 link.facts = msgspec.structs.replace(link.facts, address=facts.address)
@@ -354,21 +360,29 @@ class Links:
                     break
             failures, lost_at = 0, self._loop.time()
 
+    def _seek_another_way(self, link: Link) -> None:
+        """From any thread. A firewall may spare the connection that is open, and stop all new ones."""
+        if self.has_head():
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                self._loop.call_soon_threadsafe(link.wants_redial.set)
+
     async def _dial(self, address: str, link: Link | None) -> tuple[Connection, Welcome, str, str]:
         """A node that has accepted gets longer to answer, since dialling it again would only add to its load."""
         timeout_s = max(DIAL_S, patience_under(self.lag.seconds))
         who = (self.driver, self._owner, [*map(os.fsencode, self.folders)])
-        gateways = [
-            head.reached for head in self.heads.values() if head.control and not head.gateway and head is not link
-        ]
+        heads = sorted(self.heads.values(), key=lambda head: head.wants_redial.is_set())
+        gateways = [head.reached for head in heads if head.control and not head.gateway and head is not link]
+        is_known = link and (link.facts.node in self.by_node or link.facts.node in self.heads)
+        listed = link.facts.address if link and is_known else address  # A head knows it by no other name.
         last, brief_s = link.gateway if link else None, min(max(DIRECT_S, self._quickest_dial_s), timeout_s)
 
         def dial_by(gateway: str, wait_s: float) -> tuple[Connection, Welcome]:
-            return dial_as_driver(address, self._keys, "control", wait_s, *who, greeting_s=HANDSHAKE_S, gateway=gateway)
+            target = listed if gateway else address
+            return dial_as_driver(target, self._keys, "control", wait_s, *who, greeting_s=HANDSHAKE_S, gateway=gateway)
 
         def dial() -> tuple[Connection, Welcome, str, str]:
             connection, facts, gateway = find_way(dial_by, gateways, last, brief_s, timeout_s)
-            reached = address if gateway else join_address(*connection.socket.getpeername()[:2])
+            reached = listed if gateway else join_address(*connection.socket.getpeername()[:2])
             return connection, facts, reached, gateway
 
         return await _in_thread(dial)

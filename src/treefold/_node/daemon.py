@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from .._core.messages import Admit, Peer
+from .._core.messages import Admit, JobId, Peer
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, PEER_UNUSED_S
 from .._evidence.states import state_of
 from .._libraries.arithmetic import dispatch, processor
@@ -63,6 +63,7 @@ from .._wire.protocol import (
     Stopping,
     Testimony,
     Warned,
+    WasCancelled,
     Welcome,
 )
 from .client import Client
@@ -75,6 +76,7 @@ from .runtime import Runtime
 
 SWEEP_S, JOINING_POLL_S = 1.0, 0.005
 MOST_STAMPERS = 256  # each question about a file system that hangs keeps a thread
+MOST_CANCELLED = 10_000
 STACK_BYTES = 1 << 20  # the usual 8 MiB a thread count against `ulimit -v`, and a node runs no user code
 _DECODER: msgspec.msgpack.Decoder[DriverSays] = msgspec.msgpack.Decoder(DriverSays)
 
@@ -174,6 +176,8 @@ class _Node:
         size = NodeSize(workers, memory, len(self._runtime.gpus)) if workers else None
         self._membership = Membership(Pool(self._dial), self._locate, size)
         self._head = None if workers else Head(self._runtime.clients, most_nodes)
+        self._cancelled: dict[JobId, str] = {}
+        """By whom. A job's caller may be out of reach just then, and bring it again later."""
         self._finds_its_address = False
         self._connections = Listener(
             listener,
@@ -347,7 +351,7 @@ class _Node:
             elif isinstance(message, Drain):
                 runtime.leave(is_terminated=False)
             elif isinstance(message, Cancel):
-                (self._head or runtime).cancel(message.call, hello.owner)
+                self._cancel(message.call, hello.owner)
             elif client := runtime.clients.get(driver):
                 client.heard_at = self._loop.time()
                 if self._on_demand and isinstance(message, Admit):
@@ -358,9 +362,13 @@ class _Node:
                     runtime.chronicle.hear(driver, client.owner, message)
                 elif not isinstance(message, Demand):
                     runtime.heard(driver, message)
+                    if isinstance(message, Admit) and message.job in self._cancelled:
+                        runtime.cancel(message.job, self._cancelled[message.job])
                 elif self._head:
                     runtime.scheduler.driver_connected(driver, client.heard_at)
                     self._head.note_calls(driver, message.calls)
+                    for job in self._cancelled.keys() & {call.id for call in message.calls}:
+                        control.send(WasCancelled(job, self._cancelled[job]))
 
         def closed(by_driver: bool) -> None:
             if (client := runtime.clients.get(driver)) and client.control is control:
@@ -370,6 +378,12 @@ class _Node:
 
         control = Control(connection, _DECODER, on_open=opened, on_message=heard, on_close=closed)
         await control.start()
+
+    def _cancel(self, job: JobId, by: str) -> None:
+        self._cancelled[job] = by
+        if len(self._cancelled) > MOST_CANCELLED:
+            del self._cancelled[next(iter(self._cancelled))]
+        (self._head or self._runtime).cancel(job, by)
 
     def _overview(self, inspected: str | None) -> dict[str, Any]:
         facts = {"workers": self._workers, "memory_bytes": self._memory, "processor": self._processor}
