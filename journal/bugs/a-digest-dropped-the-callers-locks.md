@@ -14,3 +14,5 @@ So one gap is left. Another thread may open and lock the file between our look a
 **Cost.** One `fstat` for each of the process's descriptors at each read, not measured.
 
 **Test.** `tests/usercode/test_users_locks.py`.
+
+**A bug of the fix.** The thread that closes spared descriptors looked ten times a second, in workers too. A node takes any use of the processor for a sign of work, so a hung item with an open file never counted as hung. `test_one_that_never_ends_its_item_fails_the_job` showed it. A worker now closes them after each task, and has no such thread.

@@ -55,12 +55,13 @@ def test_an_outage_on_every_node_is_waited_out(cluster, tmp_path, options):
 )
 def test_a_stand_in_that_was_lost_with_its_node_is_not_listed(tmp_path, wrap, op):
     def fn(item):
-        if item == 0 and not (tmp_path / "garbled").exists():
-            (tmp_path / "garbled").write_text(str(os.getppid()))
+        if item == 0 and not (tmp_path / "killed").exists():  # for the witness too, so that its stand-in counts
+            if not (tmp_path / "garbled").exists():
+                (tmp_path / "garbled").write_text(str(os.getppid()))
             raise ValueError("a garbled read")
-        while item == 3 and not (tmp_path / "killed").exists():
+        while item == 1 and not (tmp_path / "killed").exists():
             time.sleep(0.01)
-        if item == 15:
+        if item == 7:
             raise ValueError("a dead shot")
         return wrap(0)
 
@@ -71,6 +72,5 @@ def test_a_stand_in_that_was_lost_with_its_node_is_not_listed(tmp_path, wrap, op
 
     with treefold.Cluster.local(nodes=2, workers=1) as cluster:
         options = {"on_error": lambda *_: wrap(1), "progress": kill_its_node, "rebalance": False, "timeout": 60}
-        # With retries, the other node would map item 0, and its stand-in would never count.
         assert (cluster.map_reduce(fn, op, range(16), retries=0, **options) == 1).all()
-        assert cluster.last_report.bad_items == {15: "ValueError: a dead shot"}
+        assert cluster.last_report.bad_items == {7: "ValueError: a dead shot"}

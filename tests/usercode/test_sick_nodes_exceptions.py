@@ -72,8 +72,8 @@ def test_any_other_exception_ends_a_job_without_on_error(two_nodes, sick):
         )
 
 
-@pytest.mark.parametrize(("retries", "tries"), [(0, 1), (2, 2)])
-def test_only_bad_items_are_tried_again_and_by_the_same_workers(two_nodes, tmp_path, retries, tries):
+@pytest.mark.parametrize("retries", [0, 2])
+def test_only_bad_items_are_tried_again_and_by_the_same_workers(two_nodes, tmp_path, retries):
     def note(what):
         (tmp_path / f"{what} {os.getpid()} {os.urandom(8).hex()}").touch()
 
@@ -87,7 +87,7 @@ def test_only_bad_items_are_tried_again_and_by_the_same_workers(two_nodes, tmp_p
         )
     calls, workers, _ = zip(*(name.split() for name in os.listdir(tmp_path)), strict=True)
     assert total == 450
-    assert collections.Counter(calls) == {"on_error": 50} | {str(i): 1 if i % 10 else tries for i in range(500)}
+    assert collections.Counter(calls) == {"on_error": 50} | {str(i): 1 if i % 10 else 2 for i in range(500)}
     assert len({*workers}) <= 4  # A node whose core is taken starts one more for a merge.
     assert [pid for pid in {*workers} if not os.path.exists(f"/proc/{pid}")] == []
 

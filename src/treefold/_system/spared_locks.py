@@ -23,6 +23,7 @@ class _Spared:
     def __init__(self) -> None:
         self._lock, self._idle = threading.RLock(), dict[int, _File]()
         self._closer: threading.Thread | None = None
+        self.has_a_closer = True
 
     def take(self, path: bytes) -> int | None:
         file = _file_of(path) if self._idle else None
@@ -38,24 +39,34 @@ class _Spared:
             return
         with self._lock:
             self._idle[fd] = file
-            if not (self._closer and self._closer.is_alive()):
-                self._closer = threading.Thread(target=self._close_the_rest, name="treefold-locks", daemon=True)
+            if self.has_a_closer and not (self._closer and self._closer.is_alive()):
+                self._closer = threading.Thread(target=self._keep_closing, name="treefold-locks", daemon=True)
                 self._closer.start()
 
-    def _close_the_rest(self) -> None:
+    def close_the_harmless(self) -> None:
+        with self._lock:
+            locked = _may_be_locked({*self._idle.values()}) if self._idle else set()
+            for fd in [fd for fd, file in self._idle.items() if file not in locked]:
+                if self._idle.pop(fd) == _file_of(fd):  # The user's code may have closed it.
+                    os.close(fd)
+
+    def _keep_closing(self) -> None:
         while self._closer is threading.current_thread():
             time.sleep(_LOOK_AGAIN_S)
             with self._lock:
-                locked = _may_be_locked({*self._idle.values()})
-                for fd in [fd for fd, file in self._idle.items() if file not in locked]:
-                    if self._idle.pop(fd) == _file_of(fd):  # The user's code may have closed it.
-                        os.close(fd)
+                self.close_the_harmless()
                 if not self._idle:
                     self._closer = None
 
 
 _spared = _Spared()
 renew_after_fork(_spared, "_lock")
+close_the_harmless = _spared.close_the_harmless
+
+
+def close_only_when_told() -> None:
+    """For a worker, where a thread that kept looking would make an item that hangs seem busy."""
+    _spared.has_a_closer = False
 
 
 @contextlib.contextmanager

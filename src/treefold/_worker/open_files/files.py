@@ -16,6 +16,7 @@ from treefold._errors import JobError
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._python.references import total_references
+from treefold._system import spared_locks
 from treefold._system.libc import flush_c_streams
 from treefold._tracing import write_guard
 from treefold._worker.checks import import_guard, rival_writers
@@ -66,6 +67,7 @@ def count_holders() -> int:
 def install() -> None:
     builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
     write_guard.flushers.append(flush_all)
+    spared_locks.close_only_when_told()
     make = vars(tempfile)["_mkstemp_inner"]
 
     def make_and_note(*arguments: Any) -> Any:
@@ -102,6 +104,7 @@ def flushing() -> Iterator[None]:
     _failures.clear()
     yield
     flush_all()
+    spared_locks.close_the_harmless()
     for name, error in _failures:
         raise JobError(f"fn left {name} open, and what items wrote to it could not be flushed: {error}") from error
 
