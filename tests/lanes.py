@@ -38,6 +38,15 @@ LANES = {
         usercode/test_purity sharing/test_own_pythons
         """,
     ),
+    # Debian 12's own Python has an older asyncio. This lane follows "newest", on its cores.
+    "oldest": Lane(
+        0,
+        1.34,
+        """
+        launch/ nodes/test_connections nodes/test_forwarded_addresses nodes/test_gateway nodes/test_head
+        nodes/test_late_cancels nodes/test_leaving nodes/test_membership nodes/test_node_process
+        """,
+    ),
     # These need processor time when they ask for it.
     "quiet": Lane(6, 0.34, "memory/ faults/test_no_false_suspicion test_soak"),
     # These mostly wait, but a node that is silent for 1.5 s is suspected.
@@ -49,16 +58,19 @@ LANES = {
 def is_in_lane(path, name, is_full):
     if name == "newest":
         return LANES[name].lists(path) or (is_full and path.parent.name in ("answers", "usercode"))
-    return name == next((each for each, lane in LANES.items() if each != "newest" and lane.lists(path)), "rest")
+    if name == "oldest":
+        return LANES[name].lists(path)
+    return name == next((each for each in ("quiet", "engine") if LANES[each].lists(path)), "rest")
 
 
 def divide(cores):
     """Each lane's cores. On a small machine each gets all, and they take turns."""
+    lanes = {name: lane for name, lane in LANES.items() if lane.share_of_cores}
     if len(cores) < FEWEST_CORES_FOR_ALL_AT_ONCE:
-        return dict.fromkeys(LANES, cores)
-    shares = [0, *itertools.accumulate(lane.share_of_cores for lane in LANES.values())]
+        return dict.fromkeys(lanes, cores)
+    shares = [0, *itertools.accumulate(lane.share_of_cores for lane in lanes.values())]
     bounds = itertools.pairwise(round(len(cores) * share / shares[-1]) for share in shares)
-    return {name: cores[start:end] for name, (start, end) in zip(LANES, bounds, strict=True)}
+    return {name: cores[start:end] for name, (start, end) in zip(lanes, bounds, strict=True)}
 
 
 def longest_first(tests, seconds, processes):
