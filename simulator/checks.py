@@ -8,7 +8,7 @@ from treefold._core.job.in_order import RUN_BYTES
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
-from treefold._core.timings import DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S, UNREACHED_S
+from treefold._core.timings import DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S
 
 from .cluster import Cluster
 from .common import Mishap
@@ -203,23 +203,13 @@ def _has_no_witness(world: Cluster, run: Run) -> bool:
 
 
 def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
-    """By the nodes' own lives, and not by the driver's links. One that has only just started may not be found yet.
-
-    A cut that is in force has been so since the healing. It never strikes the mended node, but that may be too small.
-    """
-    spec, now, driver = run.spec, world.clock.now, world.drivers[run.spec.driver].machine
-
-    def is_out_of_reach(node: Node) -> bool:
-        is_gray = node.machine.loses_large_out or node.machine.loses_large_in  # a padded order blocks all later ones
-        is_cut = node.paused or is_gray or world.network.blocks(driver, node.machine)
-        is_unknown = node.id not in run.coordinator.members  # it has restarted behind the cut
-        return node.alive and is_cut and (is_unknown or now >= world.scenario.heal_at + UNREACHED_S)
-
+    """By the nodes' own lives, and not by the driver's links. One that has just started may not be found yet."""
+    spec, now = run.spec, world.clock.now
     return now >= NO_NODES_S and not any(
         isinstance(node, Node)
         and node.spec.memory >= spec.enough_memory
         and node.spec.gpus >= spec.gpus_per_worker
-        and not (node.scheduler.departure or is_too_small(world, run, node.id) or is_out_of_reach(node))
+        and not (node.scheduler.departure or is_too_small(world, run, node.id))
         and min(node.killed_at, now) > max(node.started_at + FOUND_WITHIN_S, now - NO_NODES_S + TRIED_WITHIN_S)
         for node in world.hosts.values()
     )

@@ -52,6 +52,7 @@ class Driver(DriverState):
         while True:
             yield self.network.latency_s
             answered = yield from self._dial(machine)
+            (self.silent_addresses.discard if answered else self.silent_addresses.add)(machine.address)
             if answered and link and link.node is not machine.host:
                 self._forget(link)
                 link = None

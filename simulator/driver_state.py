@@ -39,3 +39,4 @@ class DriverState(Host):
         self.runs: dict[JobId, Any] = {}
         self.crews = Crews(least_spared=1) if world.scenario.acts_large else Crews()
         self.link_rate: float | None = None
+        self.silent_addresses: set[str] = set()

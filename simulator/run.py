@@ -186,6 +186,7 @@ class Run:
         self.coordinator.reduction.collected(*self._progress, self._clock.now)
         if self._crew and self._driver.crews.falls_short(self.coordinator.members.values(), self._clock.now):
             self._call_in_the_others()
+        self.coordinator.silent_addresses = self._driver.silent_addresses
         end = (in_order := self.coordinator.in_order) and in_order.end
         commands = self.coordinator.decide(self._clock.now)
         if in_order and in_order.end != end:

@@ -12,6 +12,7 @@ import pytest
 import treefold
 from tests.memory.gauge import WatchedNode, wait_until
 from treefold._checkpoint.script import script
+from treefold._core import hope
 from treefold._driver import node_states
 
 
@@ -86,7 +87,7 @@ def test_a_resuming_call_gives_up_on_nodes_that_have_gone_and_not_on_silent_ones
         os.kill(node.pid, fault)
         try:
             monkeypatch.setattr(node_states, "ABSENCE_S", 0.2)
-            monkeypatch.setattr(node_states, "NO_NODES_S", 2.0 if fault == signal.SIGSTOP else 0.5)
+            monkeypatch.setattr(hope, "NO_NODES_S", 2.0 if fault == signal.SIGSTOP else 0.5)
             with pytest.raises(error):
                 call(timeout=6 if fault == signal.SIGSTOP else 60)
         finally:

@@ -9,9 +9,7 @@ from simulator.churn import Trial
 from simulator.scale import healthy_job
 from simulator.scenario import FIRST_WITH_CHURN, MB, Churn, Fault
 from simulator.seeds import try_seed
-from simulator.values import Violation
 from simulator.world import World
-from treefold._core.timings import UNREACHED_S
 
 LIGHT = Trial(nodes=4, items=320, partial_mb=1, model_mb=1)
 
@@ -137,10 +135,13 @@ def test_nodes_hand_over_while_their_caller_is_cut_off(kind, on_error):
     assert on_error or members[0].heard.work.items == 32
 
 
-def test_a_caller_waits_out_a_partition_but_not_for_ever():
-    assert play(Fault("cut_driver", "map", 2, UNREACHED_S - 20, (), 0))[0] > UNREACHED_S - 20
-    with pytest.raises(Violation, match=r"NoNodesLeft.*has answered"):  # to the simulator, the nodes are still there
-        play(Fault("cut_driver", "map", 2, None, (), 0))
+def test_a_caller_waits_out_a_partition_of_any_length():
+    assert play(Fault("cut_driver", "map", 2, 800, (), 0))[0] > 800
+
+
+def test_a_caller_waits_for_a_node_that_has_restarted_behind_a_partition():
+    killed, cut = Fault("kill", "map", 2, 20, (0,), 0), Fault("cut_driver", "map", 10, 400, (), 0)
+    assert play(killed, cut, nodes=1)[0] > 400
 
 
 @pytest.mark.parametrize(("slow", "most_s"), [("node", 60), ("caller", 1.1 * 420)])

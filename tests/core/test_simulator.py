@@ -251,7 +251,7 @@ def test_a_planted_verdict_that_no_nodes_are_left_is_caught_if_it_is_early(monke
         healthy_job(1, 1, 100, 1.0, "even"), faults=[Fault("kill", "map", 70, None, (0,), 0)], heal_at=900
     )
     World(scenario).run_jobs()
-    monkeypatch.setattr("treefold._core.job.coordinator.NO_NODES_S", 50)
+    monkeypatch.setattr("treefold._core.hope.NO_NODES_S", 50)
     with pytest.raises(Violation, match=r"needless error.*NoNodesLeft"):
         World(scenario).run_jobs()
 

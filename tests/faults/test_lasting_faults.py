@@ -5,10 +5,9 @@ from concurrent.futures import wait
 import pytest
 from stage import DRIVER, PHASES
 
-import treefold
 from benchmarks.churn import Setup, measure
 from testbed.bed import ROUTER_ADDRESS
-from treefold._core.job import coordinator
+from treefold._core import hope
 
 
 @pytest.mark.parametrize("mbit", [1000, 20], ids=["by_spare_copies", "by_early_delivery"])
@@ -34,16 +33,17 @@ def test_nodes_hand_over_while_their_caller_is_cut_off():
     assert figures["mapped_again"] <= setup.workers
 
 
-def test_a_caller_that_reaches_no_node_gives_up_unless_it_has_no_network(stage):
+def test_a_caller_that_reaches_no_node_waits_with_or_without_a_network(stage):
     def change_route(verb):
         argv = ["ip", "route", verb, "10.99.0.0/16", "via", ROUTER_ADDRESS, "dev", "eth0", "onlink"]
         assert stage.bed.popen(DRIVER, argv).wait() == 0
 
-    stage.cluster.driver.run(setattr, coordinator, "UNREACHED_S", 8)
+    stage.cluster.driver.run(setattr, hope, "NO_NODES_S", 8)
     with PHASES["map"](stage):
         change_route("delete")
     assert wait([stage.call], timeout=11).not_done
     stage.bed.isolate(DRIVER)
     change_route("add")
-    with pytest.raises(treefold.NoNodesLeft, match="has answered for 8 s"):
-        stage.call.result()
+    assert wait([stage.call], timeout=11).not_done
+    stage.bed.heal()
+    stage.finish()

@@ -15,7 +15,7 @@ import pytest
 import treefold
 from tests.memory.gauge import wait_until
 from tests.sharing.gates import Gates
-from treefold._core.job import coordinator
+from treefold._core import hope
 from treefold._driver import links
 
 TREEFOLD = [sys.executable, "-m", "treefold"]
@@ -50,7 +50,7 @@ def wait_until_no_node_is_left(cluster):
 
 
 def test_a_job_waits_for_its_first_node_and_outlasts_the_loss_of_all(start, tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(coordinator, "NO_NODES_S", 0.1)
+    monkeypatch.setattr(hope, "NO_NODES_S", 0.1)
     head, gates = start(), Gates(tmp_path)
     with treefold.Cluster(head.address) as cluster:
         job = cluster.submit(lambda item: 0.1 * gates.enter(item), operator.add, range(12), name="line 7")
@@ -82,16 +82,32 @@ def test_a_waiting_job_times_out_or_is_cancelled(start, tmp_path):
         treefold.Cluster(head.address, min_nodes=1, connect_timeout=1)
 
 
-@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_job_waits_only_while_the_head_answers(start, monkeypatch, number):
-    monkeypatch.setattr(coordinator, "NO_NODES_S", 0.1)
+@pytest.mark.parametrize(
+    ("number", "restart_s", "error"),
+    [
+        (signal.SIGKILL, 0, treefold.NoNodesLeft),
+        (signal.SIGKILL, 120, treefold.JobTimeout),
+        (signal.SIGSTOP, 0, treefold.JobTimeout),
+    ],
+)
+def test_a_job_waits_for_its_head_until_that_has_long_refused(start, monkeypatch, number, restart_s, error):
+    monkeypatch.setattr(hope, "NO_NODES_S", 0.1)
+    monkeypatch.setattr(hope, "MOST_PATIENCE_S", 0.1)
     monkeypatch.setattr(links, "ABSENCE_S", 3.0)
-    head = start()
+    monkeypatch.setattr(links, "HEAD_RESTART_S", restart_s)
+    head, warnings = start(), []
     with treefold.Cluster(head.address) as cluster:
+        monkeypatch.setattr(cluster._session, "warn", warnings.append)
         job = cluster.submit(abs, operator.add, range(4))
         wait_until(lambda: calls(cluster))
         head.send_signal(number)
-        assert isinstance(job.exception(), treefold.NoNodesLeft)
+        if error is treefold.NoNodesLeft:
+            assert isinstance(job.exception(), error)
+        else:
+            wait_until(lambda: "The call waits for one" in str(warnings))
+            with pytest.raises(error, match="waiting for a node to answer"):
+                cluster.map_reduce(abs, operator.add, range(4), timeout=1)
+            assert job.cancel()
 
 
 def test_inputs_are_refused_when_the_first_node_arrives_and_then_by_the_sizes_seen(start):

@@ -15,7 +15,7 @@ import treefold
 from tests.memory.gauge import MB, WatchedNode, own_growth_bytes, wait_until
 from tests.memory.workloads import distinct_model
 from tests.sharing.gates import Gates
-from treefold._core.job import coordinator
+from treefold._core import hope
 from treefold._core.node.reports import JOBS_AT_EASE
 from treefold._driver.job_queue import USUALLY_AT_ONCE
 
@@ -54,7 +54,7 @@ def test_many_callers_floods_share_the_places_on_a_node(tmp_path):
 def test_waiting_jobs_fail_with_the_first_when_no_node_is_left(tmp_path, monkeypatch):
     with WatchedNode(workers=1) as node:
         jobs = [node.cluster.submit(Gates(tmp_path).enter, operator.add, range(1), timeout=600) for _ in range(400)]
-        monkeypatch.setattr(coordinator, "NO_NODES_S", 1.0)
+        monkeypatch.setattr(hope, "NO_NODES_S", 1.0)
         os.kill(node.pid, signal.SIGKILL)
         deadline = time.monotonic() + 20
 
@@ -62,8 +62,19 @@ def test_waiting_jobs_fail_with_the_first_when_no_node_is_left(tmp_path, monkeyp
             return {type(job.exception(deadline - time.monotonic())) for job in some}
 
         assert errors(jobs[:USUALLY_AT_ONCE]) == {treefold.NoNodesLeft}
-        monkeypatch.setattr(coordinator, "NO_NODES_S", math.inf)  # A job that waits in its turn never ends.
+        monkeypatch.setattr(hope, "NO_NODES_S", math.inf)  # A job that waits in its turn never ends.
         assert errors(jobs) == {treefold.NoNodesLeft}
+
+
+def test_waiting_jobs_outlive_one_that_has_lost_the_only_node_that_suits_it(tmp_path):
+    gates = Gates(tmp_path)
+    with WatchedNode(workers=1) as node:
+        first, *others = (node.cluster.submit(gates.enter, operator.add, range(1)) for _ in range(2 * USUALLY_AT_ONCE))
+        wait_until(lambda: first.id in node.cluster._session.runs)
+        node.cluster._session.runs[first.id].fail(treefold.NoNodesLeft("its node has gone"))
+        assert isinstance(first.exception(), treefold.NoNodesLeft)
+        gates.open_all()
+        assert [job.result() for job in others] == [0] * len(others)
 
 
 def test_a_waiting_job_can_time_out_be_cancelled_and_be_closed(tmp_path):
@@ -71,7 +82,7 @@ def test_a_waiting_job_can_time_out_be_cancelled_and_be_closed(tmp_path):
         for _ in range(USUALLY_AT_ONCE):
             node.cluster.submit(Gates(tmp_path).enter, operator.add, range(2))
         late, cancelled, closed = (node.cluster.submit(abs, operator.add, range(5), timeout=s) for s in (0.2, 99, 99))
-        with pytest.raises(treefold.JobTimeout, match="earlier jobs"):
+        with pytest.raises(treefold.JobTimeout, match=r"0 of 5 items.*earlier jobs"):
             late.result()
         assert cancelled.cancel()
         assert (late.report.items, cancelled.report.items) == (5, 5)

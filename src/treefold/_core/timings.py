@@ -86,8 +86,8 @@ RECALL_S = 10.0
 """Nodes that were set aside get work again once the others have been kept from working for so long."""
 NO_NODES_S = 60.0
 """A job fails once every node has refused connections for so long."""
-UNREACHED_S = 180.0
-"""Or once none has answered for so long, which may be a partition."""
+HEAD_RESTART_S = 120.0
+"""A head that refuses connections counts as silent for so long, since its nodes need time to find it again."""
 NO_PROGRESS_S = 120.0
 """A job fails once the transfers of its last nodes have failed for so long, or losses have outrun it."""
 CRAWL_S = 2.0
@@ -189,7 +189,7 @@ assert DRIVER_PAUSE_S < LAPSE_S
 assert REDIAL_S < RECONNECT_S and DIAL_S + REDIAL_S < ABSENCE_S < NO_NODES_S and DIAL_S < HANDSHAKE_S
 # A cheaper remedy comes before a dearer one, and every remedy before the job's failure.
 assert ECHO_S + PATIENCE_S < NO_DATA_S <= STILL_S and 2 * (STILL_S + MOST_PATIENCE_S) < NO_PROGRESS_S
-assert NO_NODES_S < UNREACHED_S and PATIENCE_S < CRAWL_S < LEAST_AT_RISK_S
+assert PATIENCE_S < CRAWL_S < LEAST_AT_RISK_S
 assert PATIENCE_S < PROOF_OF_CUTS_S <= MOST_PATIENCE_S and 2 * PATIENCE_S < FLAP_S < PROBATION_S
 assert PATIENCE_S < LEAST_OVERDUE_S < BLIND_OVERDUE_S < IDLE_STALL_S
 assert LAST_RESULTS_S < LAST_ITEMS_S < MOST_PATIENCE_S < LINGER_S

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import errno
 import functools
 import getpass
 import itertools
@@ -19,6 +18,7 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
+from .._core.hope import Hope
 from .._core.messages import Beat, Goodbye, Message, NodeId, Status
 from .._core.timings import (
     ABSENCE_S,
@@ -26,6 +26,7 @@ from .._core.timings import (
     DIAL_S,
     DIRECT_S,
     HANDSHAKE_S,
+    HEAD_RESTART_S,
     LEAVE_OUT_S,
     NO_NODES_S,
     REDIAL_S,
@@ -45,6 +46,8 @@ from .dialling import dial_as_driver, find_way
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 SILENCE = "it does not answer"
+_REFUSALS = ConnectionRefusedError, ssl.SSLCertVerificationError, OtherVersion
+_WARN_AGAIN_S = 600.0
 Result = TypeVar("Result")
 
 
@@ -143,6 +146,8 @@ class Links:
         self.folders: list[str] = []
         """The last call's `added_folders`. A node that is dialled counts their libraries among its own."""
         self._gone: list[tuple[Welcome, float]] = []
+        self._lost_heads: dict[str, float] = {}
+        self._warned_at = -math.inf
         self._left_out: dict[NodeId, Link] = {}
         """Those that new jobs go without. To running ones they are silent, and may yet come back."""
         self._outputs: dict[NodeId, OpenFiles] = {}
@@ -178,10 +183,26 @@ class Links:
     def all(self) -> dict[NodeId, Link]:
         return self.by_node | self.heads
 
-    def is_offline(self) -> bool:
-        """Whether this machine has no route to any node, so that their silence says nothing of them."""
-        numbers = (getattr(error, "errno", None) for error in self.errors.values())
-        return bool(self.errors) and all(number in (errno.ENETUNREACH, socket.EAI_AGAIN) for number in numbers)
+    def silent_addresses(self) -> set[str]:
+        """Those that neither accept nor refuse, and those of heads, through which nodes may yet come."""
+        heads = {head.dialled for head in self.heads.values()}
+        heads |= {address for address, at in self._lost_heads.items() if self._loop.time() < at + HEAD_RESTART_S}
+        return heads | {address for address, error in self.errors.items() if not isinstance(error, _REFUSALS)}
+
+    def warn_of_silence(self, hope: Hope) -> None:
+        """Once for all the calls that wait."""
+        if hope.deserves_a_warning and self._loop.time() > self._warned_at + _WARN_AGAIN_S:
+            self._warned_at = self._loop.time()
+            self._listener.warn(
+                "no node that can run the job answers. They have gone, or this process is cut off from them. "
+                "The call waits for one, until its timeout= if it has one"
+            )
+
+    def are_given_up(self, hope: Hope) -> bool:
+        """For a call that has no job yet, while no node answers it."""
+        hope.note(self._loop.time(), answers=self.has_head(), may_answer=bool(self.by_node or self.silent_addresses()))
+        self.warn_of_silence(hope)
+        return hope.is_lost
 
     def has_head(self) -> bool:
         """Whether one answers, so that nodes may yet join. For any thread."""
@@ -392,7 +413,7 @@ class Links:
         is_first = address not in self._tried
         self.errors[address] = error.with_traceback(None)
         self._tried.add(address)
-        if isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError | OtherVersion):
+        if isinstance(error, _REFUSALS):
             if isinstance(error, ConnectionRefusedError):
                 here = {node: link for node, link in self.by_node.items() if link.dialled == address}
                 self._refused |= {node: link for node, link in here.items() if self._has_unfinished_output(node)}
@@ -502,6 +523,7 @@ class Links:
 
     def _forget_nodes_at(self, address: str, but: NodeId | None) -> None:
         for node in [node for node, head in self.heads.items() if head.dialled == address and node != but]:
+            self._lost_heads[address] = self._loop.time()
             self._drop(node)
         for node in [node for node, link in self.by_node.items() if link.dialled == address and node != but]:
             now = self._loop.time()

@@ -5,6 +5,7 @@ import itertools
 import os
 from collections.abc import Sequence
 
+from .._core.hope import Hope
 from .._core.timings import ABSENCE_S, NO_NODES_S, PING_S
 from .._errors import NoNodesLeft
 from .._wire.protocol import AskStates, States
@@ -25,17 +26,14 @@ class NodeStates:
         """A node that is silent delays it once. With no answer at all it raises, since that shows no difference."""
         states: list[set[str]] = []
         loop, links = asyncio.get_running_loop(), list[Link]()
-        heard_at = loop.time()
+        hope = Hope(loop.time())
         while batch := uses[len(states) : len(states) + _USES_A_MESSAGE]:
             links = links or [link for link in self._links.connected() if not link.silent] or [*self._links.connected()]
             answers = await self._ask(links[:most_nodes], [(how, os.fsencode(name)) for how, name in batch])
             if links := [link for link, _ in answers]:
                 states += ({*map(os.fsdecode, each)} for each in zip(*(each for _, each in answers), strict=True))
-                heard_at = loop.time()
-            elif self._are_all_silent(loop.time()) or (self._links.has_head() and not self._links.connected()):
-                heard_at = loop.time()
-                await asyncio.sleep(PING_S)
-            elif loop.time() > heard_at + NO_NODES_S:
+                hope = Hope(loop.time())
+            elif self._is_hopeless(hope, loop.time()):
                 raise NoNodesLeft(
                     f"for {NO_NODES_S:.0f} s no node has said whether the checkpoint's inputs are the same"
                 )
@@ -47,10 +45,12 @@ class NodeStates:
         if answer := self._answers.pop(message.serial, None):
             answer.set_result(message.states)
 
-    def _are_all_silent(self, now: float) -> bool:
-        """They are waited for without limit, as a job does, unlike those that have gone or only fail to answer this."""
-        links = self._links.by_node.values()
-        return bool(links) and all(now > link.heard_at + ABSENCE_S for link in links)
+    def _is_hopeless(self, hope: Hope, now: float) -> bool:
+        """A node that answers all but this question has refused it."""
+        if all(now > link.heard_at + ABSENCE_S for link in self._links.connected()):
+            return self._links.are_given_up(hope)
+        hope.note(now, answers=False, may_answer=False)
+        return hope.is_lost
 
     async def _ask(self, links: list[Link], uses: list[tuple[str, bytes]]) -> list[tuple[Link, list[bytes]]]:
         asked = [(link, next(self._serials), asyncio.get_running_loop().create_future()) for link in links]

@@ -387,7 +387,8 @@ class Run:
             self.coordinator.safekeeping.drivers_memory = memory_bytes()
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
         self.coordinator.expects_nodes = self._links.has_head()
-        self.coordinator.is_offline = self._links.is_offline()
+        self.coordinator.silent_addresses = self._links.silent_addresses()
+        self._links.warn_of_silence(self.coordinator.hope)
         if self._crew and self._crews.falls_short(self.coordinator.members.values(), now):
             self._call_in_the_others()
         for command in self.coordinator.decide(now):

@@ -142,7 +142,8 @@ class Session:
                 self.named(names)
 
         def time_out() -> None:
-            fail(job, JobTimeout("the job timed out before it began, waiting for this caller's earlier jobs"))
+            mapped = f"0 of {admit.count} items mapped"
+            fail(job, JobTimeout(f"the job timed out with {mapped}, waiting for this caller's earlier jobs"))
 
         timer = None if deadline is None else self._loop.call_at(deadline, time_out)
         self._early_names[job_id], self._queued[job_id] = [], admit
@@ -167,7 +168,8 @@ class Session:
         self._leave(job)
         if run := self.runs.get(job):
             run.end()
-            if run.job.done() and not run.job.cancelled() and isinstance(error := run.job.exception(), NoNodesLeft):
+            error = run.job.exception() if run.job.done() and not run.job.cancelled() else None
+            if isinstance(error, NoNodesLeft) and not self.links.by_node:  # any node may suit another job
                 for job_queue in (self._submitted, self._awaited):  # or each would wait its own minute in turn
                     job_queue.fail_waiting(lambda: NoNodesLeft(*error.args))
         self._advance()

@@ -4,9 +4,10 @@ from dataclasses import dataclass
 
 from ... import _errors as errors
 from .. import ranges
+from ..hope import Hope
 from ..messages import DRIVER, Admit, Beat, Broken, Failure, Names, NodeId, Status, ToNode
 from ..node.gpus import slots_of
-from ..timings import NO_NODES_S, PATIENCE_S, UNREACHED_S
+from ..timings import NO_NODES_S, PATIENCE_S
 from ..tree import Span
 from .assignment import Assignment
 from .attempts import Attempts
@@ -91,10 +92,10 @@ class Coordinator:
         """A head answers. The job then waits for nodes until its deadline."""
         self.due_in_s = TICK_S
         """How soon after the last decision the next is due."""
-        self.is_offline = False
-        """The driver's own machine has no network. The job then waits too."""
+        self.silent_addresses: set[str] = set()
+        """Where a head or a node may be, behind a cut. The job waits for those too."""
         self._deadline = deadline
-        self._somebody_at = self._answered_at = now
+        self.hope = Hope(now)
         self._commands: list[Command] = []
         self._names: list[Names] = []
         self._refusals: dict[NodeId, type[errors.JobError]] = {}
@@ -470,26 +471,17 @@ class Coordinator:
             mapped = f"{ranges.size(done)} of {self.admit.count} items mapped"
             mapped += "" if self.items_saved is None else f" and {self.items_saved} saved"
             return errors.JobTimeout(f"the job timed out with {mapped}{waiting}")
-        if self.needs_no_node:
-            self._somebody_at = now - self._health.paused_s
-            return None
-        awake_now = now - self._health.paused_s
-        answering = (member for member in self.members.values() if member.answers and member.outcome != "sat out")
-        if self._roster.live or self.expects_nodes or self.is_offline or any(answering):
-            self._answered_at = awake_now
-        elif awake_now - self._answered_at >= UNREACHED_S:
-            silent = ", ".join([each.address for each in self.members.values() if Cause.SILENT in each.causes][-10:])
-            others = [f". {m.address} sits out: {m.reason}" for m in self.members.values() if m.outcome == "sat out"]
-            gray = [f". On {m.address}, {m.reason}" for m in self.members.values() if m.causes.get(Cause.SILENT)]
-            others = gray[:1] + others
-            return errors.NoNodesLeft(
-                f"no node that can run the job has answered for {UNREACHED_S:.0f} s: {silent}. They have gone, or this"
-                f" process is cut off from them{''.join(others[:3])}"
-            )
         left = self._roster.live or [member for member in self._fit() if Cause.GONE not in member.causes]
-        if left or self.expects_nodes:
-            self._somebody_at = awake_now
-        elif awake_now - self._somebody_at >= NO_NODES_S:
+        answering = (member for member in self.members.values() if member.answers and member.outcome != "sat out")
+        unfit = (member.address for member in self.members.values() if not self.could_use(member.id))
+        self.hope.note(
+            now - self._health.paused_s,
+            answers=bool(self._roster.live) or self.needs_no_node or self.expects_nodes or any(answering),
+            may_answer=bool(left or self.silent_addresses.difference(unfit)),
+        )
+        if self.needs_no_node:
+            return None
+        if self.hope.is_lost:
             lost = {member.address for member in self._fit()}
             newest = {member.address: member for member in self.members.values() if member.address in lost}
             # Those that were started again, and cannot run the job any more.
