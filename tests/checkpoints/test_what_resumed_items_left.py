@@ -193,6 +193,18 @@ def test_a_file_that_has_grown_on_one_nodes_own_disk(first, resumes):
     assert (data_files(states_on_nodes).obstacle(saved, is_finished=True) is None) == resumes
 
 
+def test_a_table_that_was_restored_from_a_copy_during_the_call_and_after_it_has_not_grown(tmp_path):
+    files, path = data_files(), tmp_path / "rows"
+    for item in range(2):
+        with (task := Task(path)).open(os.O_APPEND) as file:
+            file.write(b"row\n")
+        files.note([Use(*each[:3]) for each in task.made.end_task(os.getpid())], (item, item + 1), None)
+        saved = files.lists((), (), [(0, item + 1)], is_finished=bool(item))
+        path.write_bytes(path.rename(f"{path}{item}").read_bytes())
+        os.utime(path, (item, item))
+    assert not data_files().obstacle(saved, is_finished=True)
+
+
 @pytest.mark.parametrize(
     ("before", "repeats", "after"),
     [
@@ -220,7 +232,6 @@ def test_a_repeat_that_puts_back_all_that_was_written_costs_no_save(tmp_path):
     assert not data_files().obstacle(first.save())
 
 
-@pytest.mark.xfail(reason="an empty file may be one that the repeat has yet to fill", strict=True)
 def test_a_repeat_that_leaves_the_same_empty_marker_costs_no_save(tmp_path):
     for task in (Task(tmp_path / "done"), repeat := Task(tmp_path / "done")):
         task.open().close()
@@ -314,15 +325,26 @@ def test_temporary_files_count_if_a_value_has_their_paths(call, form):
         call(fn)
 
 
-def test_other_temporary_files_are_litter(call):
-    def fn(shot):
-        Path(f"note{shot}").write_text(temporary(shot))
-        return 1
+NOTES = {
+    "text": lambda note, path: Path(note).write_text(path),
+    "a row": lambda note, path: subprocess.run(f"echo {path} >>notes", shell=True),
+    "an array": lambda note, path: np.save(note, path),
+    "a link": lambda note, path: os.symlink(path, note),
+    "nothing": lambda note, path: Path(note).write_text("done"),
+}
 
-    call(fn)
+
+@pytest.mark.parametrize("how", NOTES)
+def test_other_temporary_files_are_litter_unless_an_output_leads_to_them(call, how):
+    def fn(shot, note=NOTES[how]):
+        note(f"note{shot}", path := temporary(shot))
+        return Path(f"log{shot}").write_text(path) and 1
+
+    call(fn, ignore_files=["log*"])
     restart()
-    os.remove(f"{Path('note0').read_text()}/image")
-    assert call(fn) == (4, True)
+    os.remove(image := f"{Path('log0').read_text()}/image")
+    with contextlib.nullcontext() if how == "nothing" else pytest.raises(treefold.InputChanged, match=image):
+        assert call(fn, ignore_files=["log*"]) == (4, True)
 
 
 @contextlib.contextmanager

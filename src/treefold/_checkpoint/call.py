@@ -22,7 +22,7 @@ from treefold._checkpoint.data_files import DataFiles, FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, loaded_class
 from treefold._checkpoint.identity import TIMES, Identity, types_in
 from treefold._checkpoint.kept_output import KeptOutput
-from treefold._checkpoint.script import script
+from treefold._checkpoint.script import array_task, script
 from treefold._core.tree import Span, floor_power_of_two
 from treefold._evidence.notes import is_of_uses, uses_in
 from treefold._evidence.states import CONTESTED, REMOTE, UNSIGNED, Use
@@ -46,7 +46,7 @@ class CheckpointedJob(PackedJob):
         super().__init__(fn, op, items, options, **given)
         self.is_watched = not options["same_inputs"]
         self.evidence = "files" if self.is_watched else "modules"
-        self._data_files = DataFiles(
+        self.data_files = DataFiles(
             states_on_nodes,
             os.fsdecode(self.folder),
             self.inputs.manifest.ignored_files,
@@ -69,6 +69,7 @@ class CheckpointedJob(PackedJob):
             "scratch=True": options["scratch"] is True,
             "gpus_per_worker": math.ceil(options["gpus_per_worker"]),
             "on_error": options["on_error"],
+            "its task of a job array": array_task(),
         }
         self._run_items = floor_power_of_two(self.count / _RUNS)
         self._digests: dict[Span, bytes] = {}
@@ -127,7 +128,7 @@ class CheckpointedJob(PackedJob):
             repeated = self.repeated_items()
             counts = {UNSIGNED: bool(repeated), CONTESTED: any(a < span[1] and span[0] < b for a, b in repeated)}
             uses = [use for use in uses if counts.get(use.state, True)]
-        self._data_files.note(uses, span, failed_item)
+        self.data_files.note(uses, span, failed_item)
         for use in uses:
             if use.how in ("unwatched", REMOTE):
                 self.on_unwatched(use)
@@ -138,7 +139,7 @@ class CheckpointedJob(PackedJob):
             self.page(number)
         while self._unread_uses:
             self._note_uses(*uses_in(self._unread_uses.popleft()))
-        self._data_files.skipped_writes.check()
+        self.data_files.skipped_writes.check()
         super().check()
 
     # What a save holds
@@ -170,21 +171,21 @@ class CheckpointedJob(PackedJob):
         """A node tells in its notes of what a worker had used when it died."""
         notes = {*self.notes} - self._read_notes if self.inputs.on_error is not None else set()
         self._read_notes |= notes
-        self._data_files.news.put(([each for each in map(pickle.loads, notes) if isinstance(each, Use)], None))
+        self.data_files.news.put(([each for each in map(pickle.loads, notes) if isinstance(each, Use)], None))
         with self.answers.lock:
             sources = {*self.identity.sources}
-        return self._data_files.lists(self.bad_items(), sources, done, is_finished=done == [(0, self.count)])
+        return self.data_files.lists(self.bad_items(), sources, done, is_finished=done == [(0, self.count)])
 
     def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
-        return self._data_files.first_changed(files, reads_times=TIMES in facts)
+        return self.data_files.first_changed(files, reads_times=TIMES in facts)
 
     def obstacle(self, files: list[FileList], *, is_finished: bool) -> Obstacle | None:
-        return self._data_files.obstacle(files, is_finished=is_finished)
+        return self.data_files.obstacle(files, is_finished=is_finished)
 
     def note_delivery(self) -> list[str]:
         """It gives the files that it is the second call to add to."""
-        self._data_files.skipped_writes.finish()
-        script.calls_that_added.update(paths := self._data_files.added_to)
+        self.data_files.skipped_writes.finish()
+        script.calls_that_added.update(paths := self.data_files.added_to)
         return sorted(path for path in paths if script.calls_that_added[path] == 2)
 
     def bad_items(self) -> dict[int, str]:
@@ -195,7 +196,7 @@ class CheckpointedJob(PackedJob):
         instructions, facts = split_facts(facts)
         self.instructions.adopt(instructions)
         self.identity.adopt(facts)
-        self._data_files.adopt(files, entry)
+        self.data_files.adopt(files, entry)
         builds = {key.removeprefix("library "): facts[key] for key in facts if key.startswith("library ")}
         if self.is_watched:
             builds |= {name: build for each in files for name, build in each.get("library", ())}
@@ -222,7 +223,7 @@ class CheckpointedJob(PackedJob):
         originals = self.inputs.originals()
         own = cast(Any, ChainMap(originals.objects, originals.local))
         encoded = Encoded(value, functools.cache(self.find_class), own)
-        self._data_files.note_value(encoded.texts())
+        self.data_files.note_value(encoded.texts())
         return encoded
 
 

@@ -11,10 +11,12 @@ from typing import NamedTuple
 
 from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, flush_maps, has_the_same_content
 from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among
+from treefold._checkpoint.earlier_workers import EarlierWorkers
 from treefold._checkpoint.left_files import LeftFiles
 from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
+from treefold._errors import InputChanged
 from treefold._evidence.states import (
     AT_THE_END,
     ATTRIBUTES,
@@ -28,6 +30,8 @@ from treefold._evidence.states import (
     FOLDER,
     FOLDERS_TIME,
     IN_MEMORY,
+    JOB,
+    LEADS_TO,
     LEFT,
     LOGGED,
     MADE,
@@ -39,6 +43,7 @@ from treefold._evidence.states import (
     REMOTE,
     REWRITTEN,
     SPECIAL,
+    TAKEN_OVER,
     TEMPORARY,
     TIMED,
     UNSIGNED,
@@ -79,7 +84,7 @@ _DOUBTS = {
     CONTESTED: "changed {} from a node that was paused or cut off",
 }
 _VOUCHED_FOR = Use("unwatched", "the run that saved had same_inputs=True", SPECIAL)
-_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, LOGGED, OUTPUTS_LINK, REMOTE, REWRITTEN, TIMED}
+_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, JOB, LOGGED, OUTPUTS_LINK, REMOTE, REWRITTEN, TIMED}
 _OF_A_FILE = ("read", "looked", "dated", IN_MEMORY)
 
 
@@ -105,6 +110,7 @@ class DataFiles:
         self._contents = FileContents(states_on_nodes)
         self._callers_copies = CallersCopies(working_folder)
         self.skipped_writes = SkippedWrites(states_on_nodes, ignored)
+        self.earlier_workers = EarlierWorkers(states_on_nodes)
         self._ignored, self._left_files = ignored, LeftFiles(states_on_nodes, self._contents, ignored)
         self._written_files = None if is_vouched_for else WrittenFiles()
         self._temporary: dict[str, deque[tuple[Span, list[Use]]]] = {}
@@ -125,7 +131,9 @@ class DataFiles:
         for _, path, both in (use for use in uses if use.how == TEMPORARY):
             state, _, folder = both.partition("\0")
             self._temporary.setdefault(folder, deque()).append((task, [Use(LEFT, path, state)]))
-        made = [use for use in uses if use.how in OUTPUTS and use.how != TEMPORARY]
+        self._named_folders |= {it.state for it in uses if it.how == LEADS_TO and not self._ignored.matches(it.name)}
+        self.earlier_workers.note(uses, task)
+        made = [use for use in uses if use.how in OUTPUTS and use.how not in (TEMPORARY, LEADS_TO, TAKEN_OVER)]
         versions = {(use.name, use.state) for use in made}  # Their digests go with them, so that no node takes another.
         digests = {use for use in uses if use.how == BYTES and (use.name, use.state.partition("\0")[0]) in versions}
         inputs = [use for use in uses if use.how not in (*OUTPUTS, REWRITTEN) and use not in digests]
@@ -134,8 +142,20 @@ class DataFiles:
         if made:
             self._of_tasks.put((task, [*made, *digests]))
 
+    def note_job(self, job_id: str) -> None:
+        self._add([Use(JOB, job_id, SPECIAL)])
+
+    def check_outputs(self, entry: Path) -> None:
+        """As the call ends, and before its last save."""
+        if paths := [path for path in self.earlier_workers.spoilt() if not self._ignored.matches(path)]:
+            self._add(Use(LEFT, path, CONTESTED) for path in paths)
+            raise InputChanged(
+                f"{first_few(paths)} changed after its item had written it, as when a paused worker of an earlier run "
+                f"wakes. Check the file, and list it in ignore_files=[...]. To map the items again, remove {entry}."
+            )
+
     def note_value(self, texts: Iterable[str]) -> None:
-        """Of one that is to be saved. What items leave in $TMPDIR is litter, unless a value has a path there."""
+        """Of one that is to be saved. What items leave in $TMPDIR is litter, unless a value or output leads there."""
         if folders := self._temporary.copy().keys() - self._named_folders:
             pattern = re.compile(f"/({'|'.join(map(re.escape, folders))})/")
             self._named_folders.update(each for text in texts for each in pattern.findall(text))
@@ -157,7 +177,7 @@ class DataFiles:
             (uses if failed_item is None else self._of_failures[failed_item]).extend(new)
         for item in [item for item in self._of_failures if item in bad_items]:
             uses += self._of_failures.pop(item)
-        for left in map(self._temporary.__getitem__, self._named_folders):
+        for left in map(self._temporary.get, self._named_folders.copy()):
             while left:
                 self._of_tasks.put(left.popleft())
         saved = ranges.union(done)
@@ -184,6 +204,7 @@ class DataFiles:
         self._want(self._add(_uses_in(lists)))
         if not self._is_vouched_for:
             self.added_to = self._left_files.added_to(_uses_in(lists))
+            self.earlier_workers.adopt(_uses_in(lists))
             self.skipped_writes.adopt([*_uses_in(lists)], entry)
 
     def obstacle(self, lists: list[FileList], *, is_finished: bool = False) -> Obstacle | None:

@@ -116,7 +116,7 @@ class LeftFiles:
 
         def has_grown(path: str, now: str) -> bool:
             """If each node has a file of its own, one may have reached another's size, so the mtime counts too."""
-            words = 1 + (copies[path] > 1)
+            words = 1 + (path in on_own_disks)
             if not is_of_a_file(now) or now.split()[:words] in [each.split()[:words] for each in known[path]]:
                 return False
             is_here = now.split()[:2] == here[path].split()[:2]
@@ -126,7 +126,8 @@ class LeftFiles:
         elsewhere = [(LEFT, path) for path, count in copies.items() if count > 1 or here[path] not in known[path]]
         batches = (elsewhere[at : at + _FILES_AT_ONCE] for at in range(0, len(elsewhere), _FILES_AT_ONCE))
         found = zip(elsewhere, (now for batch in batches for now in self._states_on_nodes(batch)), strict=True)
-        seen = [*here.items(), *((path, now) for (_, path), states in found for now in states)]
+        seen = {*here.items(), *((path, now) for (_, path), states in found for now in states)}
+        on_own_disks = {path for path, now in seen if copies[path] > 1 and now.split()[:2] != here[path].split()[:2]}
         return sorted({path for path, now in seen if has_grown(path, now)})
 
     def _changed_among(self, files: list[LeftFile], digests: dict[Use, set[str]]) -> list[str]:

@@ -16,6 +16,10 @@ from treefold._checkpoint.folder import ENDED, EXITED, GIVEN_UP_S, NEEDED_BY, Ch
 from treefold._evidence.signatures import is_running_here, this_machine
 from treefold._python.main_frame import MainFrame
 
+_ARRAY_TASKS = dict.fromkeys(("SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "JOB_COMPLETION_INDEX"), "")
+_ARRAY_TASKS |= {"SGE_TASK_ID": "undefined", "LSB_JOBINDEX": "0"}
+"""Each with its value in a job that is no array."""
+
 
 class SkippedWrite(NamedTuple):
     """An ignored output that was not as its call had left it, when that resumed from the `entry`."""
@@ -109,8 +113,13 @@ class _Script:
             entry.release()
 
 
+def array_task() -> list[str]:
+    """The tasks of an array differ in nothing else, and may read it in ways that nothing shows, as from C."""
+    return [task for name, none in _ARRAY_TASKS.items() if (task := os.environ.get(name, none)) != none]
+
+
 def _digest(words: list[str]) -> str:
-    return blake3(ascii((os.getcwd(), words)).encode()).hexdigest()
+    return blake3(ascii((os.getcwd(), words + array_task())).encode()).hexdigest()
 
 
 script = _Script()

@@ -55,12 +55,14 @@ class Checkpointing(Purpose):
             packed.instructions.nodes = [(it.processor_for(packed.libraries), it.facts.dispatch) for it in links]
             for entry, jobs in self._folder.abandoned():  # first, since they may be changing their outputs
                 self._loop.run(stop_jobs(self._session, {*jobs}), preflight.tick)
+                packed.data_files.earlier_workers.jobs.update(jobs)
                 entry.clear_flags(*(RUNNING + each for each in jobs))
             saver = Saver.resuming(self._folder, packed, {processor for processor, _ in packed.instructions.nodes})
             call.unless_launched = saver.work.close
             if doubtful := saver.work.doubtful_jobs():
                 self._loop.run(stop_jobs(self._session, doubtful, only_if_silent=True), preflight.tick)
             saver.work.note_job(admit.job)
+            packed.data_files.note_job(admit.job)
         admit.environment += self._warm.token_for(call.job, (admit.kind, admit.evidence, packed.folder))
         save_before_signals(self._session, call.job)
         launch.taker, launch.policy = saver, replace(launch.policy, agenda=saver.agenda(), cadence=SAVES)

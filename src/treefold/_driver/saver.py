@@ -32,6 +32,7 @@ class Saver(Merger):
         self.notes: list[str] = []
         packed.on_unwatched = self._warn_of_no_evidence
         self._is_output_out: Callable[[], bool] = lambda: True
+        self._has_checked_outputs = False
         self.items_resumed = 0
         """Those that were found saved for the job's present kind of node."""
 
@@ -131,7 +132,12 @@ class Saver(Merger):
             if self.work.has_large_values and self.work.done != [(0, self._call.count)]:
                 self._save()  # The sum takes long, and needs their memory.
             self.work.add_up(merge)
-        self._save()
+        try:
+            if self.work.is_complete and not self._has_checked_outputs:
+                self._has_checked_outputs = True
+                self._call.data_files.check_outputs(self.work.path)
+        finally:
+            self._save()
 
     def _save(self) -> None:
         before = self.work.failure

@@ -8,7 +8,7 @@ import stat
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from typing import NamedTuple
 
 from treefold._evidence.signatures import Signatures
@@ -23,6 +23,7 @@ from treefold._evidence.states import (
     REMOVED,
     REWRITTEN,
     SPECIAL,
+    TAKEN_OVER,
     UNSIGNED,
     UPDATED,
     Addition,
@@ -77,6 +78,8 @@ class MadeFiles:
         """Those that the task may have changed, with whether it has made, emptied or removed them."""
         self._written_to: dict[str, int] = {}
         """How far the task had written those that it has made or emptied, when it last closed them."""
+        self._let_go: dict[str, str] = {}
+        """The times of those that it has taken over, when it last had them open."""
         self._inodes: dict[str, int] = {}
         """Of those that it has cut. A rival may put another file in the place of one before that is signed."""
         self._worker, self._signatures = worker, Signatures(worker)
@@ -84,6 +87,9 @@ class MadeFiles:
         """A name, a state and that content."""
         self._began, self._digested_bytes = time.monotonic(), 0
         self._syncer = Syncer()
+
+    def begin_task(self, job: str) -> None:
+        self._signatures.job = job
 
     def named(self, how: str, path: str, real: str, state: str, flags: int = 0) -> None:
         """Before the call, with its flags if it opens. If it would keep a file that is there, it has not "emptied"."""
@@ -108,11 +114,18 @@ class MadeFiles:
             _, position, _, flags, *_ = file.read().split()
             if int(flags, 8) & os.O_ACCMODE:  # One that reads too, as HDF5 does, may cut the file behind its position.
                 self._written_to[real] = max(os.stat(real).st_size, int(position) * (int(flags, 8) & os.O_WRONLY))
+                self._let_go.pop(real, None)
+                if self._earlier_job(real) and not _has_another_hold(thread, descriptor, real):
+                    self._let_go[real] = _times_once_written(real)
+
+    def _earlier_job(self, real: str) -> str:
+        return job if (job := self._signatures.taken_over.get(real, "")) != self._signatures.job else ""
 
     def opening(self, path: str) -> None:
         """The task may itself make it shorter."""
         if self._written_to:
-            self._written_to.pop(os.path.realpath(path), None)
+            self._written_to.pop(real := os.path.realpath(path), None)
+            self._let_go.pop(real, None)
 
     def unlinking(self, path: str) -> list[Callable[[], object]]:
         cut = self._signatures.cut
@@ -167,6 +180,10 @@ class MadeFiles:
                     events.append(Event(REMOVED, real, _times_above(real)))
                 continue
             state, first = look_at(real)[0], len(events)
+            if (job := self._earlier_job(real)) and real not in still_open and is_of_a_file(state):
+                # A program that had inherited the file may have made it longer.
+                then = self._let_go.get(real) or state
+                events.append(Event(TAKEN_OVER, real, f"{job}\0{then if size_in(then) == size_in(state) else state}"))
             if real not in still_open and is_of_a_file(state) and self._may_be_torn(real, state):
                 events.append(_spoilt(real, state))
                 continue
@@ -192,7 +209,7 @@ class MadeFiles:
                 events += self._digests(events[first:])
         events += self.sync(self._changed)
         self._files, self._changed, self._written_to = kept, dict.fromkeys(kept, False), {}
-        self._signatures, self._inodes = Signatures(self._worker), {}
+        self._signatures, self._inodes, self._let_go = Signatures(self._worker), {}, {}
         return events
 
     def sync(self, paths: Iterable[str]) -> list[Event]:
@@ -215,8 +232,7 @@ class MadeFiles:
         if real not in signatures.cut:
             return False
         if not size_in(state):  # A rival may have removed it, and died as it made another.
-            is_its_own = signatures.has_signed_last(real) and self._inodes.get(real) == _inode_at(real)
-            return real in signatures.taken_over or not is_its_own
+            return not (signatures.has_signed_last(real) and self._inodes.get(real) == _inode_at(real))
         if real in signatures.taken_over and not self._holds(real, state, signatures.cut[real]):
             return True  # The rival had not finished it.
         # What a rival has put back is what it saw before its cut, which may not have been all.
@@ -279,6 +295,19 @@ def _left(real: str, file: _File, state: str) -> Iterator[Event]:
             if has_only_grown:
                 return
     yield Event(LEFT, real, state)
+
+
+def _has_another_hold(thread: int, descriptor: int, real: str) -> bool:
+    others = {*map(int, os.listdir(f"/proc/{thread}/fd"))} - {ctypes.c_int(descriptor).value}
+    is_mapped = os.fsencode(f" {real}\n") in Path(f"/proc/{thread}/maps").read_bytes()
+    return is_mapped or any(path_of(thread, each) == real for each in others)
+
+
+def _times_once_written(real: str) -> str:
+    """A file server sets them when it gets the data."""
+    with opened(os.fsencode(real)) as descriptor:
+        os.fsync(descriptor)
+    return times_at(real)
 
 
 def _inode_at(path: str) -> int:

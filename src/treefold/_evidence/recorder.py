@@ -44,6 +44,7 @@ from treefold._evidence.states import (
     look_at,
     state_of,
 )
+from treefold._evidence.temporary_paths import leading_to
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._system.durable_files import is_file
 from treefold._system.file_stamps import is_in_memory, with_any_ctime
@@ -53,6 +54,8 @@ from treefold._tracing.system_calls import flags_of_an_open, internet_port, path
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
 TASK_ENDED, IMPORT_LISTS, VARIABLE, GROUP = "task ended", "import lists", "variable ", "group "
+TASK_OF = "task of "
+"""Before the id of a job."""
 ATTRIBUTES_OF, TIME_OF = "attributes of ", "time of "
 """Before a path, and before the number of a folder's inode."""
 
@@ -82,6 +85,8 @@ class Recorder:
         """Paths that begin with one of `temporary` are the workers' own. The first holds their $TMPDIRs."""
         self._log, self._worker, self._passing = log, worker, ("/proc/", "/dev/std", *temporary)
         self._temporary, self._made_temporary = temporary[:1], set[str]()
+        self._littered = ""
+        """The name of the node's folder of $TMPDIRs, once the worker has left a file there."""
         self._sites = {*sys.path, *map(os.path.realpath, sys.path)}
         tops = {"", "/usr", sys.prefix.rstrip("/"), sys.base_prefix.rstrip("/")}
         folders = [f"{top}/{each}" for top in tops for each in _OF_A_SYSTEM]
@@ -259,6 +264,8 @@ class Recorder:
         elif sign.startswith(TIME_OF):
             for path in self._folders.get(int(sign.removeprefix(TIME_OF)), ()):
                 self._note_a_fact(FOLDERS_TIME, path)
+        elif sign.startswith(TASK_OF):
+            self._made.begin_task(sign.removeprefix(TASK_OF))
         elif sign.startswith(VARIABLE):
             self._write(Event("variable", name := sign.removeprefix(VARIABLE), state_of("variable", name)))
         elif sign.startswith(GROUP):
@@ -278,11 +285,14 @@ class Recorder:
                 is_written = real in still_open or look_at(real)[0] != event.state.partition(" -> ")[0]
                 self._write(event._replace(how="wrote" if is_written else "looked"))
             self._unwritten.clear()
-            for event in self._made.end_task(thread) + self._made.sync(filter(is_file, self._made_temporary)):
+            for event in (made := self._made.end_task(thread)) + self._made.sync(filter(is_file, self._made_temporary)):
                 self._write(event)
             while self._made_temporary:
                 if is_of_a_file(state := look_at(real := self._made_temporary.pop())[0]):
-                    self._write(Event(TEMPORARY, real, f"{state}\0{PurePath(self._temporary[0]).name}"))
+                    self._littered = PurePath(self._temporary[0]).name
+                    self._write(Event(TEMPORARY, real, f"{state}\0{self._littered}"))
+            for event in leading_to(self._littered, made) if self._littered else ():
+                self._write(event)
             self._own.end_task()
             self._write(Event("wrote", sign))
 

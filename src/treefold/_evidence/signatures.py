@@ -28,8 +28,9 @@ class Signatures:
         """Each with the content that it has destroyed, if that was another task's and is known."""
         self.unsigned: dict[str, bool] = {}
         """Those that take no signature, each with whether it was made with `O_EXCL`."""
-        self.taken_over: set[str] = set()
-        """Those that it has signed after a task which may yet write to them."""
+        self.taken_over: dict[str, str] = {}
+        """Those that it has signed after a task which may yet write to them, each with that one's job."""
+        self.job = ""
 
     def before_cutting(self, real: str, content: Callable[[], str]) -> None:
         self._set_mark(real)
@@ -45,8 +46,9 @@ class Signatures:
                 with contextlib.suppress(FileExistsError):
                     return self._sign(real, os.XATTR_CREATE)
                 self._set_mark(real)
-            if (signer := _signature_of(real)[0]) not in ("", self._token) and not _is_dead(signer):
-                self.taken_over.add(real)
+            signer, _, job = _signature_of(real)
+            if signer not in ("", self._token) and not _is_dead(signer):
+                self.taken_over[real] = job
             self._sign(real)
         except OSError:
             self.unsigned[real] = is_exclusive
@@ -64,8 +66,9 @@ class Signatures:
         def moved() -> None:
             for path in paths:
                 self.cut[name := new + path.removeprefix(old)] = self.cut.pop(path, "")
-                for each in (self._marked, self.taken_over):
-                    each.update([name] * (path in each))
+                self._marked.update([name] * (path in self._marked))
+                if path in self.taken_over:
+                    self.taken_over[name] = self.taken_over[path]
                 if self.unsigned.pop(path, True):  # No rival has written to one that was made exclusively.
                     self.unsigned.pop(name, None)
                 else:
@@ -79,7 +82,7 @@ class Signatures:
 
     def rivals(self, real: str) -> str | None:
         """If another task has signed it: the content that that one destroyed, or ""."""
-        token, content = _signature_of(real)
+        token, content, _ = _signature_of(real)
         return None if token in ("", self._token) else content
 
     def has_signed_last(self, real: str) -> bool:
@@ -100,16 +103,18 @@ class Signatures:
             self.unsigned.setdefault(real, False)
 
     def _sign(self, real: str, flags: int = 0) -> None:
-        os.setxattr(real, _ATTRIBUTE, f"{self._token} {os.stat(real).st_ino} {self.cut[real]}".encode(), flags)
+        signature = f"{self._token}/{self.job} {os.stat(real).st_ino} {self.cut[real]}"
+        os.setxattr(real, _ATTRIBUTE, signature.encode(), flags)
 
 
-def _signature_of(real: str) -> tuple[str, str]:
-    """Its task's token, and the content that that destroyed. A copy's signature is void."""
+def _signature_of(real: str) -> tuple[str, str, str]:
+    """Its task's token, the content that that destroyed, and its job. A copy's signature is void."""
     with contextlib.suppress(OSError, ValueError), opened(os.fsencode(real)) as descriptor:  # past NFS's cache
-        token, inode, content = os.getxattr(descriptor, _ATTRIBUTE).decode().split(" ", 2)
+        signer, inode, content = os.getxattr(descriptor, _ATTRIBUTE).decode().split(" ", 2)
         if int(inode) == os.fstat(descriptor).st_ino:
-            return token, content
-    return "", ""
+            token, _, job = signer.partition("/")
+            return token, content, job
+    return "", "", ""
 
 
 def _remove(real: str, attribute: str) -> None:

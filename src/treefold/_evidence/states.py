@@ -50,7 +50,16 @@ REMOVED = "removed"
 """The real path of a file that a task has removed, with the times of its folder, which say when."""
 TEMPORARY = "temporary"
 """A file that a task has left in a worker's $TMPDIR. The state is its own, a NUL and the name of the node's folder."""
-OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY)
+LEADS_TO = "leads to"
+"""The real path of an output that has a path in a $TMPDIR. The state is the name of the node's folder of those."""
+TAKEN_OVER = "taken over"
+"""The real path of an output that another job had signed, whose worker may be alive.
+
+The state is that job's id, a NUL, and the file's times after the task's last write.
+"""
+JOB = "job"
+"""The id of one that has been run for the call."""
+OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY, LEADS_TO, TAKEN_OVER)
 LOGGED = "logged"
 """The real path of a file to which the caller has written workers' records or prints. The state is an `Addition`."""
 REMOTE = "remote"

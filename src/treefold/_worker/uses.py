@@ -28,6 +28,7 @@ from treefold._evidence.recorder import (
     IMPORT_LISTS,
     SIGNS,
     TASK_ENDED,
+    TASK_OF,
     TIME_OF,
     VARIABLE,
     Recorder,
@@ -115,11 +116,13 @@ class Uses:
                 setattr(os.stat_result, name, _telling_of_folders(getattr(os.stat_result, name)))
 
     @around_users_code
-    def during_a_task(self, ask: Ask, span: Span, position: memoryview, copied_folder: str) -> Iterator[None]:
+    def during_a_task(self, ask: Ask, job: str, span: Span, position: memoryview, copied_folder: str) -> Iterator[None]:
         """What a failed one has used counts only if `on_error` replaces its item.
 
         The caller has to look at once at its own files in `copied_folder`, of which this node may have only a copy.
         """
+        if self._is_watched:
+            _sign(TASK_OF + job)
         if self._refusal:  # The user is warned now, and not when the first item has ended.
             ask("used", span, [Use("unwatched", self._refusal, SPECIAL)], [], None)
             self._refusal, self._is_bound = "", True

@@ -1,0 +1,10 @@
+# An output led to a temporary file that was gone
+
+Found by an independent model tester at 90993cce. Items noted a `$TMPDIR` path in a file, or linked to it. After that was cleared, the restart gave 32 for 64.
+
+- **Cause.** Only values were searched for such paths.
+- **Fix.** Once a worker has left a temporary file, its tracer searches links and outputs too, as UTF-8 and as numpy's text.
+- **Not chosen.** To count all that stays in `$TMPDIR` would refuse any requeued job that litters.
+- **Cost.** Those outputs are read once more. A solver's log that names its leftover work folder must be in `ignore_files=`.
+- **Still open.** A path in a compressed file, a database, a print, or the middle of a file over 64 MiB.
+- **Test.** `test_other_temporary_files_are_litter_unless_an_output_leads_to_them`, in place of one that demanded the wrong resume.

@@ -1,0 +1,37 @@
+"""A worker of an earlier run may only have been paused, and write on through a file that it has open."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from treefold._checkpoint.contents import StatesOnNodes
+from treefold._evidence.states import JOB, LEFT, REMOVED, TAKEN_OVER, Use, is_of_a_file
+
+
+class EarlierWorkers:
+    def __init__(self, states_on_nodes: StatesOnNodes) -> None:
+        self._states_on_nodes = states_on_nodes
+        self.jobs: set[str] = set()
+        """The ids of their jobs."""
+        self._taken_over: dict[str, str] = {}
+        """Outputs that they had begun, with their times after this run's task had written them."""
+        self._tasks = defaultdict[str, set[object]](set)
+
+    def adopt(self, uses: Iterable[Use]) -> None:
+        self.jobs.update(use.name for use in uses if use.how == JOB)
+
+    def note(self, uses: list[Use], task: object) -> None:
+        for how, path, state in uses if self.jobs else ():
+            if how == TAKEN_OVER and (both := state.split("\0"))[0] in self.jobs:
+                self._taken_over[path] = both[1]
+            elif how == REMOVED or (how == LEFT and is_of_a_file(state)):
+                self._tasks[path].add((task, state))
+
+    def spoilt(self) -> list[str]:
+        """The outputs that have changed since, though no other task of this run has written them."""
+        files = [(path, times) for path, times in self._taken_over.copy().items() if len(self._tasks[path]) == 1]
+        found = zip(files, self._states_on_nodes([(LEFT, path) for path, _ in files]) if files else (), strict=True)
+        return sorted(
+            path
+            for (path, times), now in found
+            if any(map(is_of_a_file, now)) and all(each.split()[:2] != times.split()[:2] for each in now)
+        )

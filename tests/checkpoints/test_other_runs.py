@@ -1,0 +1,65 @@
+"""A worker of an earlier run may wake during the restart, and another task of a job array may share the folder."""
+
+import contextlib
+import time
+
+import psutil
+import pytest
+
+from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa: F401
+from tests.memory.gauge import wait_until
+from treefold._launch.local import LocalNodes
+from treefold._system.environment import VARIABLES_AT_START
+
+JOB = """
+import operator, os, time, treefold
+
+def pause(name):
+    os.mkdir(f"../{name} waits")
+    while not os.path.exists(f"../{name} goes on"):
+        time.sleep(0.01)
+
+def shoot(shot):
+    is_a_restart = os.path.exists("../first waits")
+    with open("trace", "wb", buffering=0) as file:
+        if not is_a_restart:
+            pause("first")
+        file.write(b"whole" if is_a_restart else b"draft")
+    pause("second" if is_a_restart else "spoiler")
+    return 0
+
+treefold.map_reduce(shoot, operator.add, range(1), checkpoint="saved")
+print(open("trace").read())
+""".replace("../", "")
+
+
+@pytest.mark.parametrize("wakes", [False, True])
+def test_an_output_that_an_earlier_runs_worker_spoils_is_named(start_script, nodes, tmp_path, wakes):
+    (tmp_path / "job.py").write_text(JOB)
+    others = {*psutil.Process().children()}
+    with contextlib.closing(LocalNodes(1, 1, None, nodes["TREEFOLD_KEY"])) as earlier, contextlib.ExitStack() as stack:
+        (node,) = {*psutil.Process().children()} - others
+        first = start_script(TREEFOLD_CLUSTER=earlier.address, TREEFOLD_MIN_NODES="1")
+        wait_until((tmp_path / "first waits").exists)
+        node.suspend()
+        stack.callback(node.resume)
+        first.kill()
+        first.wait()
+        second = start_script()
+        wait_until((tmp_path / "second waits").exists)
+        if wakes:
+            written_at = (tmp_path / "trace").stat().st_mtime
+            wait_until(lambda: time.time() > written_at + 0.02)  # A tick of the file system's clock.
+            (tmp_path / "first goes on").touch()
+            wait_until((tmp_path / "spoiler waits").exists)
+        (tmp_path / "second goes on").touch()
+        printed, said = second.communicate()
+    assert (not printed and "trace changed after its item" in said) if wakes else printed == "whole\n", said
+
+
+def test_a_task_of_a_job_array_resumes_only_its_own_work(call, monkeypatch):  # noqa: F811
+    for task, resumes in (("1", False), ("2", False), ("1", True)):
+        monkeypatch.setenv("SLURM_ARRAY_TASK_ID", task)
+        monkeypatch.setitem(VARIABLES_AT_START, b"SLURM_ARRAY_TASK_ID", task.encode())
+        assert call(abs)[1] == resumes
+        restart()
