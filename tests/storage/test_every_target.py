@@ -12,6 +12,8 @@ import shutil
 import subprocess
 import sys
 import threading
+import traceback
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -21,9 +23,11 @@ from test_out import SHOTS, window
 
 import treefold
 from treefold._driver import storer
-from treefold._storage import in_file, out, target
+from treefold._storage import file_marks, in_file, out, target
 
 SHAPE, CHUNKS = (8, 6), (4, 6)
+FILE_CALLS = ["stat", "lstat", "open", "listdir", "listxattr", "mkdir", "rename", "replace", "unlink"]
+FILE_CALLS += ["fsync", "fdatasync", "pwritev", "preadv"]
 KINDS = ["map", "view", "h5py", "netCDF4", "tables", "zarr", "wrapped zarr"]
 
 
@@ -101,7 +105,9 @@ def test_each_file_call_fails_in_turn(tmp_path, monkeypatch, kind):
 
     def failing(real):
         def call(*arguments, **options):
-            if sys._getframe(1).f_globals["__name__"].startswith(("treefold._storage", "treefold._system.durable")):
+            modules = (frame.f_globals["__name__"] for frame, _ in traceback.walk_stack(sys._getframe(1)))
+            caller = next(name for name in modules if name not in ("os", "posixpath", "genericpath"))
+            if caller.startswith(("treefold._storage", "treefold._system.durable")):
                 left[0] -= 1
                 if not left[0]:
                     raise OSError(errno.EIO, "injected")
@@ -114,7 +120,7 @@ def test_each_file_call_fails_in_turn(tmp_path, monkeypatch, kind):
         call = out.Out(array)
         try:
             with monkeypatch.context() as patch:
-                for name in ("stat", "open", "listdir", "replace", "unlink", "fsync", "fdatasync", "pwritev", "preadv"):
+                for name in FILE_CALLS:
                     patch.setattr(os, name, failing(getattr(os, name)))
                 patch.setattr(builtins, "open", failing(open))
                 call.open(is_submitted=False, is_in_an_item=False)
@@ -170,7 +176,7 @@ def test_a_slice_of_a_map_touches_neither_the_rest_nor_the_callers_lock(cluster,
 def test_a_map_is_locked_and_marked_by_the_part(cluster, tmp_path, monkeypatch):
     volume = np.memmap(tmp_path / "a", "f4", "w+", shape=(*SHAPE, 2))
 
-    def meanwhile(self):
+    def meanwhile(self, check):
         monkeypatch.undo()
         monkeypatch.setattr(out, "_open", set())  # as in another process
         with pytest.raises(ValueError, match="another call is writing"):
@@ -178,7 +184,7 @@ def test_a_map_is_locked_and_marked_by_the_part(cluster, tmp_path, monkeypatch):
         cluster.map_reduce(ones, np.add, range(3), out=volume[..., 1])
         raise KeyError
 
-    monkeypatch.setattr(in_file.InMemory, "_flush", meanwhile)
+    monkeypatch.setattr(in_file.InMemory, "_assign", meanwhile)
     with pytest.raises(KeyError):
         cluster.map_reduce(ones, np.add, range(2), out=volume[..., 0])
     assert len([*tmp_path.glob(f"a.{MARK}-*")]) == 1
@@ -326,3 +332,129 @@ def test_a_node_that_stages_into_a_copy_of_the_folder_has_refused(cluster, tmp_p
     monkeypatch.setattr(storer, "replace", to_a_copy)
     cluster.map_reduce(ones, np.add, range(12), out=array)
     assert (read() == 12).all() and [*tmp_path.glob("[0-9]*")]
+
+
+FAILING_HDF5 = """
+import errno, io, itertools, os, h5py, numpy as np
+from treefold._storage import out, target
+
+class Disk(io.BytesIO):
+    left = 0
+
+    def write(self, data):
+        self.left -= 1
+        if not self.left:
+            raise OSError(errno.EIO, "injected")
+        return super().write(data)
+
+old, files, target.PAUSES_S = np.random.default_rng(0).random((8, 2000)).round(3), [], (0,)
+for compression, cache_bytes in itertools.product([None, "gzip"], [0, 20_000, 1 << 20]):
+    for turn in itertools.count(1):
+        files.append(file := h5py.File(disk := Disk(), "w", rdcc_nbytes=cache_bytes))
+        call = out.Out(file.create_dataset("a", data=old, chunks=(1, 2000), compression=compression), RuntimeError)
+        call.open(is_submitted=False, is_in_an_item=False)
+        file.flush()
+        disk.left = turn
+        try:
+            call.finish(old.round(1))
+        except (OSError, RuntimeError, SystemError):
+            continue
+        assert np.array_equal(h5py.File(io.BytesIO(disk.getvalue()))["a"], old.round(1))
+        if disk.left > 0:
+            break
+        print("retried", flush=True)
+os._exit(0)  # HDF5 cannot close a file whose flush has failed.
+"""
+
+
+def test_each_of_hdf5s_own_writes_fails_in_turn():
+    pytest.importorskip("h5py")
+    assert b"retried" in subprocess.check_output([sys.executable, "-c", FAILING_HDF5])
+
+
+@pytest.mark.parametrize("kind", ["zarr", "wrapped zarr"])
+def test_the_users_own_lock_on_a_zarr_folder_is_no_rival(tmp_path, kind):
+    array, read = made(kind, tmp_path / "a")
+    fcntl.flock(folder := os.open(tmp_path / "a/a.npy", os.O_RDONLY), fcntl.LOCK_EX)
+    store(ones(0), array)
+    os.close(folder)
+    assert (read() == 1).all() and not [*tmp_path.glob("a/a.npy/.treefold*")]
+
+
+def test_two_calls_do_not_mix_in_a_folder_that_they_cannot_write_to(tmp_path, monkeypatch):
+    def forbid(*_):
+        raise PermissionError(errno.EACCES, "not even for root")
+
+    def overtaken(self, check):
+        monkeypatch.setattr(in_file.InMemory, "_assign", assign)
+        monkeypatch.setattr(out, "_open", set())  # as in another process
+        store(ones(0), array)
+        assign(self, check)
+
+    (array, read), assign = made("map", tmp_path / "a"), in_file.InMemory._assign
+    try:
+        os.setxattr(array.filename, "user.survey", b"north")
+    except OSError:
+        pytest.skip("this file system has no extended attributes")
+    monkeypatch.setattr(file_marks.Lock, "take", forbid)
+    monkeypatch.setattr(file_marks, "open", forbid, raising=False)
+    monkeypatch.setattr(in_file.InMemory, "_assign", overtaken)
+    with pytest.raises(treefold.JobError, match="at the same time"):
+        store(2 * ones(0), array)
+    assert any(MARK in name for name in os.listxattr(array.filename))
+    store(3 * ones(0), array)
+    assert (read() == 3).all() and not any(MARK in name for name in os.listxattr(array.filename))
+
+
+def test_a_packed_netcdf_variable_is_refused_while_it_scales(tmp_path):
+    array, read = made("netCDF4", tmp_path / "a", "i2")
+    array.scale_factor, value = 0.01, np.full(SHAPE, 636, "i2")
+    with pytest.raises(ValueError, match="set_auto_scale"):
+        store(value, array)
+    array.set_auto_scale(False)
+    store(value, array)
+    assert (read() == 636).all()
+
+
+def test_a_target_that_is_a_keyword_only_default_is_held(cluster):
+    image = ones(0)
+    with pytest.raises(ValueError, match="fn holds out"):
+        cluster.map_reduce(lambda _, *, start=image: start + 1, np.add, range(2), out=image)
+
+
+@pytest.mark.parametrize(("dtype", "number"), [("f4", 1), ("f4", np.nan), ("c8", 1j), ("f2", 1), ("?", True)])
+def test_any_tensor_is_stored_beside_a_loss_with_no_axes(cluster, dtype, number):
+    torch, image = pytest.importorskip("torch"), np.zeros(SHAPE, dtype)
+
+    def evaluate(shot):
+        return torch.tensor(shot / 4), torch.from_numpy(np.full(SHAPE, number, dtype))
+
+    loss, gradient = treefold.serial_map_reduce(evaluate, treefold.add, range(8))
+    assert torch.equal(cluster.map_reduce(evaluate, treefold.add, range(8), out=(None, image))[0], loss)
+    assert image.tobytes() == gradient.numpy().tobytes()
+
+
+@pytest.mark.parametrize("index_location", ["start", "end"])
+def test_staging_takes_one_copy_of_a_shard(zarr, tmp_path, index_location):
+    value = np.random.default_rng(0).integers(0, 1 << 62, (900, 500, 20)).T
+    shards = {"shape": (16, 512, 1024), "index_location": index_location}
+    array = zarr.create_array(tmp_path, shape=value.shape, dtype="i8", shards=shards, chunks=(2, 256, 256))
+    tracemalloc.start()
+    try:
+        store(value, array)
+        assert tracemalloc.get_traced_memory()[1] < 1.4 * 8 * 16 * 512 * 1024
+    finally:
+        tracemalloc.stop()
+    assert np.array_equal(array[...], value)
+
+
+def test_a_node_with_no_room_for_a_shard_sends_its_sums_in_parts(zarr, tmp_path, monkeypatch):
+    def plane(at):
+        return treefold.Window(np.full((1, 1000, 1000), at + 1, "f4"), (at, 0, 0), (48, 1000, 1000))
+
+    array = zarr.create_array(tmp_path, shape=plane(0).shape, dtype="f4", shards=plane(0).shape, chunks=(1, 500, 500))
+    monkeypatch.setattr(storer, "lane_bytes", lambda _: 0)  # as if a larger node had been there at the start
+    with treefold.Cluster.local(workers=1, memory="380MB") as small:
+        small.map_reduce(plane, operator.add, range(0, 48, 6), out=array)
+        assert small.last_report.driver_partial_bytes_received >= 8 * 4_000_000  # Zeros are not sent.
+    assert all((array[at] == (at + 1) * (at % 6 == 0)).all() for at in range(48))

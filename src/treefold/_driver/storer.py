@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from .._call.packed_job import PackedJob
-from .._core.grid import Grid, Stage
+from .._core.grid import Box, Grid, Stage
 from .._core.job.reduction import CollectRoot, Reduction
 from .._core.job.storing import BoxId, Storing, StoringPlan, Writers, lane_bytes
 from .._core.messages import DRIVER, JobId, NodeId
@@ -39,9 +39,9 @@ def box_bytes_for(out: Out | None, node_memory: int) -> int:
     """0 if the result goes to the caller."""
     if not (out and out.may_bypass_the_caller):
         return 0
-    if lane_bytes(out.box_bytes) > node_memory:
+    if lane_bytes(out.unit_bytes) > node_memory:
         raise OutOfMemory(
-            f"a chunk or shard of out= takes {format_size(out.box_bytes)}, and a node needs room for two. The largest"
+            f"a chunk or shard of out= takes {format_size(out.unit_bytes)}, and a node needs room for two. The largest"
             f" has {format_size(node_memory)}"
         )
     return out.box_bytes
@@ -159,18 +159,30 @@ class Storer:
         (array, number), (pieces, absent) = which, self._storing.sources(which)
         box, target = remainder.grids[array][number], remainder.targets.get(array)
         sources = [(span, self._plan.reach(node, holder)) for span, holder in pieces]
-        request = SumBox(self._job, plan.part.id, plan.goal.span, like, array, box, sources, absent)
+
+        def request(part: Box) -> SumBox:
+            return SumBox(self._job, plan.part.id, plan.goal.span, like, array, part, sources, absent)
 
         def have_it_staged(stage: Stage, channel: Channel) -> Summed:
-            channel.send(replace(request, stage=stage, write_s=self._writers.patience_s))
+            channel.send(replace(request(box), stage=stage, write_s=self._writers.patience_s))
             return self._reply(channel, Summed)
 
-        def fetch(channel: Channel) -> tuple[Any, Summed]:
-            channel.send(request)
+        def have_it_sent(part: Box, channel: Channel) -> tuple[Any, Summed]:
+            channel.send(request(part))
             reply = self._reply(channel, Summed)
             return None if reply.is_broken else receive_bytes(channel, self._count), reply
 
-        while isinstance(target, ZarrFolder) and self._writers.may_stage(node, began := time.monotonic()):
+        flags = 0
+
+        def fetch(part: Box) -> Any:
+            nonlocal flags
+            elements, reply = self._exchange(plan, node, scope, functools.partial(have_it_sent, part))
+            _check(reply)
+            self._is_working, flags = True, flags | reply.flags
+            return elements
+
+        has_room = node not in self._plan.small
+        while isinstance(target, ZarrFolder) and has_room and self._writers.may_stage(node, began := time.monotonic()):
             with contextlib.ExitStack() as unless_staged:
                 unless_staged.callback(target.discard, box)
                 stage = target.new_stage(box)
@@ -181,11 +193,9 @@ class Storer:
                     return (stage, reply.units), reply.flags
             self._writers.refused(node, time.monotonic())
         with self._room:
-            elements, reply = self._exchange(plan, node, scope, fetch)
-            _check(reply)
-            self._is_working = True
+            numbers = remainder.gather(array, box, fetch)
             with self._for_the_caller():
-                return remainder.stage(array, box, elements), reply.flags
+                return target.stage(box, numbers) if target else numbers, flags
 
     def _exchange(self, plan: CollectRoot, node: NodeId, scope: Scope, talk: Callable[[Channel], _Result]) -> _Result:
         try:

@@ -30,6 +30,10 @@ class Dataset(ABC):
         """The library's own descriptor, or else the path. Empty if there is neither."""
 
     @abstractmethod
+    def has_filters(self) -> bool:
+        """Whether its chunks move when they are written, as compressed ones do."""
+
+    @abstractmethod
     def flush(self) -> None:
         """Hands all that the library holds of the file to the system, or raises."""
 
@@ -52,6 +56,9 @@ class _OfH5py(Dataset):
         return (
             int(file.id.get_vfd_handle()) if file.driver == "sec2" else str(file.filename) * (file.driver != "fileobj")
         )
+
+    def has_filters(self) -> bool:
+        return bool(self._array.is_virtual or self._array.id.get_create_plist().get_nfilters())
 
     def flush(self) -> None:
         if self._array.file.driver != "mpio":  # where every rank would have to
@@ -76,6 +83,9 @@ class _OfNetcdf(Dataset):
     def file(self) -> int | str:
         descriptor = netcdf_handles.descriptor_of(self._root())
         return str(self._root().filepath()) if descriptor is None else descriptor
+
+    def has_filters(self) -> bool:
+        return any((self._array.filters() or {}).values())
 
     def flush(self) -> None:
         self._root().sync()
@@ -106,6 +116,9 @@ class _OfPyTables(Dataset):
         file = self._array._v_file
         return int(file.fileno()) if file.params["DRIVER"] in (None, "H5FD_SEC2") else str(file.filename)
 
+    def has_filters(self) -> bool:
+        return bool(self._array.filters.complevel or self._array.filters.fletcher32)
+
     def flush(self) -> None:
         """PyTables' own `flush` drops HDF5's answer."""
         library = ctypes.PyDLL(sys.modules["tables.hdf5extension"].__file__)
@@ -127,6 +140,14 @@ def dataset_of(array: Any) -> Dataset | None:
     if _is_a(array, "netCDF4", "Variable"):
         return _OfNetcdf(array)
     return _OfPyTables(array) if _is_a(array, "tables", "Leaf") else None
+
+
+def remedy_if_packed(array: Any) -> str:
+    """Such a variable takes real numbers, and its dtype is that of their codes. So codes would be coded again."""
+    if not (_is_a(array, "netCDF4", "Variable") and array.scale and np.dtype(array.dtype).kind in "iu"):
+        return ""
+    is_packed = np.any(getattr(array, "scale_factor", 1) != 1) or np.any(getattr(array, "add_offset", 0) != 0)
+    return "call its set_auto_scale(False)" if is_packed else ""
 
 
 def behind(array: Any) -> Any:

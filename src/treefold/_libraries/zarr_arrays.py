@@ -1,13 +1,12 @@
 """Zarr arrays as the targets of `out=`."""
 
-import importlib
 import json
 import os
 import sys
-from collections.abc import Callable
+from math import prod
 from typing import Any
 
-_ALL_CHUNKS = {"write_empty_chunks": True}
+ALL_CHUNKS = {"write_empty_chunks": True}
 """Or Zarr drops a chunk that only compares equal to the fill value, as one of complex -0.0 does."""
 
 
@@ -39,11 +38,17 @@ def unit_of(array: Any) -> tuple[int, ...]:
         return ()
 
 
+def working_bytes(array: Any) -> int:
+    """A chunk may be copied to put it in order, to fill it up at the array's edge, and by each filter."""
+    is_ragged = any(size % edge for size, edge in zip(array.shape, array.chunks, strict=True) if edge)
+    return int(prod(array.chunks) * array.dtype.itemsize) * (1 + is_ragged + len(array.filters))
+
+
 def reopened(array: Any, folder: str = "") -> Any:
     """With the metadata that is stored now. It drops no chunk."""
     zarr = sys.modules["zarr"]
     fresh = zarr.open_array(folder or array.store_path, mode="r+", zarr_format=array.metadata.zarr_format)
-    return zarr.Array(zarr.AsyncArray(fresh.metadata, fresh.store_path, _ALL_CHUNKS))
+    return zarr.Array(zarr.AsyncArray(fresh.metadata, fresh.store_path, ALL_CHUNKS))
 
 
 def metadata_files(array: Any) -> dict[str, bytes]:
@@ -94,17 +99,3 @@ def sync_if_zipped(store: Any) -> None:
 
 def _unwrapped(store: Any) -> Any:
     return _unwrapped(store._store) if isinstance(store, sys.modules["zarr.storage"].WrapperStore) else store
-
-
-def encoder_for(description: bytes) -> Callable[[tuple[slice, ...], Any], memoryview]:
-    """It gives the stored form of one whole unit, and writes no file. Each is for one thread."""
-    zarr, storage, stored = importlib.import_module("zarr"), importlib.import_module("zarr.storage"), dict[str, Any]()
-    place = storage.StorePath(storage.MemoryStore(stored))
-    array = zarr.Array(zarr.AsyncArray(json.loads(description), place, _ALL_CHUNKS))
-
-    def encode(slices: tuple[slice, ...], numbers: Any) -> memoryview:
-        array[slices] = numbers
-        (key,) = stored
-        return memoryview(stored.pop(key).as_numpy_array()).cast("B")
-
-    return encode

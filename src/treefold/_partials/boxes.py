@@ -36,6 +36,8 @@ def shaped(elements: Array, shape: Index, leaf: ArrayLeaf) -> Array:
 
 def touched_boxes(runs: Runs, leaf: ArrayLeaf, grid: Grid) -> dict[int, int]:
     """About how many bytes it has in each. It may name a box where it has none, but leaves out no other."""
+    if not leaf.shape:  # a tensor with no axes
+        return {0: leaf.itemsize}
     shape, cell = _as_stored(leaf.shape, leaf), np.array(_as_stored(grid.cell, leaf))[:, None]
     steps = _as_stored(tuple(prod(grid.counts[axis + 1 :]) for axis in range(len(shape))), leaf)
     found = Counter[int]()

@@ -52,6 +52,7 @@ def reached_from(
             strings |= found.strings
             pending += map(each.__globals__.get, found.globals)
             pending += *referents(*each.__closure__ or ()), *(each.__defaults__ or ())
+            pending += (each.__kwdefaults__ or {}).values()
         elif issubclass(kind, functools.partial):
             pending += each.func, *each.args, *each.keywords.values()
         elif kind in (types.MethodType, staticmethod, classmethod, property):

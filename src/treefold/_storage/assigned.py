@@ -63,20 +63,20 @@ class Assigned(Target):
         """It has no mark."""
 
     def publish(self, check: Callable[[], None]) -> None:
-        for box in self.grid:
-            numbers = self._staged_numbers(box)
-            check()
-            self.array[box.slices] = numbers
-        self._flush()
+        self._assign(check)
+        if callable(flush := getattr(self.array, "flush", None)):
+            flush()
 
     def close(self) -> None:
         with self._lock:
             if self._file:
                 self._file.close()
 
-    def _flush(self) -> None:
-        if callable(flush := getattr(self.array, "flush", None)):
-            flush()
+    def _assign(self, check: Callable[[], None]) -> None:
+        for box in self.grid:
+            numbers = self._staged_numbers(box)
+            check()
+            self.array[box.slices] = numbers
 
     def _staged_numbers(self, box: Box) -> NDArray[Any]:
         numbers = np.zeros(prod(box.shape), self.dtype)

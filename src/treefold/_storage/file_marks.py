@@ -1,6 +1,7 @@
 """A file beside a target's, which says which part of it is unfinished, and is locked while that is being written.
 
 The target's own file is never opened: a lock on it would clash with the user's, and closing it would drop theirs.
+Where the user may not write to its folder, the mark is an extended attribute of it, with no lock.
 A call makes its mark before it looks for others, so of two at once at least one sees the other.
 """
 
@@ -8,6 +9,8 @@ import contextlib
 import errno
 import os
 import secrets
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -17,6 +20,8 @@ from treefold._storage.target import MARK
 from treefold._system import durable_files
 
 _LONGEST_STEM = 200  # of a name's 255 bytes
+_ATTRIBUTE = f"user.{MARK}-"
+_FORBIDDEN = errno.EACCES, errno.EPERM, errno.EROFS, errno.EOPNOTSUPP
 
 
 class _Part(msgspec.Struct):
@@ -25,81 +30,137 @@ class _Part(msgspec.Struct):
     """Its bytes, or the name of a dataset."""
 
 
+class _Beside(NamedTuple):
+    path: str
+
+    def write(self, data: bytes, lock: Lock | None = None) -> None:
+        if lock:
+            lock.take(self.path)
+        with open(self.path, "ab") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        durable_files.sync_folder(os.path.dirname(self.path))
+
+    def read(self) -> bytes:
+        """Empty if it has gone."""
+        with _ignoring(errno.ENOENT), open(self.path, "rb") as file:
+            return file.read()
+        return b""
+
+    def remove(self) -> None:
+        durable_files.remove(self.path)
+
+
+class _Attribute(NamedTuple):
+    path: str
+    name: str
+
+    def write(self, data: bytes, lock: Lock | None = None) -> None:
+        os.setxattr(self.path, self.name, data)
+
+    def read(self) -> bytes:
+        with _ignoring(errno.ENODATA):
+            return os.getxattr(self.path, self.name)
+        return b""
+
+    def remove(self) -> None:
+        with _ignoring(errno.ENODATA):
+            os.removexattr(self.path, self.name)
+
+
+_Mark = _Beside | _Attribute
+
+
 class FileMark:
     def __init__(self, file: str, part: Region | str, name: str, lock: Lock) -> None:
         """`name` is the target's, for errors."""
-        self._folder, base = os.path.split(file)
+        self._file, (self._folder, base) = file, os.path.split(file)
         self._stem = f"{os.fsdecode(os.fsencode(base)[:_LONGEST_STEM])}.{MARK}-"
         self._own, self._name, self._lock = _Part(ascii(base), part), name, lock
-        self._path = ""
-        self._covered: list[str] = []
-        """The marks of earlier calls whose whole part this one writes again."""
+        self._mark: _Mark | None = None
+        self._covered: list[_Mark] = []
+        """Those of earlier calls whose whole part this one writes again."""
 
-    def rivals(self) -> dict[str, bool]:
-        """The marks that overlap this one, and whether it covers each. It raises if the call of one is alive."""
-        found, own = {}, self._own.part
-        for path, other in self._others().items():
-            if own.overlaps(other) if isinstance(own, Region) and isinstance(other, Region) else own == other:
-                with contextlib.suppress(FileNotFoundError):
-                    if is_locked(path):
-                        raise ValueError(f"another call is writing to {self._name}, as {path} shows")
-                found[path] = isinstance(own, str) or isinstance(other, str) or own.covers(other)
-        return found
+    def rivals(self) -> dict[_Mark, _Part]:
+        """The marks that overlap this one. It raises if the call of one is known to be alive."""
+        found = {}
+        for mark in (each for each in self._all() if each != self._mark):
+            with contextlib.suppress(msgspec.DecodeError):  # Its call has yet to look for this one.
+                other, own = msgspec.json.decode(mark.read(), type=_Part), self._own.part
+                if other.file == self._own.file and _overlap(own, other.part):
+                    found[mark] = other
+        for mark in found:
+            if isinstance(mark, _Beside) and is_locked(mark.path):
+                raise ValueError(f"another call is writing to {self._name}, as {mark.path} shows")
+        return {mark: part for mark, part in found.items() if mark.read()}  # Its call may just have finished.
 
     def place(self) -> None:
         """It may be repeated."""
         self.withdraw()
-        try:
-            self._write()
-        except OSError as error:
-            if error.errno not in (errno.EACCES, errno.EPERM, errno.EROFS):
-                raise
-            self._path = ""  # The user may write to the file, but not to its folder.
-        for path, is_covered in self.rivals().items():
-            with contextlib.suppress(FileNotFoundError, PermissionError):
-                os.rename(path, renamed := self._new_path())  # which tells its call, if that lives without a lock
-                self._covered += [renamed] * is_covered
-        if self._path:
-            durable_files.sync_and_close(os.open(self._path, os.O_RDONLY))
-            with contextlib.suppress(PermissionError):
-                durable_files.sync_folder(self._folder)
+        self._mark, own = self._write(self._own, self._lock), self._own.part
+        for mark, other in self.rivals().items():
+            if not (copy := self._write(other)):
+                continue
+            if isinstance(own, str) or isinstance(other.part, str) or own.covers(other.part):
+                self._covered.append(copy)
+            with _ignoring(*_FORBIDDEN):
+                mark.remove()  # which tells its call, if that lives without a lock
 
     def check(self) -> None:
-        if self._path and not durable_files.exists(self._path):
-            self._write()  # Its last write may have come after the other call's.
+        if self._mark and not self._mark.read():
+            self._mark = self._write(self._own)  # Its last write may have come after the other call's.
             raise self._lock.overtaken(f"another call has written to {self._name} at the same time")
 
     def finish(self) -> None:
-        for path in self._covered:
-            durable_files.remove(path)
+        for mark in self._covered:
+            mark.remove()
         self.withdraw()
 
     def withdraw(self) -> None:
-        if self._path:
-            durable_files.remove(self._path)
+        if self._mark:
+            self._mark.remove()
         self.let_go()
 
     def let_go(self) -> None:
         """The mark stays, for the next call to take over."""
-        self._path = ""
+        self._mark = None
         self._lock.release()
 
-    def _new_path(self) -> str:
-        return os.path.join(self._folder, self._stem + secrets.token_hex(8))
+    def _write(self, part: _Part, lock: Lock | None = None) -> _Mark | None:
+        token = secrets.token_hex(8)
+        for mark in (
+            _Beside(os.path.join(self._folder, self._stem + token)),
+            _Attribute(self._file, _ATTRIBUTE + token),
+        ):
+            try:
+                mark.write(msgspec.json.encode(part), lock)
+            except OSError as error:
+                with contextlib.suppress(OSError):
+                    mark.remove()
+                if error.errno not in _FORBIDDEN:
+                    raise
+            else:
+                return mark
+        return None
 
-    def _write(self) -> None:
-        self._path = self._new_path()
-        with open(self._path, "xb") as file:
-            self._lock.take(self._path, os.O_RDWR)
-            file.write(msgspec.json.encode(self._own))
+    def _all(self) -> Iterator[_Mark]:
+        with _ignoring(*_FORBIDDEN):
+            names = os.listdir(self._folder)
+            yield from (_Beside(os.path.join(self._folder, name)) for name in names if name.startswith(self._stem))
+        with _ignoring(*_FORBIDDEN):
+            names = os.listxattr(self._file)
+            yield from (_Attribute(self._file, name) for name in names if name.startswith(_ATTRIBUTE))
 
-    def _others(self) -> dict[str, Region | str]:
-        """One that is still empty is that of a call which has yet to look for this one."""
-        found, names = {}, []
-        with contextlib.suppress(PermissionError):
-            names = [name for name in os.listdir(self._folder) if name.startswith(self._stem)]
-        for path in {os.path.join(self._folder, name) for name in names} - {self._path}:
-            with contextlib.suppress(FileNotFoundError, msgspec.DecodeError), open(path, "rb") as file:
-                if (other := msgspec.json.decode(file.read(), type=_Part)).file == self._own.file:
-                    found[path] = other.part
-        return found
+
+@contextlib.contextmanager
+def _ignoring(*numbers: int) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in numbers:
+            raise
+
+
+def _overlap(one: Region | str, other: Region | str) -> bool:
+    return one.overlaps(other) if isinstance(one, Region) and isinstance(other, Region) else one == other

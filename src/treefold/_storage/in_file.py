@@ -53,10 +53,8 @@ class InFile(Assigned):
             check()
             self._check_mark()
 
-        # A cache may drop any earlier box when a write fails, so a retry starts from the first.
-        with self._turn:
-            self.retrying(functools.partial(super().publish, check_both), self._path)
-            self._sync()
+        with self._turn, self.naming(self._path):
+            self._write(functools.partial(self._assign, check_both))
 
     def unmark(self) -> None:
         self._check_mark()
@@ -72,8 +70,8 @@ class InFile(Assigned):
             self._mark.let_go()
 
     @abstractmethod
-    def _sync(self) -> None:
-        """What is left to do after `_flush`, and cannot be made good by writing again."""
+    def _write(self, assign: Callable[[], None]) -> None:
+        """For good. A cache may drop any earlier box when a write fails, so a retry must `assign` all again."""
 
     def _new_mark(self) -> FileMark | None:
         has_a_name = self._path and self.retrying(functools.partial(is_file, self._path))
@@ -107,12 +105,13 @@ class InMemory(InFile):
                 reserve = functools.partial(mapped_writes.reserve, descriptor, start + self._shift, start, length)
                 self.retrying(reserve, self._path)
 
-    def _flush(self) -> None:
-        if self._map:
-            mapped_writes.sync(self._region.start, self._region.stop - self._region.start)
+    def _write(self, assign: Callable[[], None]) -> None:
+        def write() -> None:
+            assign()
+            if self._map:
+                mapped_writes.sync(self._region.start, self._region.stop - self._region.start)
 
-    def _sync(self) -> None:
-        """Nothing."""
+        self.retrying(write)
 
 
 class InDataset(InFile):
@@ -133,10 +132,8 @@ class InDataset(InFile):
         super().unmark()
 
     def _set_mark(self, token: str | None) -> None:
-        """With no retry, since what a failure drops from the cache may be the user's own writes."""
         with self._turn, self.naming(self._path):
             self._dataset.set_attribute(MARK, token)
-            self._flush()
             self._sync()
 
     def _find_path(self) -> str:
@@ -145,11 +142,16 @@ class InDataset(InFile):
         file = self._dataset.file()
         return os.readlink(f"/proc/self/fd/{file}") if isinstance(file, int) else file and os.path.realpath(file)
 
-    def _flush(self) -> None:
-        self._dataset.flush()
+    def _write(self, assign: Callable[[], None]) -> None:
+        if self._dataset.has_filters():  # HDF5 would free a chunk's old place twice, and give it to two others.
+            assign()
+        else:
+            self.retrying(assign)
+        self._sync()
 
     def _sync(self) -> None:
-        """The pages that a failure drops may hold the file's index, which the library would not write again."""
+        """With no retry. A failure may drop the file's index or the user's own writes, which nobody would repeat."""
+        self._dataset.flush()
         file = self._dataset.file()
         if (descriptor := file if isinstance(file, int) else _descriptor_of(self._path)) is not None:
             with self.naming(self._path):

@@ -13,13 +13,12 @@ class Lock:
         self._descriptors: list[int] = []
         self.is_in_an_item = False
 
-    def take(self, path: str, flags: int = os.O_RDONLY) -> bool:
-        """False if another call has it. An item keeps none, since its attempt may be paused while the next runs."""
-        if self.is_in_an_item:
-            return not is_locked(path)
-        self._descriptors.append(descriptor := os.open(path, flags))
-        _held.add(descriptor)
-        return _flock(descriptor, fcntl.LOCK_EX)
+    def take(self, path: str) -> None:
+        """Makes the file. An item keeps no lock, since its attempt may be paused while the next runs."""
+        if not self.is_in_an_item:
+            self._descriptors.append(descriptor := os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666))
+            _held.add(descriptor)
+            _flock(descriptor, fcntl.LOCK_EX)  # If another call is just trying it, that will fence this one.
 
     def overtaken(self, message: str) -> Exception:
         """An item may have been overtaken by its own repeat, so it gets an error that has it mapped again."""
@@ -32,7 +31,11 @@ class Lock:
 
 
 def is_locked(path: str) -> bool:
-    descriptor = os.open(path, os.O_RDONLY)
+    """False also if it is hidden from this account. Whoever gets that answer must fence its call."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    except (FileNotFoundError, NotADirectoryError, PermissionError):
+        return False
     try:
         return not _flock(descriptor, fcntl.LOCK_SH)
     finally:

@@ -68,6 +68,10 @@ class Out:
     def box_bytes(self) -> int:
         return max(target.box_bytes for target in self.targets.values())
 
+    @property
+    def unit_bytes(self) -> int:
+        return max(target.unit_bytes for target in self.targets.values())
+
     def _add(self, part: Any, name: str, path: KeyPath, lengths: tuple[int | None, ...]) -> None:
         if all(hasattr(part, each) for each in ("shape", "dtype", "__setitem__")):
             if (array := datasets.behind(part)) is None:
@@ -210,6 +214,8 @@ def _check_target(array: Any, name: str) -> None:
     is_locked |= is_jax_array(array)  # its `__setitem__` only raises
     if is_locked or is_opened_to_read or getattr(array, "read_only", False) is True:
         raise ValueError(f"{name} is read-only")
+    if remedy := datasets.remedy_if_packed(array):
+        raise ValueError(f"{name} would scale the integers that it is given. To store them as they are, {remedy}.")
 
 
 def _held_by(value: Any) -> Iterator[Any]:

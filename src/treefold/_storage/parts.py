@@ -7,7 +7,7 @@ import numpy as np
 from treefold._core.form import Form
 from treefold._core.grid import Index
 from treefold._errors import OutOfMemory
-from treefold._libraries.torch import array_of
+from treefold._libraries.torch import is_tensor, numbers_of, numpy_type
 from treefold._python.containers import children_of, container_kind
 from treefold._values.window import Window
 
@@ -42,7 +42,9 @@ class Wanted(NamedTuple):
         part = self.part_of(value, "the result")
         if type(part) in (np.ndarray, np.memmap, bool, int, float, complex) or isinstance(part, np.generic):
             array: Any = np.asarray(part)
-        elif (array := array_of(part)) is None:
+        elif is_tensor(part) and (dtype := numpy_type(part)):
+            array = numbers_of(part.resolve_conj().resolve_neg())[0].astype(dtype, copy=False)
+        else:
             raise self.no_array(part)
         self.check(array.shape, array.dtype, "the result")
         return array

@@ -1,19 +1,21 @@
 """Matches the arrays of a flat result with their targets. What has none is gathered in memory, as a stored partial."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from math import prod
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from treefold._core.grid import Box, Grid, grown
+from treefold._core.job.storing import PART_BYTES
 from treefold._partials.boxes import shaped
 from treefold._partials.flat import array_paths
 from treefold._partials.layout import Layout, add_flags, flags_of, places_of, read_index
 from treefold._partials.pickled import Codec
 from treefold._storage.out import Out
 from treefold._storage.target import Target
-from treefold._values.arrays import aligned
+from treefold._values.arrays import Array, aligned
 
 
 class Remainder:
@@ -46,10 +48,20 @@ class Remainder:
         for array, target in self.targets.items():
             yield from ((array, box) for box in range(0 if target.skips_zeros else len(target.grid)))
 
-    def stage(self, array: int, box: Box, elements: memoryview) -> Any:
+    def gather(self, array: int, box: Box, fetch: Callable[[Box], memoryview]) -> Array:
+        """`fetch` gives the elements of a part of the box."""
+
+        def numbers_of(part: Box) -> Array:
+            return shaped(np.frombuffer(fetch(part), leaf.code), part.shape, leaf)
+
         leaf = self.layout.arrays[array]
-        numbers = shaped(np.frombuffer(elements, leaf.code), box.shape, leaf)
-        return self.targets[array].stage(box, numbers) if array in self.targets else numbers
+        if prod(box.shape) <= (most := PART_BYTES // leaf.itemsize):
+            numbers = numbers_of(box)
+        else:
+            numbers = np.empty(box.shape, leaf.code)
+            for within, part in box.parts(grown((1,) * len(box.shape), box.shape, most, leaf.order)):
+                numbers[within.slices] = numbers_of(part)
+        return numbers
 
     def write_into(self, root: memoryview, header: memoryview, staged: dict[tuple[int, int], Any]) -> memoryview:
         """`root` is zero, and `header` is the sum's. Gives the room that is left for the sides."""

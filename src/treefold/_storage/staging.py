@@ -6,12 +6,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from treefold._core.grid import Box, Stage
-from treefold._libraries.zarr_arrays import encoder_for
+from treefold._core.grid import Box, Stage, grown
+from treefold._libraries.zarr_encoding import Encoder
 from treefold._system.durable_files import sync_and_close, write_new
 
 _OPEN_FILES = 8  # a sync of the first then commits the others too
 _GLANCE = 64
+_SLAB_BYTES = 4 << 20  # of a shard, that are encoded at once
 
 
 def as_stored(numbers: NDArray[Any]) -> NDArray[Any]:
@@ -31,12 +32,14 @@ def stage_box(stage: Stage, box: Box, numbers: NDArray[Any]) -> list[int]:
 
     It makes no folder. So a writer that wakes after its call has ended can leave nothing behind.
     """
-    encode, written, unsynced = encoder_for(stage.description), [], list[int]()
+    encoder, written, unsynced = Encoder(stage.description, stage.unit), [], list[int]()
     try:
         for number, (within, unit) in enumerate(box.parts(stage.unit)):
-            part = as_stored(numbers[within.slices])
+            part = numbers[within.slices]
             if not (stage.skips_zeros and is_zero(part)):
-                unsynced.append(write_new(stage.path_of(number), [encode(unit.slices, part)]))
+                slabs = unit.parts(grown(encoder.chunk, unit.shape, _SLAB_BYTES // numbers.itemsize))
+                pieces = encoder.pieces((slab.slices, as_stored(part[at.slices])) for at, slab in slabs)
+                unsynced.append(write_new(stage.path_of(number), pieces))
                 written.append(number)
             if len(unsynced) == _OPEN_FILES:
                 _sync(unsynced)

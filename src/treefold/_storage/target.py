@@ -35,6 +35,7 @@ class Target(ABC):
         self._passing: RetryOn = (OSError, *retry_on)
         self.shape, self.dtype = tuple(map(int, array.shape)), np.dtype(array.dtype).newbyteorder("=")
         self.nbytes = prod(self.shape) * self.dtype.itemsize
+        self.unit_bytes: int = prod(map(min, unit, self.shape)) * self.dtype.itemsize
         self.token, self.lock = secrets.token_hex(8), Lock()
         self.staged: dict[Box, Any] = {}
         """What `stage` has given for the attempt that counts."""
@@ -43,7 +44,7 @@ class Target(ABC):
     @property
     def box_bytes(self) -> int:
         """At most, in any of its grids."""
-        return max(prod(map(min, self.unit, self.shape)) * self.dtype.itemsize, self._wanted_bytes)
+        return max(self.unit_bytes, self._wanted_bytes)
 
     @property
     def _wanted_bytes(self) -> int:

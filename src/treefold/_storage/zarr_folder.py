@@ -8,8 +8,6 @@ import contextlib
 import functools
 import itertools
 import os
-import secrets
-import shutil
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -17,17 +15,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from treefold._core.grid import Box, Stage
+from treefold._core.job.storing import BOX_COPIES
 from treefold._libraries import zarr_arrays
 from treefold._libraries.zarr_attributes import Document, documents, editing
+from treefold._storage.stage_folder import StageFolder
 from treefold._storage.staging import is_zero, stage_box
 from treefold._storage.target import MARK, RetryOn, Target
 from treefold._system.durable_files import exists, is_folder, sync_and_close, sync_folder, write_new
 from treefold._system.threads import Threads
 
-STAGE_PREFIX = ".treefold-"
 _SYNCS_AT_ONCE = 16  # since they share the disk's flushes
 _EMPTYING = os.O_WRONLY | os.O_TRUNC | os.O_NOFOLLOW | os.O_NONBLOCK
-_SWEEPS = 5  # a writer that had the folder's path in hand may add a last file
 
 
 class ZarrFolder(Target):
@@ -36,20 +34,20 @@ class ZarrFolder(Target):
     def __init__(self, array: Any, name: str, retry_on: RetryOn) -> None:
         super().__init__(array, name, zarr_arrays.unit_of(array), retry_on)
         self._folder, self._description = zarr_arrays.folder_of(array), zarr_arrays.description_of(array)
-        self._stage = os.path.join(self._folder, STAGE_PREFIX + self.token)
+        self._stage = StageFolder(self._folder, name, self.lock)
         self._serials, self._fresh = itertools.count(), array
         self._attempts: dict[Box, list[Stage]] = {}
         has_zero_fill = array.fill_value is not None and is_zero(np.array([array.fill_value], self.dtype))
         self.skips_zeros = has_zero_fill
 
+    @property
+    def box_bytes(self) -> int:
+        """With its share of what the codecs need, so that a writer's room for `BOX_COPIES` of it is enough."""
+        return super().box_bytes + zarr_arrays.working_bytes(self.array) // BOX_COPIES
+
     def open(self) -> None:
         self._check_description()
-        if not self.retrying(functools.partial(self.lock.take, self._folder)):
-            raise ValueError(f"another call is writing to {self.name}, the Zarr array {self._folder}")
-        for name in self.retrying(functools.partial(os.listdir, self._folder)):
-            if name.startswith(STAGE_PREFIX):
-                _delete(self.retrying(functools.partial(_fence, os.path.join(self._folder, name))))
-        self.retrying(functools.partial(os.makedirs, self._stage, exist_ok=True))
+        self.retrying(self._stage.make)
 
     def new_stage(self, box: Box) -> Stage:
         """For the next attempt at it. The earlier ones make way."""
@@ -78,10 +76,10 @@ class ZarrFolder(Target):
     def prepare(self) -> None:
         self._check_description()
         with self._unless_swept():
-            there = set(self.retrying(functools.partial(os.listdir, os.fsencode(self._stage))))
+            there = set(self.retrying(functools.partial(os.listdir, os.fsencode(self._stage.path))))
         for stage, units in self.staged.values():
             if not there.issuperset(os.path.basename(stage.path_of(unit)) for unit in units):
-                raise self.lock.overtaken(f"files that were staged for {self.name} have gone from {self._stage}")
+                raise self.lock.overtaken(f"files that were staged for {self.name} have gone from {self._stage.path}")
 
     def claim(self) -> None:
         """It has had the lock since `open`."""
@@ -115,11 +113,7 @@ class ZarrFolder(Target):
             list(threads.map(self._sync, folders))
 
     def close(self) -> None:
-        stage = self._stage
-        with contextlib.suppress(OSError):
-            stage = _fence(stage)
-        _delete(stage)
-        self.lock.release()
+        self._stage.remove()
 
     def _check_description(self) -> None:
         self._fresh = self.retrying(functools.partial(zarr_arrays.reopened, self.array, self._folder))
@@ -129,7 +123,7 @@ class ZarrFolder(Target):
             )
 
     def _new_path(self) -> str:
-        return f"{self._stage}/{next(self._serials)}"
+        return f"{self._stage.path}/{next(self._serials)}"
 
     def _set_marks(self, token: str | None) -> None:
         for document in self.retrying(lambda: [*documents(self._folder, self._fresh.metadata.zarr_format, _read)]):
@@ -155,7 +149,7 @@ class ZarrFolder(Target):
 
         def rename() -> None:
             # Over a network, one that has failed may have happened.
-            if not (next(attempts) and is_folder(self._stage) and not exists(source, follow=False)):
+            if not (next(attempts) and is_folder(self._stage.path) and not exists(source, follow=False)):
                 os.replace(source, target)
 
         with self._unless_swept():
@@ -166,7 +160,7 @@ class ZarrFolder(Target):
         try:
             yield
         except FileNotFoundError:
-            if is_folder(self._stage):
+            if is_folder(self._stage.path):
                 raise
             raise self.lock.overtaken(
                 f"what was staged for {self.name} has gone: the Zarr array {self._folder} has been removed or made"
@@ -181,16 +175,3 @@ def _read(path: str) -> bytes | None:
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
         return file.read()
     return None
-
-
-def _fence(stage: str) -> str:
-    """Gives it another name, so that its writers can add nothing, and its call can publish nothing."""
-    swept = os.path.join(os.path.dirname(stage), STAGE_PREFIX + secrets.token_hex(8))
-    with contextlib.suppress(FileNotFoundError):
-        os.rename(stage, swept)
-    return swept
-
-
-def _delete(stage: str) -> None:
-    for _ in range(_SWEEPS):
-        shutil.rmtree(stage, ignore_errors=True)

@@ -14,6 +14,7 @@ from treefold._core.grid import Box
 from treefold._libraries import zarr_arrays
 from treefold._libraries.zarr_attributes import Document, documents, editing
 from treefold._storage.assigned import Assigned
+from treefold._storage.stage_folder import StageFolder
 from treefold._storage.staging import as_stored
 from treefold._storage.target import MARK, RetryOn
 from treefold._system.durable_files import sync_and_close, sync_folder
@@ -28,6 +29,8 @@ class ZarrStore(Assigned):
     def __init__(self, array: Any, name: str, retry_on: RetryOn) -> None:
         super().__init__(array, name, retry_on)
         self._root = zarr_arrays.root_behind(array.store)
+        self._stage = StageFolder(os.path.join(self._root, array.path), name, self.lock)
+        """Only for its lock."""
         self._read = functools.partial(zarr_arrays.read_key, array.store)
         self._documents = functools.partial(documents, array.path, array.metadata.zarr_format, self._read)
         self._unsynced: set[PurePosixPath] = set()
@@ -37,9 +40,8 @@ class ZarrStore(Assigned):
         super().prepare()
 
     def claim(self) -> None:
-        folder = os.path.join(self._root, self.array.path)
-        if self._root and not self.retrying(functools.partial(self.lock.take, folder)):
-            raise ValueError(f"another call is writing to {self.name}, the Zarr array {folder}")
+        if self._root:
+            self.retrying(self._stage.make)
 
     def mark(self) -> None:
         self.array.metadata.attributes[MARK] = self.token
@@ -61,7 +63,8 @@ class ZarrStore(Assigned):
 
     def close(self) -> None:
         super().close()
-        self.lock.release()
+        if self._root:
+            self._stage.remove()
 
     def _run(self, writes: Iterable[Callable[[], None]]) -> None:
         """Neither an error nor Ctrl-C leaves one on its way, to land on what is stored later."""

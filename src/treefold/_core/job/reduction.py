@@ -31,7 +31,7 @@ from .rounds import (
     why_whole,
 )
 from .standing import Cause
-from .storing import StoringPlan, lane_bytes, lanes_of
+from .storing import PART_BYTES, StoringPlan, is_too_small, lane_bytes, lanes_of
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
 MOST_RELAYED_ON_TRUST = 96  # flows
@@ -276,12 +276,14 @@ class Reduction:
             self._flow_patience_s *= 2
             return self._start_round(goal, holders, live, now)
         self.current = self.rounds = self.rounds + 1
-        storing = StoringPlan(holders, made_of, {}, reach) if stores else None
+        small = (node for node in holders.values() if is_too_small(self._members[node].memory, self._box_bytes))
+        storing = StoringPlan(holders, made_of, {}, reach, frozenset(small)) if stores else None
         for node, part in parts.items():
             part.participant, part.goal, part.stores = node, None if self._goals.is_plain else goal, stores
             if storing and node != DRIVER:
                 storing.lanes[node] = lanes_of(self._members[node].memory, self._box_bytes, len(parts))
-                part.buffer_bytes = storing.lanes[node] * lane_bytes(self._box_bytes)
+                in_hand = PART_BYTES if node in storing.small else self._box_bytes
+                part.buffer_bytes = storing.lanes[node] * lane_bytes(in_hand)
             if chunk_bytes and node != DRIVER:
                 part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
         self._hand_out(parts)

@@ -20,6 +20,7 @@ Touched = Mapping[Span, Mapping[BoxId, int]]
 MOST_LANES, MOST_BOXES_AT_ONCE = 3, 1024
 """Of one node, so that it sums one box while it syncs another; and of all, since each takes a thread of the driver."""
 BOX_COPIES, LANE_BYTES = 2, 16 << 20  # the sum and its encoding; and the operands on their way
+PART_BYTES = 16 << 20  # of a box, that the caller asks a node for at once
 BUFFER_SHARE = 1 / 4  # of a node's memory
 NEARLY_MOST = 0.9  # of the bytes; among nodes that have so many, the least busy one writes
 MOST_REFUSALS = 3  # in a row
@@ -33,6 +34,8 @@ class StoringPlan(NamedTuple):
     lanes: dict[NodeId, int]
     reach: Callable[[NodeId, NodeId], Peer]
     """How the first gets to the second."""
+    small: frozenset[NodeId] = frozenset()
+    """Those with no room to stage a box. The caller fetches their sums part by part."""
 
 
 class Sources(NamedTuple):
@@ -42,6 +45,10 @@ class Sources(NamedTuple):
 
 def lane_bytes(box_bytes: int) -> int:
     return BOX_COPIES * box_bytes + min(LANE_BYTES, 8 * box_bytes)
+
+
+def is_too_small(memory: int, box_bytes: int) -> bool:
+    return box_bytes > PART_BYTES and lane_bytes(box_bytes) > memory
 
 
 def lanes_of(memory: int, box_bytes: int, writers: int) -> int:
