@@ -13,6 +13,7 @@ import pytest
 from test_out import SHAPE, SHOTS, assert_holds, dense, expected, new_array, window
 
 import treefold
+from treefold._call import packed_job
 from treefold._driver import call, storer
 from treefold._driver.job import fail
 from treefold._storage import locks, out, staging, target, zarr_folder, zarr_store
@@ -330,3 +331,15 @@ def test_a_caller_that_is_killed_while_it_publishes_leaves_a_mark_and_the_next_s
     assert array.attrs[MARK] and {*np.unique(array[...])} == {2, 7} and [*tmp_path.glob(".treefold*/*")]
     assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=array), expected())
     assert not (array.attrs or zarr.open_array(tmp_path).attrs or [*tmp_path.glob(".treefold*")])
+
+
+def test_ctrl_c_while_a_call_lets_go_of_its_inputs(cluster, monkeypatch):
+    def interrupted(part):
+        if type(part).__name__ == "Delivery":
+            monkeypatch.delattr(packed_job, "vars")
+            raise KeyboardInterrupt
+        return vars(part)
+
+    monkeypatch.setattr(packed_job, "vars", interrupted, raising=False)
+    with pytest.raises(KeyboardInterrupt):
+        cluster.map_reduce(window, operator.add, SHOTS, out=np.empty(SHAPE, "f4"))

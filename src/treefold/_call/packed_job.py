@@ -144,7 +144,8 @@ class PackedJob:
         if vars(self):
             self.blocks.clear()
             self.inputs.buffers.clear()
-            for part in (self.inputs, self.answers, self.delivery, self):  # A traceback may hold any of them.
+            # A traceback may hold any of them. This one is first, since Ctrl-C has the call repeated.
+            for part in (self, self.inputs, self.answers, self.delivery):
                 vars(part).clear()
 
     def page(self, number: int) -> list[memoryview]:
