@@ -19,6 +19,8 @@ class Site:
         self.queued, self.started, self.drained, self.staying = {}, {}, {}, []
         self.now = self.submitted = self.timed_out = 0
         self.called_at = -inf
+        self.suspended, self.fails = set(), lambda command: False
+        """`fails` says whether one of Slurm's commands fails this time, or an order to drain is lost."""
 
     def run(self, seconds, items=0):
         """With a call that always has so many items left. Gives the number of working nodes in each second."""
@@ -28,16 +30,27 @@ class Site:
         self.now += 1
         self._schedule()
         joined = [job for job, at in self.started.items() if self.now >= at + 5 and self.fate == "joins"]
+        joined = [job for job in joined if job not in self.suspended]
         self.staying = [job for job in joined if job not in self.drained]
         self.called_at = self.now if items else self.called_at
         busy, idle_s = {*self.staying[: -(-items // 32)]}, self.now - self.called_at
         nodes = {job: NodeUse(32, 0, job in busy, idle_s, job in self.drained) for job in joined}
-        batch = {job: BatchJob(True, self.limit_s, at + self.limit_s) for job, at in self.started.items()}
+        if self.fails("squeue"):
+            return len(self.staying)
+        batch = {
+            job: BatchJob(True, self.limit_s, at + self.limit_s, job in self.suspended)
+            for job, at in self.started.items()
+        }
         calls = [Unbegun(max(items - 32 * len(busy), 0), 1, 0)] * bool(items)
         changes = self.adapting.decide(batch | dict.fromkeys(self.queued, BatchJob()), nodes, calls, self.now)
+        if changes.submit and self.fails("sbatch"):
+            changes.submit = 0
+            self.adapting.could_not_start(self.now)
         self.queued |= {f"{next(self.numbers):06}": self.now for _ in range(changes.submit)}
         self.submitted += changes.submit
-        self.drained |= dict.fromkeys(changes.drain, self.now)
+        self.drained |= {job: self.now for job in changes.drain if not self.fails("drain")}
+        if self.fails("scancel"):
+            return len(self.staying)
         for job in changes.withdraw:
             del self.queued[job]
         for job in changes.unheard:
@@ -133,3 +146,42 @@ def test_a_site_that_holds_every_job_is_not_flooded():
         for _ in range(adapting.decide(batch, {}, [Unbegun(10**6, 1, 0)], now).submit):
             batch[str(len(batch))] = BatchJob(is_held=True)
     assert len(batch) == 8
+
+
+@pytest.mark.parametrize("command", ["squeue", "scancel", "drain"])
+def test_a_command_that_fails_while_it_shrinks_is_made_good(command):
+    site = Site(0, 4, machines=2)
+    site.run(60, items=10**6)
+    site.fails = lambda each: each == command
+    site.run(100)
+    site.fails = lambda each: False
+    site.run(60)
+    assert not site.started and not site.queued
+
+
+def test_a_job_that_starts_as_slurm_comes_back_is_not_taken_for_silent():
+    site = Site(1, 1, wait_s=UNHEARD_S + 10)
+    site.run(5)
+    site.fails = lambda command: True
+    site.run(int(UNHEARD_S) + 5)
+    site.fails = lambda command: False
+    assert site.run(20)[-1] == site.submitted == 1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_after_a_day_of_faults_it_gets_what_is_wanted_and_gives_all_back(seed):
+    draw = random.Random(seed)
+    most, quota = draw.randrange(2, 30), draw.randrange(2, 40)
+    site = Site(0, most, quota, draw.choice([1, 40]), draw.choice([3600, inf]))
+    for _ in range(20):
+        site.fails = lambda command, share=draw.choice([0, 0.2, 0.9]): draw.random() < share  # noqa: B008
+        site.suspended = {job for job in site.started if draw.random() < 0.2}
+        site.machines = draw.randrange(quota + 1)
+        site.run(draw.choice([3, 50, 400]), items=draw.choice([0, 5, 200, 10**6]))
+        assert len(site.staying) + len(site.queued) <= 3 * most
+    site.fails, site.suspended, site.machines = lambda command: False, set(), quota
+    assert min(most, quota) in site.run(1500, items=10**6)[600:]
+    site.timed_out = 0
+    assert min(site.run(4000, items=10**6)) >= 1 and not site.timed_out
+    site.run(300)
+    assert not site.started and not site.queued

@@ -12,10 +12,12 @@ import pytest
 from sites import TREEFOLD, output, start_slurm, wait_until
 from users import PIPES, command_lines, treefold_runs_on
 
+import treefold
 from testbed.environments import Environment
 from tests.sharing.gates import Gates
 from treefold._driver.adapter import _use
 from treefold._launch.slurm_queue import _seconds
+from treefold._wire.protocol import Drain
 
 # The command, after the seconds for which an idle node is kept.
 IMPATIENT = """
@@ -226,3 +228,14 @@ def test_squeues_times():
 def test_a_silent_callers_results_keep_their_node_until_the_job_is_cancelled(state, stays):
     job = {"id": "a", "running": 0, "items_done": 48, "caller_silent": True, "state": state}
     assert _use({"jobs": [job], "workers": 1, "gpus": 0, "idle_s": 90, "leaving": False}).is_in_use == stays
+
+
+def test_a_node_that_was_taken_for_idle_stays_if_it_has_got_work(tmp_path):
+    with treefold.Cluster.local(workers=1, memory="1GB") as cluster:
+        job = cluster.submit((gates := Gates(tmp_path)).enter, max, range(4))
+        wait_until(gates.arrived)
+        [link] = cluster._session.links.by_node.values()
+        cluster._loop.call(link.send, Drain(only_if_idle=True))
+        [row] = cluster.status()
+        gates.open_all()
+        assert not row["leaving"] and job.result() == 3

@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from math import ceil, inf
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from .node.gpus import slots_of
 from .timings import FIRST_RESUBMIT_S, MOST_NOTICE_S, MOST_RESUBMIT_S, UNHEARD_S
@@ -34,6 +34,11 @@ class NodeUse(NamedTuple):
     is_leaving: bool
 
 
+def has_work(job: Mapping[str, Any]) -> bool:
+    """Whether a node runs items of this job, as its status has it, or has finished any."""
+    return bool(job["state"] != "failed" and (job["running"] or job["items_done"]))
+
+
 class Unbegun(NamedTuple):
     """A call's items that no node has begun."""
 
@@ -46,6 +51,9 @@ class Unbegun(NamedTuple):
 class Changes:
     submit: int = 0
     drain: list[BatchId] = field(default_factory=list)
+    """They are named at each look for as long as that holds, until they say that they are leaving."""
+    idle: list[BatchId] = field(default_factory=list)
+    """Those of them that are to stay if they have got work meanwhile."""
     withdraw: list[BatchId] = field(default_factory=list)
     """To be cancelled unless they have started meanwhile."""
     unheard: list[BatchId] = field(default_factory=list)
@@ -63,9 +71,10 @@ class Adapting:
         self._levels: deque[tuple[float, int]] = deque()
         """How many nodes it has lately wanted, and when."""
         self._heard_at: dict[BatchId, float] = {}
-        """Or when it was last seen not to run."""
+        """Or when it was first seen to run. Infinite while it is queued."""
         self._joined: set[BatchId] = set()
         self._given_up: set[BatchId] = set()
+        """Those that are on their way out. For a node that answers, only its own word counts."""
         self._called_at = self._submit_at = -inf
         self._pause_s = FIRST_RESUBMIT_S
 
@@ -96,7 +105,7 @@ class Adapting:
         # Calls that are too short to be seen keep one node.
         needed = max(self._peak(), any(nodes[job].idle_s < self._idle_s for job in staying))
         idle = [job for job in staying if not nodes[job].is_in_use][: max(len(staying) - needed, 0)]
-        changes.drain += idle
+        changes.drain, changes.idle = changes.drain + idle, idle
         # A place in the queue costs nothing, and the next call of a loop will want it.
         if idle or now >= self._called_at + self._idle_s:
             queued = [job for job in lasting if not batch[job].is_running and job not in self._joined]
@@ -120,12 +129,12 @@ class Adapting:
             self._size = nodes[job].workers, nodes[job].gpus
         self._joined = (self._joined & batch.keys()) | nodes.keys()
         self._heard_at = {
-            job: self._heard_at.get(job, now) if state.is_running and job not in nodes else now
+            job: now if job in nodes else min(self._heard_at.get(job, now), now) if state.is_running else inf
             for job, state in batch.items()
         }
         changes.unheard = [job for job, at in self._heard_at.items() if now >= at + UNHEARD_S]
         leaving = (job for job, node in nodes.items() if node.is_leaving)
-        self._given_up = (self._given_up & batch.keys()) | {*changes.unheard, *leaving}
+        self._given_up = ((self._given_up & batch.keys()) - nodes.keys()) | {*changes.unheard, *leaving}
         return changes
 
     def _level(self, in_use: int, calls: Sequence[Unbegun], present: int, now: float) -> int:

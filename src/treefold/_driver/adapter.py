@@ -6,9 +6,10 @@ import signal
 import sys
 import time
 from collections import Counter
+from collections.abc import Container
 from typing import Any, NoReturn
 
-from .._core.adapting import Adapting, BatchId, BatchJob, NodeUse, Unbegun
+from .._core.adapting import Adapting, BatchId, BatchJob, Changes, NodeUse, Unbegun, has_work
 from .._core.timings import IDLE_NODE_S
 from .._errors import ClusterUnreachable
 from .._launch.commands import say, say_how_to_connect
@@ -59,7 +60,8 @@ class Adapter:
         self._listed_at = 0.0
         self._listed_with: set[BatchId] | None = None
         """The nodes that answered then. None if the list may be wrong."""
-        self._drained: set[BatchId] = set()
+        self._told: set[BatchId] = set()
+        """To drain. Their logs are dropped when they have gone."""
 
     def run(self) -> NoReturn:
         last_error = ""
@@ -77,7 +79,9 @@ class Adapter:
         own = {row["batch_job"]: row for row in rows if "batch_job" in row}
         if own.keys() != self._listed_with or (self._batch and now >= self._listed_at + SQUEUE_S):
             self._batch, self._listed_at, self._listed_with = queue.jobs(now), now, {*own}
-        changes = self._adapting.decide(self._batch, {job: _use(row) for job, row in own.items()}, _unbegun(rows), now)
+        ahead = {call["id"] for call in _calls(rows) if call["waits_for_its_loop"]}
+        uses = {job: _use(row, ahead) for job, row in own.items()}
+        changes = self._adapting.decide(self._batch, uses, _unbegun(rows), now)
         if changes.failed:
             lines = [f"Slurm job {first_few(changes.failed)} ended before its node joined"]
             say(without_key("\n  ".join(lines + queue.last_words(changes.failed[0])), self._key))
@@ -88,21 +92,23 @@ class Adapter:
                 self._listed_with = None
                 queue.cancel(*jobs, only_pending=jobs is changes.withdraw)
         finally:  # only now, or queued jobs would start on their machines
-            if changes.drain:
-                say(f"draining {first_few([own[job]['address'] for job in changes.drain])}")
-            self._drain(changes.drain, own)
+            self._drain(changes, own)
         if changes.submit:
             self._submit(changes.submit, now)
 
-    def _drain(self, jobs: list[BatchId], own: dict[BatchId, _Row]) -> None:
-        """Each is told until it has gone, since a connection may break."""
-        for job in self._drained - self._batch.keys():
+    def _drain(self, changes: Changes, own: dict[BatchId, _Row]) -> None:
+        if new := [own[job]["address"] for job in changes.drain if job not in self._told]:
+            say(f"draining {first_few(new)}")
+        for job in self._told - self._batch.keys():
             self._queue.drop_log(job)
-        self._drained = (self._drained & self._batch.keys()) | {*jobs}
-        addresses = {own[job]["address"] for job in self._drained & own.keys()}
+        staying = {job for job, row in own.items() if not row["leaving"]}
+        self._told = ((self._told & self._batch.keys()) - staying) | {*changes.drain}
+        # One that has just got work could wait for an heir that is queued behind it.
+        unused = {job for job in changes.idle if not any(map(has_work, own[job]["jobs"]))}
+        orders = {own[job]["address"]: Drain(only_if_idle=job in unused) for job in changes.drain}
         for link in [*self._cluster._session.links.by_node.values()]:
-            if link.facts.address in addresses:
-                self._cluster._loop.post(link.send, Drain())
+            if link.facts.address in orders:
+                self._cluster._loop.post(link.send, orders[link.facts.address])
 
     def _submit(self, number: int, now: float) -> None:
         jobs = []
@@ -118,9 +124,9 @@ class Adapter:
                 say(f"asked Slurm for {count(len(jobs), 'node')}: job {first_few(jobs)}")
 
 
-def _use(row: _Row) -> NodeUse:
-    """A silent caller's persisted values do not keep a node. A running job's results do."""
-    is_in_use = any(job["running"] or job["items_done"] for job in row["jobs"] if job["state"] != "failed")
+def _use(row: _Row, ahead: Container[str] = ()) -> NodeUse:
+    """A job's results keep a node, unless it is `ahead` of its loop. A silent caller's persisted values do not."""
+    is_in_use = any(has_work(job) and (job["running"] or job["id"] not in ahead) for job in row["jobs"])
     is_in_use |= any(not held["caller_silent"] for held in row.get("persisted", ()))
     return NodeUse(row["workers"], row["gpus"], is_in_use, row["idle_s"], row["leaving"])
 
@@ -132,7 +138,10 @@ def _unbegun(rows: list[_Row]) -> list[Unbegun]:
     least = not any(row.get("workers") for row in rows)  # A call whose items are all done may yet need a merge.
     return [
         Unbegun(max(call["items"] - call["items_done"] - running[call["id"]], least), call["threads"], call["gpus"])
-        for row in rows
-        for call in row.get("calls", ())
-        if not call["caller_silent"]
+        for call in _calls(rows)
+        if least or not call["waits_for_its_loop"]
     ]
+
+
+def _calls(rows: list[_Row]) -> list[_Row]:
+    return [call for row in rows for call in row.get("calls", ()) if not call["caller_silent"]]

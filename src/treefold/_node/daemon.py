@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from .._core.adapting import has_work
 from .._core.messages import Admit, JobId, Peer
 from .._core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, PEER_UNUSED_S
 from .._evidence.states import state_of
@@ -349,7 +350,8 @@ class _Node:
             elif isinstance(message, AskVersions):
                 self._stampers.submit(send_versions, message)
             elif isinstance(message, Drain):
-                runtime.leave(is_terminated=False)
+                if not (message.only_if_idle and any(map(has_work, runtime.overview()["jobs"]))):
+                    runtime.leave(is_terminated=False)
             elif isinstance(message, Cancel):
                 self._cancel(message.call, hello.owner)
             elif client := runtime.clients.get(driver):

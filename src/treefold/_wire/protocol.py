@@ -168,6 +168,8 @@ def size_of(output: Output | Logged) -> int:
 class Drain(Message):
     """The node is to hand over its work and stop."""
 
+    only_if_idle: bool = False
+
 
 class Cancel(Message):
     """Ends a call of any driver."""
@@ -190,6 +192,8 @@ class CallsNeed(Struct, array_like=True):
     gpus: float
     items: int
     items_done: int = 0
+    waits_for_its_loop: bool = False
+    """It is an `imap` whose loop has values that it has yet to take, so more nodes would not help."""
 
 
 class Demand(Message):
