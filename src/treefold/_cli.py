@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from treefold._errors import JobError
-from treefold._launch import supervised
+from treefold._launch import succession, supervised
 from treefold._launch.key import find_key
 from treefold._launch.resources import available_cores, available_memory
 from treefold._sizes import format_size, parse_size
@@ -194,6 +194,7 @@ def _up(args: argparse.Namespace) -> int:
 def _node(args: argparse.Namespace) -> int:
     os.environ.update(supervised.SINGLE_THREADED)
     supervised.forget_mpi_rank()
+    succession.take_over()
     key, machine = supervised.read_orders(0) if args.supervised else (find_key(), None)
     advertise, share = (machine.host, machine.share) if machine else (args.advertise, None)
     from treefold._core.node.ledger import usable_bytes

@@ -1,10 +1,12 @@
-"""What the process that starts treefold has done with SIGCHLD does not matter."""
+"""What one process does with signals does not matter to those that it starts."""
 
 import operator
 import os
 import signal
 import subprocess
 import sys
+
+import pytest
 
 import treefold
 
@@ -28,3 +30,22 @@ def test_a_node_that_is_started_with_sigchld_blocked_replaces_a_crashed_worker(t
         signal.pthread_sigmask(signal.SIG_SETMASK, before)
     with cluster:
         assert cluster.map_reduce(fn, operator.add, range(4), timeout=60) == 6
+
+
+@pytest.mark.parametrize(("variables", "printed"), [({}, "trapped\n"), ({"PBS_JOBID": "7"}, "")])
+def test_fns_programs_ignore_a_batch_systems_warnings_only_in_its_jobs(monkeypatch, variables, printed):
+    def fn(name):
+        return [subprocess.check_output(f"trap 'echo trapped' {name}; kill -{name} $$", shell=True, text=True)]
+
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    with treefold.Cluster.local(workers=1, memory="1GB") as cluster:
+        assert cluster.map_reduce(fn, operator.add, ["USR1", "USR2"]) == [printed] * 2
+
+
+def test_a_warning_that_comes_while_nodes_start_reaches_the_script(tmp_path):
+    (python := tmp_path / "python").write_text(f'#!/bin/sh\nkill -USR1 $PPID; exec {sys.executable} "$@"')
+    python.chmod(0o755)
+    (hosts := tmp_path / "hosts").write_text("localhost:1")
+    run = [sys.executable, "-m", "treefold", "run", "--hosts", hosts, "--python", python, "sleep", "60"]
+    assert subprocess.run(run).returncode == 128 + signal.SIGUSR1

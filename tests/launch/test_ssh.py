@@ -8,7 +8,7 @@ import sys
 import psutil
 import pytest
 from sites import TREEFOLD, output, start_sshd, wait_until
-from users import PIPES, by_host, command_lines, finish, first_report, treefold_runs_on, write_script
+from users import PIPES, by_host, command_lines, finish, first_report, is_running, treefold_runs_on, write_script
 
 from treefold._launch import group
 from treefold._launch.hostfile import Host
@@ -167,3 +167,28 @@ def test_a_dropped_login_is_tried_again_whatever_ssh_says(bed, tmp_path):
 def test_a_host_whose_name_cannot_be_looked_up_costs_only_itself(bed, tmp_path):
     messages = bed.popen(0, [*over_ssh("run", tmp_path, "localhost 1\ncn7..lab 1"), "true"], **PIPES).communicate()[1]
     assert "started 1 of 2 nodes" in messages and "cn7..lab did not start" in messages
+
+
+@pytest.mark.parametrize("restart_s", [0.005, 1000], ids=["by its successor", "at the launcher's end"])
+def test_a_node_whose_host_does_not_notice_its_broken_login_is_ended(tmp_path, monkeypatch, restart_s):
+    """This ssh passes on the key, and then keeps the node's input open whatever happens."""
+    os.mkfifo(tmp_path / "input")
+    (tmp_path / "ssh").write_text(
+        f'for command; do :; done; cd {tmp_path}; mkdir first || exec sh -c "$command"\n'
+        ": >output; exec 3<&0 4<>input; cat <&3 >&4 &\n"
+        'setsid -f sh -c "echo \\$\\$ >pid; $command" <&4 >output 2>&1; tail -n+1 -s0.05 -f output\n'
+    )
+    monkeypatch.setattr(group, "FIRST_RESTART_S", restart_s)
+    monkeypatch.setattr(group, "STOP_S", 100)
+    command, said = NodeOptions(sys.executable, 1, 10**9).command("127.0.0.1"), []
+    launch = ssh_launch(["sh", str(tmp_path / "ssh")], Host("alpha"), "", command)
+    nodes = group.NodeGroup([launch], "k" * 64, on_exit=said.append)
+    [first] = psutil.Process(int((tmp_path / "pid").read_text())).children()
+    try:
+        with contextlib.closing(nodes):
+            os.killpg(nodes.pids[0], signal.SIGKILL)
+            wait_until(lambda: ("was started again" if restart_s < 1 else "has stopped") in "".join(said))
+        wait_until(lambda: not is_running(first.pid))
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            first.kill()

@@ -17,7 +17,7 @@ from treefold._launch.launch import Launch
 from treefold._launch.program import program_command
 from treefold._launch.script import report_variables, run_script
 from treefold._report.words import count
-from treefold._system.signals import ignore_batch_warnings
+from treefold._system.signals import BATCH_WARNINGS, ignore_batch_warnings
 
 
 def up(args: argparse.Namespace) -> int:
@@ -36,6 +36,7 @@ def run(args: argparse.Namespace) -> int:
     argv = program_command(words if args.module is None else ["-m", *args.module, *args.script])
     key = new_key()  # nobody else needs it, so nobody else can use these nodes
     ignore_batch_warnings()  # they are for the script, and would end ssh
+    signal.pthread_sigmask(signal.SIG_BLOCK, BATCH_WARNINGS)  # Linux then keeps them, until the script has begun.
     variables = report_variables(args.report)
     with _cluster(choose_launches(args, say), key) as nodes:
         return run_script(argv, {"TREEFOLD_CLUSTER": nodes.address, "TREEFOLD_KEY": key, **variables})

@@ -4,10 +4,13 @@ import contextlib
 import logging
 import os
 import random
+import subprocess
 import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from subprocess import DEVNULL
 
 from treefold._core.timings import LAUNCH_S, STOP_S
 from treefold._launch import supervised
@@ -78,6 +81,29 @@ class NodeGroup:
         deadline = time.monotonic() + STOP_S
         for process in processes:
             process.wait_or_kill(deadline)
+        latest = {each.launch.login: each for each in processes if each.addresses}
+        logins = [each for name, each in latest.items() if name]
+        for process in logins:  # Its last lines may not have been read.
+            process.ended.wait(deadline - time.monotonic())
+        self._end_left_nodes([each.launch for each in logins if not each.has_told_of_an_end])
+
+    def _end_left_nodes(self, launches: list[Launch]) -> None:
+        def log_in(launch: Launch) -> None:
+            with contextlib.suppress(OSError, subprocess.TimeoutExpired):
+                if (left_s := deadline - time.monotonic()) > 0:
+                    subprocess.run(
+                        launch.command,
+                        stdin=DEVNULL,
+                        stdout=DEVNULL,
+                        stderr=DEVNULL,
+                        env=self._environment,
+                        timeout=left_s,
+                    )
+
+        if launches:
+            deadline, is_limited = time.monotonic() + STOP_S, any(each.gateway for each in launches)
+            with ThreadPoolExecutor(MOST_LOGINS if is_limited else len(launches)) as threads:
+                threads.map(log_in, launches)
 
     def _start(self, launch: Launch) -> LaunchProcess:
         process = LaunchProcess(launch, self._key, self._environment, self._news.set, self._on_exit, self._restart)

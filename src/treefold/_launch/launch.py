@@ -19,6 +19,8 @@ class Launch:
     gateway: str = ""
     """A server that takes few logins at once. The command prints `LOGGED_IN` when it is through."""
     delay_s: float = 0.0
+    login: str = ""
+    """A name, if its node may outlive the command. To run that again with no input ends the node, and starts none."""
 
     @property
     def nodes(self) -> list[str]:

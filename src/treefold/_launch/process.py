@@ -39,7 +39,7 @@ class LaunchProcess:
         self.launch = launch
         self.addresses: dict[str, str] = {}
         """Of the nodes that have started, by name."""
-        self.has_logged_in = False
+        self.has_logged_in = self.has_told_of_an_end = False
         self.ended = threading.Event()
         self._on_news, self._on_exit, self._on_broken = on_news, on_exit, on_broken
         self._unheard = set(launch.nodes)
@@ -130,6 +130,7 @@ class LaunchProcess:
         if ending := supervised.ending(text):
             ended = {ending[1] or self.launch.name: _describe_exit(ending[0])}
         if ended:
+            self.has_told_of_an_end = True
             self._note_ends(ended)
             self._unheard -= ended.keys()
             self._on_news()

@@ -42,6 +42,7 @@ def run_script(argv: Sequence[str], environment: Mapping[str, str]) -> int:
         for number in keeper.FORWARDED
     }
     try:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, keeper.FORWARDED)
         while process.poll() is None:
             time.sleep(_POLL_S)  # A signal that another thread takes would not end a plain wait.
         return keeper.exit_status(process.returncode)

@@ -3,13 +3,15 @@
 import dataclasses
 import random
 import re
+import secrets
 import shlex
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from treefold._launch.hostfile import Host
 from treefold._launch.launch import LOGGED_IN, Launch
-from treefold._launch.supervised import shielded
+from treefold._launch.succession import LOGIN
+from treefold._launch.supervised import shielded, under_env
 from treefold._launch.tools import tool_output
 
 _OPTIONS = (
@@ -75,7 +77,10 @@ def look_up(ssh: Sequence[str], host: Host) -> Route:
 
 
 def ssh_launch(ssh: Sequence[str], host: Host, gateway: str, node: Sequence[str]) -> Launch:
-    return _Login(host.name, [*_command(ssh, host), "--", host.name, _remote(node)], gateway=gateway, node=node)
+    login = secrets.token_hex(16)
+    node = under_env([f"{LOGIN}={login}"], node)
+    command = [*_command(ssh, host), "--", host.name, _remote(node)]
+    return _Login(host.name, command, gateway=gateway, login=login, node=node)
 
 
 def _remote(node: Sequence[str]) -> str:

@@ -25,7 +25,7 @@ from .._system.cores import ignore_binding
 from .._system.gpus import VISIBLE_GPUS
 from .._system.libc import adopt_orphans, die_with_parent
 from .._system.machine import core_versions
-from .._system.signals import ignore_batch_warnings
+from .._system.signals import outlive_batch_warnings
 from .worker import Worker
 
 NICENESS = 5  # A node whose cores are all busy must still move bytes and answer.
@@ -44,7 +44,7 @@ class Zygote:
         signal.set_wakeup_fd(self._waker, warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.signal(signal.SIGTERM, lambda *_: None)  # A leaving node still merges, and ends this process itself.
-        ignore_batch_warnings()
+        outlive_batch_warnings()
         adopt_orphans()
         ignore_binding()
         core_versions()  # Workers have those that are loaded now, whatever pip does later.
