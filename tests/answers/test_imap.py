@@ -1,18 +1,22 @@
 """`imap` on real nodes: order, errors, bounds, and what the loop's body may do."""
 
 import collections
+import contextlib
 import functools
 import gc
 import operator
 import os
 import signal
+import sys
 import threading
 import time
+import weakref
 
 import numpy as np
 import pytest
 
 import treefold
+from treefold._driver import run_puller
 from treefold._wire import lending
 
 
@@ -247,3 +251,30 @@ def test_inside_fn_it_runs_in_the_worker(cluster):
 def test_options_that_make_no_sense_are_refused_at_the_call(option):
     with pytest.raises(TypeError, match=option):
         treefold.imap(abs, [1], **{option: True})
+
+
+@pytest.mark.parametrize("ending", ["break", "error", "last item"])
+def test_however_it_ends_it_tells_once_of_the_stand_ins_that_it_has_yielded(cluster, ending):
+    def stand_in(item, error):
+        return 1 / (ending != "error" or item < 50)
+
+    with pytest.warns(match="on_error") as caught, contextlib.suppress(ZeroDivisionError):
+        items = range(10**8 if ending == "break" else 100)
+        for index, _ in enumerate(cluster.imap(lambda item: 1 / (item not in (7, 47, 87)), items, on_error=stand_in)):
+            if ending == "break" and index == 47:
+                break
+    yielded = [7, 47, 87][: 2 + (ending == "last item")]
+    assert [str(each.message).count(f"failed: {str(yielded)[1:-1]}.") for each in caught] == [1]
+    assert [*cluster.last_report.bad_items] == yielded
+
+
+@pytest.mark.parametrize("what", ["a run's memory", "a Persisted"])
+def test_freeing_runs_no_python_in_which_ctrl_c_would_be_lost(cluster, what):
+    buffers, calls = run_puller._Buffers(), []
+    held = [cluster.persist(abs, [1]) if what == "a Persisted" else buffers.take(1 << 20).obj]
+    is_there = weakref.ref(held[0])
+    gc.collect()
+    sys.setprofile(lambda frame, event, _: calls.extend([frame.f_code] * (event == "call")))
+    held.clear()
+    sys.setprofile(None)
+    assert is_there() is None and not calls

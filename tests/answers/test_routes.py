@@ -30,6 +30,7 @@ ROUTES = {
     "one link": lambda cluster, make, use, items: gather(cluster.map_reduce, use, cluster.persist(make, items)),
     "two links": lambda cluster, make, use, items: cluster.imap(use, two_links(cluster, make, items)),
     "fetched": lambda cluster, make, use, items: cluster.persist(use, two_links(cluster, make, items)),
+    "reversed": lambda cluster, make, use, items: reversed(cluster.persist(lambda it: use(make(it)), items[::-1])),
 }
 STATIONS = """
         class Station:
@@ -69,6 +70,13 @@ PROGRAMS = {
                 station.total += energy[0]
                 stations[0].gains[0][:] += 1
                 stations[2].survey.spawn(1)
+            return [station.total for station in stations]
+    """,
+    "the body adds to those that hold what reads change": """
+        def program(run):
+            stations = [Station(np.ma.array([1.0, 2.0], mask=[0, 1])), Station(np.ones(3, np.dtype("i1,f8", True)))]
+            for station, energy in run(lambda item: (item, np.ones(100_000)), same, stations * 60):
+                station.total += energy[0]
             return [station.total for station in stations]
     """,
     "the body changes what they share": """
@@ -133,6 +141,16 @@ def test_what_fn_has_changed_is_a_copy_though_the_caller_has_changed_it_too(clus
     for shot in shots:
         shot.picks.append(2)
     assert [shot.picks for shot in job.result()] == [[0, 1]] * 8
+
+
+@pytest.mark.parametrize("route", ["plain", "imap", "one link"])
+def test_an_object_is_itself_beside_its_older_state(clusters, route):
+    cluster, shots = clusters(LAYOUTS[-1]), [Shot() for _ in range(8)]
+    old = cluster.persist(same, shots)
+    for shot in shots:
+        shot.picks.append(1)
+    pairs = [*ROUTES[route](cluster, same, same, old.zip(cluster.persist(same, shots)))]
+    assert [(before.picks, after) for before, after in pairs] == [([0], shot) for shot in shots]
 
 
 def test_a_persisted_value_does_not_become_the_object_that_has_its_address(clusters):

@@ -53,6 +53,7 @@ from .._system.machine import raise_descriptor_limit
 from .._system.waiting import seconds_until
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
+from .._wire.pool import in_background
 from .._wire.protocol import CallsNeed
 from .admission import admit_for
 from .batch import ReportFiles
@@ -382,6 +383,8 @@ class Cluster:
         call.readers = packed.readers
         if not is_submitted:
             call.let_go = functools.partial(_let_go, job, packed)
+        else:
+            job.add_done_callback(functools.partial(_let_go_if_it_failed, weakref.ref(packed)))
         if policy.costs is not None and len(policy.costs) != packed.count:
             raise ValueError(f"costs has {len(policy.costs)} numbers, for {packed.count} items")
         if not packed.count:
@@ -495,11 +498,27 @@ def _finish_here(call: Call, result: Any, updates: Updates | None) -> None:
 
 
 def _let_go(job: Job[Any], packed: PackedJob) -> None:
-    """Of a blocking call's inputs, which cannot be closed or resized while anything refers to them."""
+    """Of a call's inputs, which cannot be closed or resized while anything refers to them."""
     has_succeeded = not job.cancelled() and job.exception() is None
     job._result = None
     if has_succeeded or not isinstance(packed, CheckpointedJob):  # or a last save may be under way
         packed.release()
+
+
+def _let_go_if_it_failed(inputs: weakref.ref[PackedJob], job: Any) -> None:
+    """A submitted job's exception has frames that lead to its copies of the inputs."""
+
+    def let_go() -> None:
+        if packed := inputs():
+            packed.readers.close()
+            _let_go(job, packed)
+
+    def once_it_is_reported(_: object) -> None:
+        with contextlib.suppress(RuntimeError):  # no thread can start
+            in_background(let_go)
+
+    if not job.cancelled() and job.exception() is not None:
+        job._reporter.add_done_callback(once_it_is_reported)
 
 
 def _show_progress(job: Job[Any], progress: ProgressOption, updates: Updates) -> None:

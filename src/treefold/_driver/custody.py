@@ -11,7 +11,7 @@ from typing import TypeVar
 from .._call.recipes import RecipeFile
 from .._core.holdings import CancelRepair, Holdings, Repair, SendKeep
 from .._core.messages import Admit, NodeId
-from .._core.parcels import Holds, Source
+from .._core.parcels import Holds, SeriesId, Source
 from .._core.ranges import Ranges
 from .._core.series import Series
 from .._core.timings import ABSENCE_S
@@ -32,6 +32,8 @@ class Custody:
     def __init__(self, links: Links) -> None:
         self._links, self.holdings, self._loop = links, Holdings(), asyncio.get_running_loop()
         self.start_repair: Callable[[Repair, dict[NodeId, Ranges], Job[object]], None] = lambda *_: None
+        self.dropped: list[SeriesId] = []
+        """Any thread adds those whose handles have been collected."""
         self._repair_job: Job[object] | None = None
         self._errors: dict[Series, tuple[float, BaseException]] = {}
         """How the last repair of each has failed, and when."""
@@ -73,6 +75,9 @@ class Custody:
 
     def decide(self, *, looks_at_nodes: bool = True) -> None:
         links = self._links.by_node
+        while self.dropped:
+            if series := self.holdings.kept.get(self.dropped.pop()):
+                self.holdings.release(series, None)
         if looks_at_nodes:
             self._watch_copiers()
             self.holdings.note_nodes({node: link.facts.address for node, link in links.items() if not link.silent})

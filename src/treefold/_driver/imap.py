@@ -83,7 +83,7 @@ def _values(
     cluster: Starter, call: Call, fn: Any, items: Iterable[Any], given: CallOptions
 ) -> Generator[Any, None, None]:
     """Its first step starts the job and gives None. From then on, to drop it cancels the job."""
-    job, yielder, pid = call.job, Yielder(call.job), os.getpid()
+    job, yielder, pid = call.job, Yielder(call.job, call.tally), os.getpid()
     cluster._imaps.add(job)
     updates = None if given["progress"] is False else Updates()
     try:
@@ -99,3 +99,4 @@ def _values(
             job.cancel()
             for each in (cluster._last_report, last_blocking):  # until now, the loop's body would wait for it for ever
                 each.end(job._reporter)
+            yielder.warn_of_stand_ins()

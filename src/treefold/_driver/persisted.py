@@ -4,7 +4,6 @@ import dataclasses
 import operator
 import os
 import time
-import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, Generic, NoReturn, Protocol, Self, TypeVar, overload
@@ -23,6 +22,7 @@ from .._pack.persistence import Columns, ValueCodec
 from .._partials.parcels import tiling, unpack
 from .._report.words import count
 from .._sizes import format_size
+from .._system.freeing import when_freed
 from .._wire.pool import Scope, in_background
 from .._wire.protocol import PullParcel
 from .._wire.streams import pull_value
@@ -56,15 +56,16 @@ class Persisted(Generic[Value]):
     def __init__(self, cluster: Connection, series: Series | None, name: str) -> None:
         """Call `treefold.persist` to get one."""
         self._cluster, self._series, self._name = cluster, series, name
-        custody, held = cluster._session.custody, [series] if series else []
-        self._release = weakref.finalize(self, _post, os.getpid(), cluster._loop, custody.release, held, None)
-        self._release.atexit = False
+        self._is_released, self._pid = False, os.getpid()
+        if series:
+            when_freed(self, cluster._session.custody.dropped.append, series.id)
         self._count = series.count if series else 0
 
     def release(self) -> None:
         """Free the values, once the calls that are using them have ended. It may be repeated."""
-        self._release()
-        self._series = None
+        series, self._series, self._is_released = self._series, None, True
+        if series:
+            _post(self._pid, self._cluster._loop, self._cluster._session.custody.release, [series], None)
 
     def zip(self, *others: Iterable[Any]) -> "Zipped":
         """Tuples of its values and those of other `Persisted` or plain sequences, as items. It fetches nothing."""
@@ -90,6 +91,10 @@ class Persisted(Generic[Value]):
         self._check_usable()
         return self._fetch((0, len(self)))
 
+    def __reversed__(self) -> Iterator[Value]:
+        self._check_usable()
+        return self._fetch((0, len(self)), -1)
+
     def __enter__(self) -> Self:
         return self
 
@@ -97,35 +102,36 @@ class Persisted(Generic[Value]):
         self.release()
 
     def __repr__(self) -> str:
-        size = format_size(self._series.nbytes if self._series else 0) if self._release.alive else "released"
+        size = "released" if self._is_released else format_size(self._series.nbytes if self._series else 0)
         return f"<treefold.Persisted of {self._name}: {count(len(self), 'value')}, {size}>"
 
     def __reduce__(self) -> NoReturn:
         raise NotSerializable(_STAYS)
 
     def _check_usable(self) -> None:
-        if not self._release.alive:
+        if self._is_released:
             raise ValueError(f"the values of {self._name} have been released")
         self._cluster._check_open()
 
-    def _fetch(self, span: Span) -> Iterator[Value]:
+    def _fetch(self, span: Span, way: int = 1) -> Iterator[Value]:
         self._check_usable()
         if span[0] < span[1] and (series := self._series):
             loop, custody, user, pid = self._cluster._loop, self._cluster._session.custody, object(), os.getpid()
             try:
                 loop.call(custody.use, [series], user)
-                yield from self._in_steps(series, span)
+                yield from self._in_steps(series, span, way)
             finally:
                 _post(pid, loop, custody.release, [series], user)
 
-    def _in_steps(self, series: Series, span: Span) -> Iterator[Value]:
+    def _in_steps(self, series: Series, span: Span, way: int) -> Iterator[Value]:
+        """`way` is -1 for backwards."""
         step = max(min(FETCHED_BYTES * series.count // max(series.nbytes, 1), MOST_FETCHED), 1)
         originals, named = Originals(), series.recipe.recipe.named
         originals.objects, originals.spaces = named.objects, named.spaces
         if span == (0, len(self)):  # A loop's body may change them.
             originals.had = EarlierStates(named.objects.values()).had
         pulled: dict[Parcel, memoryview] = {}
-        for start in range(span[0], span[1], step):
+        for start in range(span[0], span[1], step)[::way]:
             self._cluster._check_open()
             part, outcome = (start, min(start + step, span[1])), Outcome[dict[Parcel, memoryview]]()
             scope = Scope()  # Ctrl-C must find this thread outside the pool of connections.
@@ -135,8 +141,8 @@ class Persisted(Generic[Value]):
             except KeyboardInterrupt:
                 in_background(scope.cancel)
                 raise
-            for parcel, its_part in tiling(pulled, part):
-                yield from unpack(parcel, pulled[parcel], its_part, ValueCodec(originals))
+            for parcel, its_part in tiling(pulled, part)[::way]:
+                yield from unpack(parcel, pulled[parcel], its_part, ValueCodec(originals))[::way]
 
     def _pull(
         self, series: Series, span: Span, had: dict[Parcel, memoryview], scope: Scope
@@ -202,6 +208,9 @@ class Zipped:
 
     def __iter__(self) -> Iterator[tuple[Any, ...]]:
         return zip(*self._columns, strict=True)
+
+    def __reversed__(self) -> Iterator[tuple[Any, ...]]:
+        return zip(*map(reversed, self._columns), strict=True)
 
     def __repr__(self) -> str:
         names = (each._name if isinstance(each, Persisted) else "a sequence" for each in self._columns)

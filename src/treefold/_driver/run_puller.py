@@ -2,7 +2,6 @@
 
 import functools
 import threading
-import weakref
 from collections import deque
 from collections.abc import Callable
 
@@ -14,6 +13,7 @@ from .._core.messages import JobId
 from .._core.stand_ins import Makers, in_a_row
 from .._core.tree import Span
 from .._partials.joined import lay_out
+from .._system.freeing import when_freed
 from .._system.threads import Threads
 from .._wire.pool import Pool, Scope
 from .._wire.protocol import PullPiece
@@ -38,16 +38,11 @@ class _Buffers:
         except IndexError:
             memory = new_root(nbytes)
         owner = np.frombuffer(memory, np.uint8, nbytes)
-        weakref.finalize(owner, _give_back, weakref.ref(self._free), memory).atexit = False
+        when_freed(owner, self._free.append, memory)
         return owner.data
 
     def close(self) -> None:
-        self._free = deque(maxlen=0)
-
-
-def _give_back(free: weakref.ref[deque[memoryview]], memory: memoryview) -> None:
-    if (kept := free()) is not None:
-        kept.append(memory)
+        deque.__init__(self._free, (), 0)  # In place, since the runs that live on will add to it.
 
 
 class _Arriving:

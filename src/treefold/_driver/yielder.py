@@ -5,23 +5,28 @@ import queue
 from collections.abc import Callable, Generator, Iterable
 from typing import Any
 
+from .._call.delivery import warn
 from .._call.packed_job import PackedJob
 from .._core.job.goals import Agenda
+from .._ops.bad_items import warning_for
 from .._options import CallOptions, run_serially
 from .._system.waiting import longest_nap_s
 from .._values.ownership import Ownership
 from .job import Job
 from .loop import CLOSED
 from .merger import Delivered, RunningJob, Taker
+from .reporting import Tally
 
 LEAST_UNCOPIED_SHARE = 1 / 5
 """Of its run. A smaller array gets memory of its own, or a loop that kept it would keep all the others."""
 
 
 class Yielder(Taker):
-    def __init__(self, job: Job[Any]) -> None:
+    def __init__(self, job: Job[Any], tally: Tally) -> None:
         super().__init__()
         self._job, self._pid, self._count = job, os.getpid(), 0
+        self._tally, self._bad_items = tally, dict[int, str]()
+        self._has_warned = False
         self._packed: PackedJob | None = None
         self._runs = runs = queue.SimpleQueue[tuple[list[Any], Callable[[int], None]] | None]()
         """Each has its values, the last first, and whom to tell once they are taken. None follows the job's end."""
@@ -51,6 +56,7 @@ class Yielder(Taker):
     def _pass_on(self, run: Delivered, packed: PackedJob, job: RunningJob) -> int:
         packed.check()  # not sooner, since an earlier item may have written to what these read
         packed.delivery.note_bad_items(run.span, run.bad_items)
+        self._bad_items |= run.bad_items
         values = packed.sections.decode(run.stored, run.span, LEAST_UNCOPIED_SHARE * len(run.stored))
         self._runs.put((values[::-1], job.note_yielded))
         return run.span[1]
@@ -65,6 +71,8 @@ class Yielder(Taker):
             while len(values) > is_last:
                 if job._ended.is_set:
                     self._check_outcome()
+                if (index := yielded - len(values)) in self._bad_items:  # The job may never get to its last step.
+                    self._tally.bad_items[index] = self._bad_items[index]
                 yield values.pop()
             note_yielded(yielded)
             if is_last:  # `zip` asks for nothing after the last value, so the job's files and output come first.
@@ -73,6 +81,14 @@ class Yielder(Taker):
                 yield values.pop()
                 return
         self._check_outcome()
+
+    def note_delivery(self, has_result: bool) -> None:
+        self._has_warned |= has_result
+
+    def warn_of_stand_ins(self) -> None:
+        """Those that were yielded, unless the job's last step has told of all."""
+        if not self._has_warned and self._tally.bad_items:
+            warn(warning_for(self._tally.bad_items))
 
     def _next_run(self) -> tuple[list[Any], Callable[[int], None]] | None:
         if self._pid != os.getpid():

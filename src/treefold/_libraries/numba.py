@@ -6,7 +6,7 @@ import re
 import secrets
 import sys
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from blake3 import blake3
@@ -16,6 +16,8 @@ from treefold._libraries.row import Recipe, WorkerFacts
 _OTHER_NUMBA_MODULES = ("numba.stencils.stencil", "numba.core.ccallback", "numba.experimental.jitclass.base")
 _NUMBA_COPIES_BYTES = 10**6
 _NO_PART_OF_THE_CODE = re.compile(r"^[;!]|^attributes |NumbaEnv|@numba_unpickle|^@\S*\.const\.pickle")
+loop_listeners: list[Callable[[Any], None]] = []
+"""In a worker, they are given each ufunc that has compiled a further loop."""
 
 
 def _source_stamp(kernel: Any) -> object:
@@ -258,6 +260,19 @@ def adapt_numba(numba: Any, worker: WorkerFacts) -> None:
         cache.__class__, cache._cache_file = caching.NullCache, None
 
     caching.Cache.__init__ = build_if_as_sent
+    _tell_of_new_loops(sys.modules["numba.np.ufunc.dufunc"].DUFunc)
+
+
+def _tell_of_new_loops(kind: Any) -> None:
+    compile_loop = kind._compile_for_argtys
+
+    def compile_and_tell(ufunc: Any, *arguments: Any, **keywords: Any) -> Any:
+        loop = compile_loop(ufunc, *arguments, **keywords)
+        for listener in loop_listeners:
+            listener(ufunc)
+        return loop
+
+    kind._compile_for_argtys = compile_and_tell
 
 
 def mark_of_numbas_array(array: Any) -> Any:

@@ -174,6 +174,13 @@ _JAX = (
 _DEVITO = ("language", "opt", "safe-math", "log-level")
 
 
+def _essence_of_a_spline(spline: Any) -> Any:
+    """FITPACK leaves its work space unset, and the ends of its arrays of knots and coefficients."""
+    fields = dict(vars(spline))
+    data, (knots, coefficients, degree) = fields.pop("_data"), fields.pop("_eval_args")
+    return fields, data[:7], data[10], knots, coefficients[: len(knots) - degree - 1], degree
+
+
 def _essence_of_a_tree(tree: Any) -> Any:
     """Its pickle has its nodes as bytes, with their addresses and unset fields."""
     splits, nodes = [], [sys.modules["scipy.spatial"].cKDTree.tree.__get__(tree)]
@@ -196,7 +203,7 @@ TABLE = {
     "scipy": Library(
         lazy_fields=dict.fromkeys(("_coo_base", "coo_matrix"), ("has_canonical_format",))
         | {"NonlinearConstraint": ["hess"]},  # Each `minimize` starts that estimate afresh.
-        essences={"cKDTree": _essence_of_a_tree},
+        essences={"cKDTree": _essence_of_a_tree, "UnivariateSpline": _essence_of_a_spline},
     ),
     "pylops": Library(
         lazy_fields={"LinearOperator": ["matvec_count", "rmatvec_count", "matmat_count", "rmatmat_count"]}

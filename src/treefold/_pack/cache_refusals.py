@@ -18,6 +18,8 @@ from treefold._python.objects import ATOMS
 from treefold._values.sameness import are_same
 
 _DEEPEST_NAMED, _MOST_SHOWN = 6, 4
+LOOPS = ".types"
+"""In the place of arguments, for the loops that a ufunc has compiled."""
 _names: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 _short = reprlib.Repr()
 _short.maxstring = _short.maxother = 100
@@ -46,6 +48,12 @@ class Cached(NamedTuple):
         return cls(_name_of(cache), f"({', '.join(words)})")
 
     def differs_between_workers(self, one: str, other: str, is_in_one: bool = False) -> ImpureFunction:
+        if self.arguments == LOOPS:
+            return ImpureFunction(
+                f"`{self.name}` compiles a loop for the first types that it meets, and casts later ones to those. "
+                f"Workers met {one} and {other} in different orders, so they would not give a loop's values. List its "
+                "signatures in `vectorize`."
+            )
         both = f"{one} and then {other}" if is_in_one else f"{one} in one worker and {other} in another"
         found = both if one and other and one != other else "different values"
         return ImpureFunction(

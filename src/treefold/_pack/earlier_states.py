@@ -18,6 +18,7 @@ from treefold._python.collector import no_collections
 from treefold._python.objects import CODE
 from treefold._python.reductions import Reduced
 from treefold._values.arrays import memory_order
+from treefold._values.sameness import without_traces_of_reads
 
 _WRITTEN_OUT = frozenset({int, float, complex, bool, str, bytes, type(None)})
 
@@ -68,6 +69,10 @@ class _Walk:
             return self.of_parts(obj, kind)
         if kind is dict:
             return self.of_parts([*obj, *obj.values()], kind)
+        if (essence := without_traces_of_reads(obj)) is not None:
+            return self.of_parts([essence], kind)
+        if kind is np.ndarray and obj.dtype.names:  # The bytes between fields are arbitrary.
+            return self.of_parts([str(obj.dtype), *(obj[name] for name in obj.dtype.names)], kind)
         if kind is np.ndarray and not obj.dtype.hasobject:
             order = [axis for axis in memory_order(obj) or range(obj.ndim) if obj.shape[axis] > 1]
             return self.of_parts((obj.dtype, *obj.shape, *order, digest_of(obj)), kind)

@@ -1,18 +1,18 @@
 """Digests of cached values and their arguments, which are equal in any two processes that have made them alike."""
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 
 from treefold._libraries.cupy import is_cupy_array
 from treefold._libraries.row import OpenFile, Reducer
-from treefold._libraries.table import gpu_mark
+from treefold._libraries.table import gpu_mark, lazy_for
 from treefold._libraries.torch import is_tensor
 from treefold._pack.cache_entries import Expected, all_parts, is_a_librarys_object
 from treefold._pack.digests import Digester
-from treefold._pack.lazy_fields import cached_properties
+from treefold._pack.lazy_fields import LazyFields, cached_properties
 from treefold._pack.left_behind import reopener_for
 from treefold._pack.packages import is_importable
 from treefold._pack.reach import Reach, class_variables
@@ -115,6 +115,39 @@ class Fingerprinter(Digester):
         names = {name for name, each in cached_properties(kind).items() if isinstance(each, functools.cached_property)}
         self.skipped_any |= not names.isdisjoint(state)
         return {name: each for name, each in state.items() if name not in names} or None
+
+
+class _ButForReads(Fingerprinter):
+    """It takes a new value, and then a used one. It leaves out what the check of `fn` takes for no write."""
+
+    def __init__(self) -> None:
+        super().__init__(skips_properties=True)
+        self._lazy, self._met = LazyFields(), list[Any]()
+        self._twins: Iterator[Any] = iter(())
+
+    def are_alike(self, new: Any, used: Any) -> bool:
+        with self._lazy.marking(is_first=True):
+            first = self.take(new)
+        self._twins = iter(self._met[:])
+        return self.take(used) == first
+
+    def _take_apart(self, obj: Any, seen: Any, outer: Any) -> tuple[str, Any]:
+        kind: Any = type(obj)
+        if lazy_for(kind):
+            return "changed by reads", (kind,)
+        head, parts = super()._take_apart(obj, seen, outer)
+        if head == "array" and obj.dtype.kind in "biufc":  # A copy may have other strides, and another dtype object.
+            return head, (obj.dtype.str, str(obj.shape), parts[2])
+        if head == "reduced" and is_a_librarys_object(obj):
+            self._met.append(obj)
+            self._lazy.take_for(obj, next(self._twins, None))
+            parts = self._lazy.reduction_without(obj, parts)
+        return head, parts
+
+
+def has_only_been_read(value: Any, expected: Expected) -> bool:
+    """Whether reads could explain how the caller's differs from a new value. Only the caller's may be used then."""
+    return any(_ButForReads().are_alike(value, each) for each in expected.copies)
 
 
 def expect(value: Any, *, can_travel: bool) -> Expected:

@@ -33,7 +33,7 @@ from treefold._python.finalizers import has_users_finalizer, never_finalize
 from treefold._python.objects import needs_a_token
 from treefold._python.reductions import Reduced, fill, name_of_its_dict
 from treefold._values.arrays import Array, Index, memory_order, reduce_tiny, usable_array_over
-from treefold._values.ownership import Ownership, Token
+from treefold._values.ownership import Origins, Ownership, Token
 from treefold._values.sameness import are_same, have_same_parts
 from treefold._values.sharing import Sharing
 from treefold._values.views import Views
@@ -94,6 +94,11 @@ class Originals:
     @local.setter
     def local(self, objects: dict[int, Any]) -> None:
         self._local, self._local_tokens = objects, _Tokens()
+
+    @property
+    def origins(self) -> Origins | None:
+        """In a worker, what its copies of objects with tokens are copies of."""
+        return self.ownership.origins if self.ownership else None
 
     def dump(self, value: Any) -> tuple[list[Any], list[tuple[Array, Index | None]]]:
         if type(value) in (int, float) and value == value:  # A tiny job would feel the making of a pickler.
@@ -233,12 +238,12 @@ class _Arrivals:
 
     def adopt(self) -> None:
         self._originals.local.update(self._new)
-        if ownership := self._originals.ownership:
-            for obj, token, role in self._begun.values():
-                if obj is not self._known(token):
-                    ownership.origins.note(obj, Token(token))
-                elif role is _Role.LOAN:
-                    ownership.lend(obj)
+        origins, ownership = self._originals.origins, self._originals.ownership
+        for obj, token, role in self._begun.values():
+            if origins is not None and obj is not self._known(token):
+                origins.note(obj, Token(token))
+            elif ownership and role is _Role.LOAN:
+                ownership.lend(obj)
 
     def _known(self, token: int) -> Any:
         tables = self._originals.local, self._new, self._originals.objects
@@ -294,8 +299,8 @@ class ResultPickler(Pickler):
             return self.reduce_array(obj)
         if self._originals.ownership and has_users_finalizer(type(obj)):  # It lives on where it goes.
             never_finalize(obj)
-        originals, ownership = self._originals, self._originals.ownership
-        origin = ownership.origins.of(obj) if ownership else obj
+        originals, origins = self._originals, self._originals.origins
+        origin = origins.of(obj) if origins else obj
         if not needs_a_token(obj) or type(obj) is DeferredCall:
             return self._reduce_without_a_token(obj, origin)
         if (token := origin.number if type(origin) is Token else originals.token_of(origin)) is None:

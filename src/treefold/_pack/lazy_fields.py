@@ -181,6 +181,11 @@ class LazyFields:
             self._readers[id(obj)] = obj, reader if callable(reader := make(obj)) else None
         return self._readers.get(id(obj), (obj, None))[1]
 
+    def take_for(self, obj: Any, twin: Any) -> None:
+        """It counts as having had the fields that its twin had when that was first marked."""
+        if id(twin) in self._had:
+            self._had[id(obj)] = obj, self._had[id(twin)][1]
+
     def without(self, obj: Any, fields: dict[Any, Any]) -> dict[Any, Any]:
         """The `fields` of `obj` that count."""
         kind: Any = type(obj)
@@ -216,6 +221,23 @@ class LazyFields:
             counted |= {name: id(each) for name, each in counted.items() if _is_a_file(each)}
         return {name: self._values_of(counted[name]) for name in sorted(counted, key=str)}
 
+    def reduction_without(self, obj: Any, reduction: tuple[Any, ...]) -> tuple[Any, ...]:
+        """With only the fields that count."""
+        make, arguments, state, *rest = (*reduction, None) if len(reduction) == 2 else reduction
+        if type(state) is tuple and len(state) == 2 and type(state[1]) is dict and type(state[0] or {}) is dict:
+            state = (state[0] or {}) | state[1]  # It has slots.
+        if type(state) is dict and type(state.get("__dict__")) is dict:  # as pydantic has it
+            state = state["__dict__"] | {name: each for name, each in state.items() if name != "__dict__"}
+        kind: Any = type(obj)
+        if _chooses_its_state(kind):
+            state = [self.without(obj, attributes(obj)), None if shows_all_its_state(obj) else state]
+        elif type(state) is dict or (state is None and kind.__dictoffset__):
+            state = self.without(obj, state or {})
+        elif type(state) is tuple and state and (type(state[-1]) is dict or kind.__dictoffset__):
+            has_fields = type(state[-1]) is dict  # Extension types put them last, if there are any.
+            state = [*state[: len(state) - has_fields], self.without(obj, state[-1] if has_fields else {})]
+        return make, arguments, None if type(state) is dict and not state else state, *rest
+
     def _values_of(self, value: Any) -> Any:
         """A library may broadcast an array of its own, or make it contiguous, when it first needs that."""
         if type(value) is not np.ndarray or value.dtype.kind not in "biufc" or self._is_scratch(value):
@@ -243,17 +265,4 @@ class WithoutLazyFields(Snapshot):
         reduction = super().reducer_override(obj)
         if type(reduction) is not tuple or issubclass(type(obj), CONSTANTS):
             return reduction
-        make, arguments, state, *rest = (*reduction, None) if len(reduction) == 2 else reduction
-        if type(state) is tuple and len(state) == 2 and type(state[1]) is dict and type(state[0] or {}) is dict:
-            state = (state[0] or {}) | state[1]  # It has slots.
-        if type(state) is dict and type(state.get("__dict__")) is dict:  # as pydantic has it
-            state = state["__dict__"] | {name: each for name, each in state.items() if name != "__dict__"}
-        kind: Any = type(obj)
-        if _chooses_its_state(kind):
-            state = [self._lazy.without(obj, attributes(obj)), None if shows_all_its_state(obj) else state]
-        elif type(state) is dict or (state is None and kind.__dictoffset__):
-            state = self._lazy.without(obj, state or {})
-        elif type(state) is tuple and state and (type(state[-1]) is dict or kind.__dictoffset__):
-            has_fields = type(state[-1]) is dict  # Extension types put them last, if there are any.
-            state = [*state[: len(state) - has_fields], self._lazy.without(obj, state[-1] if has_fields else {})]
-        return make, arguments, None if type(state) is dict and not state else state, *rest
+        return self._lazy.reduction_without(obj, reduction)

@@ -16,6 +16,7 @@ from treefold._pack.identity import Originals, ResultPickler, Space
 from treefold._pack.packages import is_importable, is_library_module, is_user_module, top_of
 from treefold._pack.pickling import by_name
 from treefold._python.objects import ATOMS, CONSTANTS, HEAP_TYPE
+from treefold._values.ownership import Origins
 from treefold._values.views import Views
 from treefold._values.window import Window
 
@@ -95,6 +96,10 @@ class ValueCodec(Originals):
         self._named: set[Name] = set()
         self._code: set[tuple[Space, types.CodeType]] = set()
         self.objects, self.spaces, self.local = job.objects, job.spaces, dict(job.local)
+
+    @property
+    def origins(self) -> Origins | None:
+        return self._job.origins
 
     def names(self) -> list[Name]:
         """Of all that the values which it has dumped refer to."""

@@ -65,10 +65,8 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
         return [(each, twins[each]) for each in a] if a == b else None
     elif kind is np.ndarray or (issubclass(kind, np.generic) and kind is not np.void):
         return _parts_of_arrays(np.asarray(a), np.asarray(b))
-    elif kind is np.ma.MaskedArray:
-        return [(_of_masked(a), _of_masked(b))]
-    elif hasattr(kind, "tocsr") and not issubclass(kind, dict):
-        return [(_of_sparse(a), _of_sparse(b))]
+    elif (essence := without_traces_of_reads(a)) is not None:
+        return [(essence, without_traces_of_reads(b))]
     elif kind is types.FunctionType:
         is_alike = a.__code__ == b.__code__ and a.__globals__ is b.__globals__
         return zip(_FUNCTION_FIELDS(a), _FUNCTION_FIELDS(b), strict=True) if is_alike else None
@@ -82,15 +80,14 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
     return () if is_same else None
 
 
-def _of_sparse(matrix: Any) -> dict[str, Any]:
-    """Without what it has learned of its indices as it was read."""
-    return {name: part for name, part in vars(matrix).items() if not name.startswith("_has_")}
-
-
-def _of_masked(array: Any) -> list[Any]:
-    """Its private attributes change when it is only read."""
-    own = {name: part for name, part in vars(array).items() if not name.startswith("_")}
-    return [array.data, np.ma.getmaskarray(array), array.fill_value, array.hardmask, own]
+def without_traces_of_reads(value: Any) -> Any:
+    """What counts of a masked array or a sparse matrix, whose private attributes change as it is read. Else None."""
+    if (kind := type(value)) is np.ma.MaskedArray:
+        own = {name: part for name, part in vars(value).items() if not name.startswith("_")}
+        return [value.data, np.ma.getmaskarray(value), value.fill_value, value.hardmask, own]
+    if hasattr(kind, "tocsr") and not issubclass(kind, dict):
+        return {name: part for name, part in vars(value).items() if not name.startswith("_has_")}
+    return None
 
 
 def _parts_of_containers(a: Any, b: Any) -> _Pairs | None:

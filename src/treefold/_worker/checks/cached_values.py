@@ -13,9 +13,10 @@ from typing import Any, ClassVar, NamedTuple
 
 from treefold._libraries import lazy as lazy_objects
 from treefold._libraries.cachetools import is_a_cached_function
+from treefold._libraries.numba import loop_listeners
 from treefold._pack import caches
 from treefold._pack.cache_entries import CacheEntry, all_parts, entries_of, key_of
-from treefold._pack.cache_refusals import Cached, shown
+from treefold._pack.cache_refusals import LOOPS, Cached, shown
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
@@ -92,6 +93,11 @@ class CachedValues:
             self._forget_dropped(cache)
             self._add(cache, value)
             self.add_new_caches()
+
+    def loop_compiled(self, ufunc: Any) -> None:
+        """It casts later arguments to the types of the loops that it has, so all must get those in one order."""
+        if name := self._name_of(ufunc):
+            self.fills.add(name, len(ufunc.types), ufunc.types[-1], lambda: Cached(ufunc.__name__, LOOPS))
 
     def read_property(self, owner: Any, get: Callable[[], Any]) -> Any:
         if not (names := self._lazy.unfilled(owner)):
@@ -246,6 +252,11 @@ def _function_filled(cache: Any, value: Any) -> None:
         CachedValues.current.function_filled(cache, value)
 
 
+def _loop_compiled(ufunc: Any) -> None:
+    if CachedValues.current:
+        CachedValues.current.loop_compiled(ufunc)
+
+
 def install() -> None:
     plain = functools.lru_cache
 
@@ -263,5 +274,6 @@ def install() -> None:
     functools.lru_cache = lru_cache
     new_folders.install()
     caches.fill_listeners.append(_function_filled)
+    loop_listeners.append(_loop_compiled)
     caches.compute = _compute
     lazy_objects.callers_globals = callers_globals

@@ -14,7 +14,7 @@ from treefold._ops.bad_items import MAY_BE_THE_NODES, summary_of
 from treefold._pack import caches
 from treefold._pack.cache_entries import CacheEntry, Expected, all_parts, is_a_librarys_object, key_of
 from treefold._pack.cache_refusals import Cached
-from treefold._pack.fingerprints import is_as_expected
+from treefold._pack.fingerprints import has_only_been_read, is_as_expected
 from treefold._pack.settings import Settings
 from treefold._python.contexts import around_users_code
 from treefold._python.objects import compares_by_identity, is_immutable
@@ -69,9 +69,9 @@ class RepeatedCalls:
                 raise cached.cannot_be_compared()
             with self._leaving_no_trace(cached, is_compared=bool(expected.copies)):
                 value = compute()
-            if not is_as_expected(value, expected):
+            if not ((is_same := is_as_expected(value, expected)) or has_only_been_read(value, expected)):
                 raise cached.differs_from_the_callers(value, *expected.copies)
-            if expected.copies and not self._is_better_made_here(expected, value):
+            if expected.copies and not (is_same and self._is_better_made_here(expected, value)):
                 (value,) = expected.copies
         except Exception as error:
             self._failures.append(failure := self._failure(cached, error))

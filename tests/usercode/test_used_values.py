@@ -1,0 +1,63 @@
+"""Libraries' objects that change as they are used: cached ones, and ufuncs that compile as they go."""
+
+import functools
+
+import numpy as np
+import pytest
+from pytest import importorskip
+
+import treefold
+from tests.usercode.test_cached_calls import on_both, two_nodes  # noqa: F401
+
+POINTS = np.random.default_rng(0).random((60, 2))
+X = np.linspace(0, 16, 60)
+
+
+def dataset(how):
+    def make(folder):
+        xarray, _ = importorskip("xarray"), importorskip("netCDF4")
+        xarray.Dataset({"vp": (("x", "z"), POINTS)}, {"x": X}).to_netcdf(path := folder / "model.nc")
+        return lambda: getattr(xarray, how)(path)
+
+    return make, lambda model: float(model["vp"].max() + model["vp"].sel(x=0)[0])
+
+
+def built(module, name, *arguments):
+    return lambda _: functools.partial(getattr(importorskip(module), name), *arguments)
+
+
+LOADERS = {
+    "load_dataset": dataset("load_dataset"),
+    "open_dataset": dataset("open_dataset"),
+    "spline": (built("scipy.interpolate", "UnivariateSpline", X, np.sin(X) + X), lambda it: float(it(3))),
+    "triangles": (built("scipy.interpolate", "LinearNDInterpolator", POINTS, X), lambda it: float(it(0.5, 0.5))),
+    "tree": (built("sklearn.neighbors", "BallTree", POINTS), lambda it: int(it.query([[0, 0]])[1][0, 0])),
+    "operator": (built("pylops", "FirstDerivative", 60), lambda it: float((it @ X)[3])),
+}
+
+
+@pytest.mark.parametrize("is_used_first", [False, True])
+@pytest.mark.parametrize("name", LOADERS)
+def test_a_cached_loader_gives_the_loops_answer(on_both, tmp_path, name, is_used_first):  # noqa: F811
+    prepare, read = LOADERS[name]
+    load = prepare(tmp_path)
+    model = functools.cache(lambda: load())
+    expected = read(model() if is_used_first else load())
+    assert on_both(lambda _: read(model())) == [expected] * 2
+
+
+def test_what_the_caller_wrote_to_a_cached_dataset_is_not_lost(on_both, tmp_path):  # noqa: F811
+    model = functools.cache(dataset("open_dataset")[0](tmp_path))
+    model()["vp"][0, 0] = 7
+    try:
+        assert on_both(lambda _: float(model()["vp"][0, 0])) == [7, 7]
+    except treefold.ImpureFunction as refusal:
+        assert "in your process" in str(refusal)
+
+
+def test_a_ufunc_must_meet_types_in_one_order(on_both):  # noqa: F811
+    square = importorskip("numba").vectorize(lambda x: x * x)
+    both = [np.array([2.5]), np.array([2**40])]
+    with pytest.raises(treefold.ImpureFunction, match="List its signatures"):
+        on_both(lambda at: square(both[at]))
+    assert on_both(lambda _: [square(each)[0] for each in both]) == [[6.25, 2.0**80]] * 2
