@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import functools
 import gzip
 import io
@@ -111,6 +112,29 @@ def test_what_an_item_appends_stays_together(cluster, tmp_path, mode):
 
     cluster.map_reduce(append, max, [7])
     assert (tmp_path / "picks").read_text().split() == ["other"] + ["7"] * 20_000
+
+
+def test_a_very_long_append_is_cut_between_rows(cluster, tmp_path):
+    def append(cell):
+        with open(tmp_path / "rows", "a") as file:
+            for _ in range(5000):
+                print(*[cell] * 31, sep="", file=file)
+            subprocess.run(f"echo other >>{tmp_path}/rows", shell=True, check=True)
+
+    cluster.map_reduce(append, max, ["0.125," * 100])
+    assert sorted(map(len, (tmp_path / "rows").read_text().split())) == [5] + [31 * 600] * 5000
+
+
+def test_a_result_overtakes_no_row_in_a_large_pipe():
+    def print_at_once(_):
+        fcntl.fcntl(1, fcntl.F_SETPIPE_SZ, 1 << 20)  # as where pages have 64 KiB
+        os.write(1, b"row\n" * 250_000)
+
+    with treefold.Cluster.local(1, 1) as cluster:
+        for _ in range(5):
+            with contextlib.redirect_stdout(io.StringIO()) as rows:
+                cluster.map_reduce(print_at_once, max, [0])
+            assert rows.tell() == 1_000_000
 
 
 def test_a_killed_workers_half_line_is_no_row(cluster, tmp_path):

@@ -479,7 +479,7 @@ def test_a_scripts_finalizer_still_has_its_globals(folder, opened):
 @functools.cache
 def own_pipe(folder, then="true"):
     command = f"text=$(cat); sleep 0.3; echo $text | gzip >{folder}/{os.getpid()}.gz; {then}"
-    return subprocess.Popen(command, shell=True, stdin=subprocess.PIPE, text=True).stdin
+    return subprocess.Popen(["sh", "-c", command], stdin=subprocess.PIPE, text=True).stdin
 
 
 def test_a_program_on_a_pipe_gets_to_finish(warm, folder):
@@ -487,9 +487,28 @@ def test_a_program_on_a_pipe_gets_to_finish(warm, folder):
     assert written(folder) == [*range(6)]
 
 
-def test_its_exit_status_is_its_own_affair(warm, folder):
-    assert warm.map_reduce(lambda item: own_pipe(folder, "false").write(f"{item}\n"), max, range(6), scratch=True) == 2
+def test_its_failure_fails_the_job_unless_it_is_listed(warm, folder):
+    call = functools.partial(warm.map_reduce, lambda item: own_pipe(folder, "false").write(f"{item}\n"), max, range(6))
+    assert call(scratch=True, ignore_files=[shutil.which("sh")]) == 2
     assert written(folder) == [*range(6)]
+    with pytest.raises(treefold.JobError, match=r"gzip.*ended with status 1"):
+        call(scratch=True)
+
+
+@pytest.mark.parametrize("end", ["unseen", "collected", "killed"])
+def test_a_program_that_ends_in_mid_job_is_the_users_affair_only_if_they_know(one_worker, end):
+    @functools.cache
+    def program():
+        return subprocess.Popen("read row; read row; exit 3", shell=True, stdin=subprocess.PIPE, bufsize=0)
+
+    def feed(item):
+        program().kill() if item and end == "killed" else program().stdin.write(b"row\n")
+        if item:
+            os.waitid(os.P_PID, program().pid, os.WEXITED | os.WNOWAIT)
+        return program().wait() if item and end == "collected" else 3
+
+    with pytest.raises(treefold.JobError, match="status 3") if end == "unseen" else contextlib.nullcontext():
+        assert one_worker.map_reduce(feed, max, range(2), scratch=[program]) == 3
 
 
 def test_a_job_fails_if_such_a_program_has_to_be_ended_at_work(warm, folder):
@@ -508,6 +527,8 @@ def own_uploader(folder):
 PAST_THE_FILE = {
     "os.write": lambda pipe, item: os.write(pipe.fileno(), b"%d\n" % item),
     "another program": lambda pipe, item: subprocess.call(["echo", str(item)], stdout=pipe),
+    "its name": lambda pipe, item: Path(f"/proc/self/fd/{pipe.name}").write_text(f"{item}\n"),
+    "its name in a command": lambda pipe, item: os.system(f"echo {item} >/proc/{os.getpid()}/fd/{pipe.name}"),
 }
 
 

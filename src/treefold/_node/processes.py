@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import functools
 import math
 import os
@@ -47,7 +48,7 @@ from .arena import Segment
 from .client import Client
 from .footprint import Gauge, orphans_bytes
 
-READ_BYTES, LONGEST_LINE = 64 << 10, 8 << 20
+LONGEST_LINE = 8 << 20
 TAIL_BYTES = 2000
 LONGEST_LOG_BYTES = 1 << 20
 IDLE_MEASURE_S = 0.5
@@ -55,7 +56,7 @@ TRIVIAL_S, SHORT_S = 0.002, 0.25
 STEADY_MESSAGES = 4
 EXIT_S = 2.0  # from a dying worker's end of the socket closing until the zygote has said so
 SEEN_S = 0.02  # long after every core can see what the node has written
-RECORDS_A_READ = 512  # more than the socket holds
+LEAST_RECORD_BYTES = 256  # of a socket's buffer, with the kernel's own
 _PACKAGE = re.escape(os.fsencode(os.path.dirname(os.path.dirname(__file__))))
 _NOT_THE_USERS = re.compile(
     rb'^(  File "(%s/.*|<frozen runpy>)", line \d+ in |Extension modules: ).*\n' % _PACKAGE, re.M
@@ -116,6 +117,7 @@ class WorkerProcess:
 
             self._socket, its_socket = map(undo.enter_context, socket.socketpair())
             self._logs, its_logs = map(undo.enter_context, socket.socketpair(type=socket.SOCK_DGRAM))
+            self._most_records = its_logs.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) // LEAST_RECORD_BYTES
             (out, its_out), (error, its_error) = [*map(held, os.pipe())], [*map(held, os.pipe())]
             self._position = held(memfd_create("treefold-position"))
             os.ftruncate(self._position, POSITION_BYTES)
@@ -321,7 +323,7 @@ class WorkerProcess:
             self._kill(self.id)
 
     def _read_logs(self) -> None:
-        for _ in range(RECORDS_A_READ):
+        for _ in range(self._most_records):
             try:
                 record = self._logs.recv(LONGEST_RECORD_BYTES)
             except OSError:
@@ -329,10 +331,11 @@ class WorkerProcess:
             self.client.outbox.add(Logged(record))
 
     def _read_output(self, stream: int) -> None:
-        data = b""
+        """All that the pipe holds, or a task's result would overtake the rest."""
+        data, pipe = b"", self._pipes[stream]
         with contextlib.suppress(BlockingIOError):
-            if not (data := os.read(self._pipes[stream], READ_BYTES)):
-                self._loop.remove_reader(self._pipes[stream])
+            if not (data := os.read(pipe, fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ))):
+                self._loop.remove_reader(pipe)
         if stream == 2:
             self._tail = _NOT_THE_USERS.sub(b"", self._tail + data)[-TAIL_BYTES:]
         data = self._unfinished_lines[stream] + data

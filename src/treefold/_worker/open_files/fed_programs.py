@@ -1,12 +1,15 @@
 """Programs that tasks feed by a pipe. Any may hold output until that is closed, as `gzip` does, even if it answers."""
 
 import contextlib
+import functools
 import io
 import os
+import re
 import shutil
 import signal
 import stat
 import subprocess
+import sys
 import time
 import weakref
 from collections.abc import Iterable, Iterator
@@ -21,6 +24,10 @@ from treefold._system.descriptors import is_open_as, open_paths
 
 _UNFED_S = 1.0  # Nothing shows that such a one has any output, and it may be a server that will never end.
 _fed: weakref.WeakSet[Any] = weakref.WeakSet()
+_watched: weakref.WeakSet[Any] = weakref.WeakSet()
+_signalled: set[int] = set()
+"""The processes and groups that user code has sent a signal to. How those end is its own affair."""
+_NAME_OF_A_DESCRIPTOR = re.compile(r"/(?:dev|proc/\w+)/fd/\d+")
 
 
 def watch_pipe(opened: Any) -> None:
@@ -40,6 +47,22 @@ def watch_pipe(opened: Any) -> None:
         return io.FileIO.fileno(file)
 
     vars(raw).update(write=write, fileno=fileno)
+    _watched.add(raw)
+    _listen()
+
+
+@functools.cache
+def _listen() -> None:
+    def hear(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("os.kill", "os.killpg") and arguments[1]:
+            _signalled.add(abs(arguments[0]))
+        elif event in ("open", "os.system", "os.posix_spawn", "subprocess.Popen") and _watched:
+            for name in _NAME_OF_A_DESCRIPTOR.findall(repr(arguments[:2])):
+                with contextlib.suppress(OSError, ValueError, RuntimeError):  # Another thread may open or close one.
+                    pipe = os.stat(name)
+                    _fed.update(each for each in _watched if not each.closed and is_open_as(each.fileno(), pipe))
+
+    sys.addaudithook(hear)
 
 
 def _raw_of(file: Any) -> Any:
@@ -51,6 +74,9 @@ class Pipeline:
         """`fd` leads to the first of the `processes`. Any of them may have a `Popen`."""
         self._fd, self._pipe, self._processes = fd, os.fstat(fd), processes
         self._popens = [popens[each] for each in processes if each in popens]  # They keep the answers' pipes open.
+        self._all = processes
+        self._dropped = [each for each in self._popens if each in vars(subprocess)["_active"]]
+        """`subprocess` collects their status, and shows it to nobody."""
         self._input = getattr(popens.get(processes[0]), "stdin", None)
         command = getattr(popens.get(processes[-1]), "args", None) or command_of(processes[-1])
         self._is_ignored = ignored.matches(file := _file_of(command))
@@ -58,6 +84,10 @@ class Pipeline:
 
     def is_open(self) -> bool:
         return is_open_as(self._fd, self._pipe) and self._is_running()
+
+    def is_pending(self) -> bool:
+        """Whether the job has yet to learn that its output is whole."""
+        return self.is_open() or (self.may_have_output() and self._is_running()) or bool(self._failure())
 
     def may_have_output(self) -> bool:
         """Only the writes to a `Popen`'s own pipe are seen."""
@@ -92,19 +122,30 @@ class Pipeline:
                     found.append(each)
         return found
 
-    def is_cut_short(self, closed_at: float) -> bool:
-        """It waits for them. An exit status tells nothing, and one that rests may be waiting for a network."""
+    def wait_for_loss(self, closed_at: float) -> str:
+        """Names the output if it may be incomplete. A program that rests may be waiting for a network."""
         ends_at, worked_at = closed_at + CLOSING_S / 2, closed_at
         while self._is_running():
             if (now := time.monotonic()) > ends_at:
-                return self.may_have_output()
+                return self.output * self.may_have_output()
             self._discard_answers(ends_at)
             if any(map(_is_at_work, self._processes)):
                 worked_at = now
             elif not self.may_have_output() and now > worked_at + _UNFED_S:
                 break
             time.sleep(0.005)
-        return False
+        return self._failure()
+
+    def _failure(self) -> str:
+        """A status that user code has collected is its own affair."""
+        if not self.may_have_output() or _signalled.intersection(self._all):
+            return ""
+        collected = {each.pid: each.returncode for each in self._dropped}
+        for process in self._all:
+            status = collected.get(process) or _uncollected_status(process)
+            if status and (status != -signal.SIGPIPE or process == self._all[-1]):  # The next may have read enough.
+                return f"{self.output}, which ended with status {status},"
+        return ""
 
     def _discard_answers(self, ends_at: float) -> None:
         """No item is left to read them, and a full pipe would keep a program from its end."""
@@ -149,6 +190,16 @@ def is_running(process: int) -> bool:
     with contextlib.suppress(OSError):
         return Path(f"/proc/{process}/stat").read_bytes().rpartition(b") ")[2][:1] not in b"ZX"
     return False
+
+
+def _uncollected_status(process: int) -> int:
+    ends_at = time.monotonic() + CLOSING_S / 2
+    with contextlib.suppress(ChildProcessError):
+        while not is_running(process) and time.monotonic() < ends_at:
+            if end := os.waitid(os.P_PID, process, os.WEXITED | os.WNOWAIT | os.WNOHANG):
+                return end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
+            time.sleep(0.005)  # A tracer hears of its end first.
+    return 0
 
 
 def command_of(process: int) -> str:

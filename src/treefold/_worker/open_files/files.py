@@ -20,11 +20,10 @@ from treefold._system import spared_locks
 from treefold._system.libc import flush_c_streams
 from treefold._tracing import write_guard
 from treefold._worker.checks import import_guard, rival_writers
+from treefold._worker.open_files import appending
 from treefold._worker.open_files.descriptors import is_new
 from treefold._worker.open_files.fed_programs import watch_pipe
 
-APPENDED_BYTES = 64 << 20
-"""A full buffer may end in mid-record, where another worker appends. Only the part that is used takes memory."""
 _open = open
 _failures: list[tuple[str, OSError]] = []
 """Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
@@ -36,8 +35,8 @@ class _TrackedOpen:
     """An object, because a function would become a method if a class kept it."""
 
     def __call__(self, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
-        if "a" in mode and (arguments[0] if arguments else options.get("buffering", -1)) == -1:
-            arguments = APPENDED_BYTES, *arguments[1:]
+        if is_held_back := "a" in mode and (arguments[0] if arguments else options.get("buffering", -1)) == -1:
+            arguments = appending.BUFFER_BYTES, *arguments[1:]
             options.pop("buffering", None)
         if mode.strip("rbt") and (guard := import_guard.under_way()):
             opened = import_guard.open_file(guard, _open, file, mode, *arguments, **options)
@@ -47,6 +46,8 @@ class _TrackedOpen:
             opened = _open(file, mode, *arguments, **options)
             if "r" in mode and "+" in mode:
                 rival_writers.after_opening_to_update(file, opened.fileno())
+        if is_held_back:
+            appending.cut_only_between_lines(opened)
         if opened.writable():
             _written.add(opened)
             if type(file) is int and next(callers())[0] == "subprocess":

@@ -51,7 +51,7 @@ class LeftOpen:
 
     def __bool__(self) -> bool:
         self._files = [each for each in self._files if each.is_open()]
-        self._pipelines = [each for each in self._pipelines if each.is_open()]
+        self._pipelines = [each for each in self._pipelines if each.is_pending()]
         return bool(self._files or self._pipelines)
 
     def unfinished(self) -> str:
@@ -147,8 +147,7 @@ class LeftOpen:
             collector.collect()
         released, closed_at = [self._close_files(), *map(Pipeline.close, self._pipelines)], time.monotonic()
         for each in self._pipelines:
-            if each.is_cut_short(closed_at):
-                LeftOpen.lost = each.output
+            LeftOpen.lost = each.wait_for_loss(closed_at) or self.lost
         self._pipelines, self._buffered = [], {}
         exit_handlers.in_doubt.clear()
         return all(released) and not self.lost
