@@ -8,11 +8,13 @@ from simulator.scenario import FIRST_WITH_STREAMS, MB, Fault
 from simulator.seeds import try_seed
 from simulator.streams import LINK_RATE, play, streamed_job
 from treefold._core.blocks import DIGEST_BYTES
+from treefold._core.form import Form
 from treefold._core.job.streaming import Streaming
 from treefold._core.job.waves import StreamUse
 from treefold._core.messages import Admit, Names, Orders, RetryPlan
-from treefold._core.node.commands import StartTask
+from treefold._core.node.commands import EndWorker, StartTask
 from treefold._core.node.scheduler import Scheduler
+from treefold._core.node.workers import WorkerTable
 from treefold._core.timings import IDLE_STALL_S
 
 
@@ -95,3 +97,41 @@ def test_items_that_wait_at_a_crawling_link_move(monkeypatch):
     overhead = play(scenario)[0]
     monkeypatch.setattr(Streaming, "_find_the_lagging", lambda self, now: None)
     assert 2 * overhead < play(scenario)[0]
+
+
+@pytest.mark.parametrize(("kind", "is_unfinished"), [("map", False), ("map", True), ("merge", False)])
+def test_a_wait_that_is_called_off_ends_unless_its_worker_has_unfinished_output(kind, is_unfinished):
+    def order(serial, maps_early):
+        node.heard("driver", Orders("job", serial, [(0, 2)], [], None, RetryPlan(), None, maps_early=maps_early), 0)
+
+    node = Scheduler(1, 1000 * MB)
+    node.heard("driver", Admit("job", 2, [100, MB], 0, 0, 0, b"", streamed=[1]), 0)
+    node.heard("driver", Names("job", 0, bytes(range(2 * DIGEST_BYTES))), 0)
+    node.decide(0)
+    node.streaming("job", [], 0)
+    order(1, True)
+    node.decide(0)
+    (worker,) = node.workers.busy.values()
+    while worker.task.kind != kind:
+        node.task_done(worker.task, worker.id, Form(100), 1.0, 0)
+        node.decide(0)
+    worker.open_files, worker.has_unfinished_output = {"job"}, is_unfinished
+    order(2, False)
+    node.waited(worker.id, 1.0, 1)
+    assert (EndWorker(worker.id) in node.decide(1)) != is_unfinished
+    if kind == "merge":
+        node.worker_exited(worker.id, None, "was killed", 1)
+        assert not any(isinstance(command, StartTask) for command in node.decide(1))
+        assert {*node.jobs["job"].folding.shelf.pieces} == {(0, 1), (1, 2)}
+
+
+def test_a_leaving_node_whose_items_cannot_be_stopped_gets_their_blocks_when_its_sources_die(monkeypatch):
+    def assign_with_output(self, worker, *rest):
+        assign(self, worker, *rest)
+        worker.open_files, worker.has_unfinished_output = {"job0"}, True
+
+    assign = WorkerTable.assign
+    monkeypatch.setattr(WorkerTable, "assign", assign_with_output)
+    faults = [Fault("drain", "map", 0.3, None, (1,), 0, 900), Fault("kill", "map", 0.4, None, (0, 2), 0)]
+    scenario = replace(streamed_job(4, aperture=1), faults=faults, heal_at=1000)
+    assert play(scenario)[1].clock.now < IDLE_STALL_S

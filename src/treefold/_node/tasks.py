@@ -299,6 +299,7 @@ class Tasks:
         elif isinstance(message, Unfinished):
             if process.unfinished or not self._scheduler.workers.all[process.id].ending:  # Its last task is dropped.
                 process.unfinished = message.what
+                self._scheduler.workers.all[process.id].has_unfinished_output = bool(message.what)
         elif isinstance(message, Ask):
             self._owners.work_for(message.job, self._pass_on, process, message)
         elif isinstance(message, Unloaded):

@@ -8,7 +8,7 @@ from math import inf
 
 from .. import ranges
 from ..blocks import all_block_sizes, blocks_of
-from ..messages import Admit
+from ..messages import DRIVER, Admit, Peer
 from ..timings import LAGGING_S
 from .member import Member
 from .policy import Policy
@@ -44,11 +44,26 @@ class Streaming:
         for member in self._roster.members.values():
             if member.heard.has_inputs or not member.answers:
                 continue
+            if member.holds and not member.live and member.heard.running:
+                self._keep_fed(member)
             # A late node would get items whose blocks come last, and keep them from nodes that have those.
             maps_early = member.live and member.role != "late" and member not in self._lagging
             if member.ordered.block_order is not self._order or member.ordered.maps_early != maps_early:
                 member.ordered.block_order, member.ordered.maps_early = self._order, maps_early
                 self._roster.touched.add(member.id)
+
+    def _keep_fed(self, leaving: Member) -> None:
+        """It has no place in the relays' trees, but its last items may be waiting for blocks."""
+        members, sources = self._roster.members, leaving.ordered.sources or (None, None)
+        first, second = (
+            each
+            if each and each.id in members and members[each.id].live and each.id not in leaving.cut_from
+            else Peer(DRIVER)
+            for each in sources
+        )
+        if sources != (first, second):
+            leaving.ordered.sources = first, second
+            self._roster.touched.add(leaving.id)
 
     def _note_asked(self, fresh: set[int]) -> None:
         def turn(block: int) -> float:

@@ -57,6 +57,8 @@ class Folding:
         self._awaits_maps = True
         self._most_side_bytes = SIDE_BYTES
         self._probe: Span | None = None
+        self.gives_up_merges = False
+        """Its partials then become pieces, for a round to merge."""
         self.timings: list[tuple[int, int, float]] = []
 
     # Events
@@ -429,6 +431,9 @@ class Folding:
             value = self._ledger.join(left[0].value, right[0].value, left[0].form.nbytes)
             form = with_makers_of(left + right, form)
             self._settle(above, (Partial(above, value, form, max(left[0].made_at, right[0].made_at)),))
+        elif len(left) == len(right) == 1 and self.gives_up_merges:
+            for partial in left + right:
+                self._publish(partial)
         elif len(left) == len(right) == 1:
             self._merges.append(Step("merge", above, left + right))
         else:

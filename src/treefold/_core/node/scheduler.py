@@ -459,10 +459,18 @@ class Scheduler:
         """A block on disk is read back and checked before a worker gets it, so it has to be whole."""
         return job.has_inputs or (job.lacks_only_streams and not self.ledger.has_on_disk(job.keys))
 
-    def _keep_up(self, job: NodeJob, now: float) -> None:
+    def _call_off_waits(self, job: NodeJob, now: float) -> None:
+        """Tasks that wait for a stream go to other nodes. The driver itself moves a round's merges."""
+        if job.may_map:
+            job.folding.gives_up_merges = False
         for worker in self.workers.working_for(job) if job.lacks_only_streams and not job.may_map else ():
-            if worker.task and worker.task.kind == "map" and worker.awaits_a_stream(now) and not worker.open_files:
+            step = worker.task and job.folding.running.get(worker.task.id)
+            if step and not step.for_round and worker.awaits_a_stream(now) and not worker.has_unfinished_output:
+                job.folding.gives_up_merges |= step.kind == "merge"
                 self.workers.end(worker)
+
+    def _keep_up(self, job: NodeJob, now: float) -> None:
+        self._call_off_waits(job, now)
         if job.admitted:
             job.folding.stream_items(job.may_map, lambda: self._room_ahead(job))
         elif job.state == "asked" and not job.unnamed_bytes and now - job.asked_at > LONGEST_ASKED_S:

@@ -34,6 +34,8 @@ class WorkerState:
     """Those that had ended when its task began, and that it had yet to let go of."""
     open_files: set[str] = field(default_factory=set)
     """The call that has any here. Another's item would keep them open, and a kill for it would lose their data."""
+    has_unfinished_output: bool = False
+    """It can then be ended only between items."""
     gpus: tuple[int, ...] = ()
     gpu_share: float = 0.0
     gpu_call: str = ""
