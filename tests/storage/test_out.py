@@ -111,6 +111,17 @@ def test_thin_windows_which_are_stored_transposed(cluster):
     assert_holds(target, expected(depth_slice, items=range(12)))
 
 
+@pytest.mark.parametrize("dead", [0, None])
+def test_a_sum_of_windows_that_comes_to_the_caller_is_not_made_dense(cluster, monkeypatch, dead):
+    def fn(shot):
+        return (0.0, dead) if shot == 4 else (1.0, treefold.Window(np.full((3, 4), shot + 1.0), (shot, 2), (99, 99)))
+
+    wanted = treefold.serial_map_reduce(fn, treefold.add, range(5))[1]
+    monkeypatch.setattr("treefold._values.window.paint", None)
+    misfit, target = cluster.map_reduce(fn, treefold.add, range(5), out=(None, np.ones((99, 99))))
+    assert misfit == 4 and np.array_equal(target, wanted)
+
+
 @dataclasses.dataclass
 class Parts:
     misfit: float

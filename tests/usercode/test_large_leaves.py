@@ -177,6 +177,17 @@ def test_windows_that_are_thin_along_the_last_axis(cluster, op, shape, edges, la
     assert_same(cluster.map_reduce(fn, op, range(13)), tree(op, [np.asarray(fn(i)) for i in range(13)]))
 
 
+@pytest.mark.parametrize(("usual", "last"), [(16, 4), (40, 10)])
+def test_a_window_that_is_clipped_leaves_the_round_striped(usual, last):
+    def fn(i):
+        return treefold.Window(np.full((4000, usual if i < 2 else last), i + 1, "f"), (0, 40 * i), (4000, 1100))
+
+    with treefold.Cluster.local(nodes=3, workers=1) as cluster:
+        total = cluster.map_reduce(fn, np.add, range(3), rebalance=False)
+        assert cluster.last_report.reduction == "striped"
+    assert_same(total, tree(np.add, [np.asarray(fn(i)) for i in range(3)]))
+
+
 def test_a_thin_window_takes_little_more_than_its_data():
     window = treefold.Window(np.ones((500, 500, 1), "f"), (0, 0, 7), (500, 500, 400))
     assert store(window, np.add, (0, 1))[0].nbytes < 1.01 * window.nbytes

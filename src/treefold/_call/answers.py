@@ -57,6 +57,7 @@ class Answers:
         self._bundles: dict[str, list[int]] = {}
         self.at_submit: GlobalsAtSubmit | None = None
         self._first_writers: dict[tuple[str, str], object] = {}
+        self._axis_orders: dict[tuple[int, ...], tuple[int, ...]] = {}
         self._set_ups = SetUpRecord()
         self._called_at = time.monotonic()
         self.lock = threading.RLock()
@@ -85,6 +86,8 @@ class Answers:
                 return to_message(lambda beside: payload_for(inputs.mapped_files.content(key), beside))
             case ("held_classes", names):
                 return to_message(lambda _: held_by_libraries(names))
+            case ("axes", shape, order):
+                return to_message(lambda _: self._axis_orders.setdefault(shape, order))
             case ("imports",):
                 return to_message(lambda _: self.imports())
         method, *arguments = question

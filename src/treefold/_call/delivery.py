@@ -72,7 +72,7 @@ class Delivery:
         with copying_arrays(len(root), copied_below_bytes):
             return joins.load([copy_memory(root) if root.readonly else root], span, self._inputs.originals(), op)
 
-    def finish(self, load: Callable[[Op], Any], bad_items: dict[int, str]) -> Any:
+    def finish(self, load: Callable[[Op], Any], bad_items: dict[int, str], *, keeps_windows: bool = False) -> Any:
         """`load` takes `op`, and gives the root's value."""
         self.add_warning(warning_for(bad_items))
         self._show_warnings()
@@ -82,7 +82,8 @@ class Delivery:
         else:
             initial = folder.ownership.copy(initial)
         return self.as_at_the_call(
-            lambda: folder.finish(initial, load(folder.op)), applies_op=initial is not NO_INITIAL
+            lambda: folder.finish(initial, load(folder.op), keeps_windows=keeps_windows),
+            applies_op=initial is not NO_INITIAL,
         )
 
     def as_at_the_call(self, step: Callable[[], Any], *, applies_op: bool) -> Any:

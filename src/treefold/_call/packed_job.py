@@ -190,5 +190,6 @@ class PackedJob:
 
     def finish(self, load: Callable[[Op], Any]) -> Any:
         self.check()
-        out, result = self.out, self.delivery.finish(load, self.bad_items())
+        out = self.out
+        result = self.delivery.finish(load, self.bad_items(), keeps_windows=out is not None)
         return out.finish(result) if out else result

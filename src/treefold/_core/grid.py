@@ -43,6 +43,12 @@ class Grid(Struct, frozen=True, array_like=True):
     def __iter__(self) -> Iterator[Box]:
         return map(self._at, itertools.product(*map(range, self.counts)))
 
+    def touching(self, low: Index, high: Index) -> Iterator[Box]:
+        places = (
+            range(start // edge, -(-stop // edge)) for start, stop, edge in zip(low, high, self.cell, strict=True)
+        )
+        return map(self._at, itertools.product(*places))
+
     def _at(self, place: Index) -> Box:
         start = tuple(at * edge for at, edge in zip(place, self.cell, strict=True))
         return Box(

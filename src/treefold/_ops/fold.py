@@ -303,7 +303,7 @@ class Folder:
                 add_note(error, f"`initial` is used last, and is not op's left argument here. {REMEDY}")
             raise
 
-    def finish(self, initial: Any, root: Any) -> Any:
+    def finish(self, initial: Any, root: Any, *, keeps_windows: bool = False) -> Any:
         """`op(initial, root)` as a dense value. Both are consumed, so `initial` is a copy made by `self.ownership`."""
         if initial is not NO_INITIAL:
             left = [initial]
@@ -319,7 +319,7 @@ class Folder:
                 stack = [self.ownership.copy(stack.pop())]
                 self.ownership.settle([], undo=True)
             root = stack.pop()
-        return densify(with_lists(root))
+        return with_lists(root) if keeps_windows else densify(with_lists(root))
 
     def _apply_last(self, operands: list[Any]) -> Any:
         self._telling_apart.put_back(operands, self.ownership)

@@ -13,6 +13,7 @@ import numpy as np
 
 from treefold._ops.known_ops import recognise
 from treefold._ops.proof.prove import Prover
+from treefold._partials.axis_orders import AxisOrders
 from treefold._partials.flat import Flattened, NotFlat
 from treefold._partials.operations import Operation
 from treefold._python.closed_code import Unproved
@@ -32,6 +33,7 @@ class OpPlan:
     def __init__(self, op: Op) -> None:
         self.listed, self.gathering, self.stack = recognise(op)
         self.is_leafwise_add = op is add
+        self.axis_orders = AxisOrders()
         self.is_a_sum = self.listed in (add, operator.add, operator.iadd, np.add)
         self.on_owned: Op = functools.partial(apply_in_place, self.listed) if self.listed else op
         """`op`, for operands that nothing else uses."""

@@ -11,6 +11,7 @@ from blake3 import blake3
 from treefold._errors import OutOfMemory
 from treefold._libraries.cupy import is_cupy_array
 from treefold._libraries.torch import array_of, tensor_over
+from treefold._partials.axis_orders import AxisOrders
 from treefold._partials.float_flags import report_flags
 from treefold._partials.fused import Flat, FusedValue
 from treefold._partials.layout import (
@@ -25,7 +26,7 @@ from treefold._partials.layout import (
 )
 from treefold._partials.operations import Operation
 from treefold._partials.pickled import Codec
-from treefold._partials.runs import Runs, order_for, read_array, runs_of_array, runs_of_window
+from treefold._partials.runs import Runs, read_array, runs_of_array, runs_of_window
 from treefold._partials.sides import Side
 from treefold._python.containers import (
     STANDARD_CONTAINERS,
@@ -125,6 +126,7 @@ class Plan(Protocol):
     """What a job's `op` does to a value's parts. See `OpPlan`."""
 
     is_leafwise_add: bool
+    axis_orders: AxisOrders
 
     def flatten(self, value: Any) -> tuple[Flattened, list[Operation]]: ...
 
@@ -134,6 +136,7 @@ class FlatValue(FusedValue):
         self, value: Any, plan: Plan, codec: Codec, side: Side | None = None, *, is_leaf: bool = False
     ) -> None:
         parts, operations = plan.flatten(value)
+        self._orders = plan.axis_orders
         skeleton, description, skeleton_bytes = b"", b"", 0
         if parts.skeleton != _ARRAY:
             skeleton, description = _pickle_skeleton(parts.skeleton, codec), repr(parts.skeleton).encode()
@@ -146,7 +149,7 @@ class FlatValue(FusedValue):
             (leaf, ScalarLeaf(how, SCALAR_CODES[type(leaf)])) for leaf, how in pairs if type(leaf) in SCALAR_CODES
         ]
         arrays = [
-            (leaf, _describe(leaf, how, is_leaf=is_leaf, is_on_gpu=parts.tensors.get(id(leaf))))
+            (leaf, _describe(leaf, how, self._orders, is_leaf=is_leaf, is_on_gpu=parts.tensors.get(id(leaf))))
             for leaf, how in pairs
             if type(leaf) not in SCALAR_CODES
         ]
@@ -172,7 +175,9 @@ class FlatValue(FusedValue):
         if type(value) is not Window or layout.skeleton_bytes or not self.flat.are_windows[0]:
             return False
         leaf = layout.arrays[0]
-        return (value.shape, value.dtype.char) == (leaf.shape, leaf.code) and not (leaf.order or order_for(value))
+        return (value.shape, value.dtype.char) == (leaf.shape, leaf.code) and not (
+            leaf.order or self._orders.of(value, is_leaf=True)
+        )
 
     def flat_for(self, window: Window) -> Flat:
         """For one that it `is_like`."""
@@ -217,12 +222,14 @@ def _pickle_skeleton(skeleton: Any, codec: Codec) -> bytes:
     return b"".join(frames)
 
 
-def _describe(array: Array | Window, operation: Operation, *, is_leaf: bool, is_on_gpu: bool | None) -> ArrayLeaf:
+def _describe(
+    array: Array | Window, operation: Operation, orders: AxisOrders, *, is_leaf: bool, is_on_gpu: bool | None
+) -> ArrayLeaf:
     """`is_on_gpu` is None for what is no tensor."""
     if not isinstance(array, Window):
         facts = operation, array.dtype.char, array.shape, memory_order(array)
         return ArrayLeaf(*facts, is_tensor=is_on_gpu is not None, is_on_gpu=bool(is_on_gpu))
-    order = order_for(array) if is_leaf else ()
+    order = orders.of(array, is_leaf=is_leaf)
     return ArrayLeaf(operation, array.dtype.char, array.shape, order, is_transposed=bool(order))
 
 

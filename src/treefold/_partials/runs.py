@@ -73,7 +73,7 @@ def order_for(window: Window) -> Index:
     A box that is thin along the last axes would be a run for every few elements, so those axes are stored first.
     """
     box = window._boxes.get(())
-    if box is None or box[2].nbytes < LEAST_HELD_WINDOW_BYTES or window._has_nan:  # A NaN's bits depend on its place.
+    if box is None or box[2].nbytes < LEAST_HELD_WINDOW_BYTES:
         return ()
     if box[2].shape[-1] * window.dtype.itemsize >= _LEAST_RUN_BYTES:
         return ()

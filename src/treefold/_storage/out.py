@@ -23,11 +23,12 @@ from treefold._sizes import format_size
 from treefold._storage.assigned import Assigned
 from treefold._storage.in_file import InDataset, InMemory
 from treefold._storage.overlap import overlap
-from treefold._storage.parts import Expected, KeyPath, Wanted
+from treefold._storage.parts import Expected, KeyPath, Wanted, by_boxes
 from treefold._storage.target import MARK, RetryOn, Target
 from treefold._storage.zarr_folder import ZarrFolder
 from treefold._storage.zarr_store import ZarrStore
 from treefold._system.memory_maps import memory_maps
+from treefold._values.window import densify
 
 _UNTOUCHED = "out= is as it was before the call."
 _TOUCHED = (
@@ -145,12 +146,13 @@ class Out:
         for path, array in rest.items():
             target = self.targets[path]
             target.start_over(())
-            for box in target.grid:
+            for box, numbers in by_boxes(array, target.grid, skips_zeros=target.skips_zeros):
                 self._check_wanted()
-                target.staged[box] = target.stage(box, array[(*box.slices, ...)])
+                target.staged[box] = target.stage(box, numbers)
+        result = densify(replaced(value, self._given))
         with self._writing:
             self._publish()
-        return replaced(value, self._given)
+        return result
 
     def _publish(self) -> None:
         self._check_wanted()

@@ -27,6 +27,7 @@ from treefold._partials.fused import FusedValue
 from treefold._python.contexts import around_users_code
 from treefold._supervision.protocol import Compute
 from treefold._system import appending
+from treefold._values.arrays import Index
 from treefold._values.compare import digest
 from treefold._worker.checks import import_checks
 from treefold._worker.checks.builds import BuildCheck
@@ -199,12 +200,16 @@ class Runner:
         if span[1] == self._manifest.item_count:
             job.folder.try_op(span[0])
 
+    def _agree_on_axes(self, shape: Index, order: Index) -> Index:
+        return tuple(self._ask("axes", shape, order)[0])
+
     def _encode(self, value: Any, span: Span, job: LoadedJob, operand_bytes: int = 0) -> Encoded:
         folder = job.folder
         self._try_a_last_run(span, job)
         first_values = {index: each for index, each in folder.first_values.items() if span[0] <= index < span[1]}
         if first_values:
             return encode(WithTrials(value, first_values), None, job)
+        folder.plan.axis_orders.agree = self._agree_on_axes
         is_awaited = folder.awaits_its_trial(value, span)
         encoded = encode(value, None if is_awaited or folder.has_stricter_errors() else folder.plan, job, span)
         if not is_awaited:
