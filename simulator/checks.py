@@ -193,12 +193,11 @@ def _is_hopeless(world: Cluster, run: Run) -> bool:
 
 
 def _has_no_witness(world: Cluster, run: Run) -> bool:
-    """No node at hand could show whether an item is bad: each has been sick, or has met only bad items."""
+    """No node at hand could show whether an item is bad: each has been sick, or every item is bad."""
     live = [member for member in run.coordinator.members.values() if member.live]
     garbling = {node for (job, _), nodes in world.garbled.items() if job == run.id for node in nodes}
     sick = garbling | {mishap.node for mishap in world.mishaps[run.id]}
-    is_bad = run.coordinator.attempts.fatal.failure.span[0] in run.spec.bad_items
-    are_unproven = all(world.hosts[each.id] in sick or (is_bad and not each.heard.work.returned) for each in live)
+    are_unproven = all(world.hosts[each.id] in sick for each in live) or len(run.spec.bad_items) == run.spec.count
     return are_unproven and not (_is_undisturbed(world, run) and len(live) == len(run.coordinator.members))
 
 

@@ -187,6 +187,10 @@ class Run:
         if self._crew and self._driver.crews.falls_short(self.coordinator.members.values(), self._clock.now):
             self._call_in_the_others()
         self.coordinator.silent_addresses = self._driver.silent_addresses
+        linked = (link.node.machine.address for link in self._driver.links.values())
+        self.coordinator.cannot_reach(
+            self._driver.silent_addresses and self._driver.silent_addresses.difference(linked)
+        )
         end = (in_order := self.coordinator.in_order) and in_order.end
         commands = self.coordinator.decide(self._clock.now)
         if in_order and in_order.end != end:

@@ -43,6 +43,12 @@ def test_an_error_keeps_its_place_although_a_node_with_earlier_values_is_lost(ki
     assert not all(member.live for member in coordinator.members.values())
 
 
+def test_the_map_runs_further_ahead_to_prove_the_survivors_sound():
+    bad = dict.fromkeys(range(40), "raises")
+    loop, _ = play(faults=[Fault("kill", "map", 0, None, (1,), 0)], on_error=bad, partial_bytes=KB)
+    assert loop.is_complete
+
+
 def test_a_caller_that_takes_every_run_is_found(monkeypatch):
     monkeypatch.setattr(in_order, "CALLERS_BYTES", 1 << 60)
     with pytest.raises(Violation, match="unbounded"):

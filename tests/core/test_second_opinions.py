@@ -4,6 +4,7 @@ from itertools import takewhile
 
 import pytest
 
+from simulator.driver import Driver
 from simulator.scale import healthy_job
 from simulator.scenario import Fault
 from simulator.values import Violation
@@ -64,11 +65,12 @@ def test_a_sick_survivor_fails_the_job(kind, falls_sick):
     assert coordinator.attempts.fatal.is_unsettled
 
 
-def test_a_survivor_that_recovers_maps_its_failed_items_again():
-    away, falls_sick = Fault("pause", "map", 2.0, None, (1,), 0), Fault("garble_always", "map", 3.0, 30, (0,), 0)
-    world, coordinator = play(
-        healthy_job(2, 2, 100, 1.0, "even"), away, falls_sick, on_error={}, partial_bytes=8, heal_at=2000
-    )
+@pytest.mark.parametrize(("survivors", "at", "sick_s"), [(1, 3, 30), (2, 20, 30), (1, 20, 2), (2, 20, 4)])
+def test_survivors_that_recover_map_their_failed_items_again(survivors, at, sick_s):
+    away = Fault("pause", "map", 2.0, None, (survivors,), 0)
+    falls_sick = Fault("garble_always", "map", at, sick_s, (*range(survivors),), 0)
+    scenario = healthy_job(survivors + 1, 2, 100 * survivors, 1.0, "even")
+    world, coordinator = play(scenario, away, falls_sick, on_error={}, partial_bytes=8, heal_at=2000)
     assert (coordinator.attempts.fatal, world.ended["job0"].bad_items) == (None, set())
 
 
@@ -80,6 +82,18 @@ def test_a_sound_survivor_replaces_the_bad_items(dead):
     )
     assert (coordinator.attempts.fatal, world.ended["job0"].bad_items) == (None, {*dead})
     assert world.clock.now < 120
+
+
+def test_a_node_that_the_caller_has_never_reached_is_missed_as_a_witness(monkeypatch):
+    def dial_late(self, machine):
+        if machine.address == "host1" and self.clock.now < 20:
+            return False
+        return (yield from dial(self, machine))
+
+    dial = Driver._dial
+    monkeypatch.setattr(Driver, "_dial", dial_late)
+    world, coordinator = play(healthy_job(2, 1, 40, 0.01, "even"), sick(0), on_error={}, partial_bytes=8, heal_at=2000)
+    assert (coordinator.attempts.fatal, world.ended["job0"].bad_items) == (None, set())
 
 
 def test_bad_items_move_no_piece_and_take_few_tasks_and_no_new_worker(monkeypatch):

@@ -210,6 +210,8 @@ class Opinion(Struct, frozen=True, array_like=True):
 
     outcome: Literal["raised", "returned", "broke"]
     item: int | None
+    serial: int = 0
+    """As that of a `FailedAttempt`."""
 
 
 class RetryPlan(Struct, array_like=True):

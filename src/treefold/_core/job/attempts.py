@@ -352,7 +352,7 @@ class Attempts:
             or any(member.heard.mapping for member in self._roster.holding if not member.live)
             or any(self._could_prove(member, work) for member in live for work in self._items.values())
         )
-        goals.needs_more = not (may_succeed or self._sound or goals.are_all_known)
+        goals.needs_more |= not (may_succeed or self._sound or goals.are_all_known)
         return may_succeed or goals.needs_more
 
     def _could_prove(self, member: Member, work: WorkRecord) -> bool:

@@ -1,5 +1,6 @@
 """One job as its driver runs it. Tell it what happened, then call `decide` and carry out the commands."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from ... import _errors as errors
@@ -188,6 +189,9 @@ class Coordinator:
             if Cause.GONE not in member.causes:
                 self._note_absence(member, now)
             self._health.gone(member, now)
+
+    def cannot_reach(self, addresses: Iterable[str]) -> None:
+        self._roster.unreached = {*addresses}
 
     def lags(self, node: NodeId, seconds: float) -> None:
         """How late the event loop of a node, or of the driver, has lately been running."""

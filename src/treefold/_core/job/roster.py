@@ -34,6 +34,8 @@ class Roster:
         self._impatient_recalls = 0
         self.all_silent_at = float("-inf")
         """When it last had no live node, and several that might come back."""
+        self.unreached: set[str] = set()
+        """The cluster's addresses at which the driver finds no node. It may never have seen those nodes."""
         self.away_since: dict[str, float] = {}
         """When the node at an address last went, or began to leave. That may have been before the job."""
 

@@ -4,8 +4,8 @@ A worker replaces such an item at once, and its node holds the map's partial bac
 of that map's failed items in one task, until one returns. If none does, the partial counts, and no piece has moved.
 If one does, the items go to the witness, and the first node has failed at sound work.
 
-Where a fault has kept some node from being a witness, the word of those that failed counts only if `fn` has since
-returned on one of them. If it does not, the job fails: they may all be sick.
+Where a fault has kept some node from being a witness, `fn` first has to return on one of those that failed. If it does
+not, the job fails: they may all be sick. If it does, they may have recovered, so the items are mapped once more.
 """
 
 from collections import Counter, defaultdict
@@ -45,12 +45,18 @@ class _Case:
     """`items` leave out one that hung, and so has yet to fail a second time."""
     hung: set[Member] = field(default_factory=set)
     """Witnesses that kept stalling. They are not asked again, and use up no try."""
+    failed_at: dict[Member, int] = field(default_factory=dict)
+    """The serials of the witnesses' failures."""
     too_busy: set[Member] = field(default_factory=set)
     unproven_since: float = inf
     """Since when nothing has been under way that could show those that failed to be sound."""
     is_tainted: bool = False
     """Its holder has since failed at a sound item, so a success there shows only that it has recovered."""
+    is_agreed: bool = False
+    """A witness with a clean record has failed at all the items, so no further one is asked."""
     is_upheld: bool = False
+    is_void: bool = False
+    """Its items are to be mapped again."""
 
     def failure_at(self, item: int, work: WorkKind = "probe") -> FailedAttempt:
         """To the table of attempts it is a probe's, which counts against a node and not against any item."""
@@ -75,6 +81,8 @@ class SecondOpinions:
         """A task with a higher number shows that `fn` has returned there since it last raised."""
         self._taken: dict[Member, Ranges] = defaultdict(list)
         self._given: dict[Member, Ranges] = defaultdict(list)
+        self._mapped_again: Ranges = []
+        """Since `fn` has returned where they failed."""
         self._relapses: Counter[tuple[Span, int]] = Counter()
         """How often an item has raised on a node that got it as a witness, and has then returned on another."""
 
@@ -116,6 +124,8 @@ class SecondOpinions:
         unasked, self.unproven, self.unsettled, self._can_probe = [], {}, None, can_probe
         for case in self._all():
             witness = case.witness
+            if case.is_void:  # They may have been dealt back to it before it had dropped their partial.
+                self._roster.take(case.holder, ranges.intersect(case.holder.ordered.wanted, [case.work.span]))
             if not (case.holder.live and ranges.contains(case.holder.ordered.wanted, case.work.span)):
                 case.witness = None
                 continue
@@ -157,9 +167,10 @@ class SecondOpinions:
         # Nodes that may share the fault must not use up the tries.
         is_owed = asked and witness and self._is_credible(witness) and not any(map(self._is_credible, asked))
         is_spare = witness in case.too_busy and any(map(self._is_credible, asked))
-        if (len(asked) >= self._witnesses and not is_owed) or is_spare:
+        if (len(asked) >= self._witnesses and not is_owed) or is_spare or case.is_agreed:
             needs_more = not (self._uphold(case, now) or is_spare)
-            if needs_more and witness and (self._is_proven(witness) or case.unproven_since < inf):
+            is_worth_it = witness and self._is_proven(witness) and not case.is_agreed
+            if needs_more and witness and (is_worth_it or case.unproven_since < inf):
                 self._ask(case, witness, now)
         elif witness:
             # Sick nodes fail sooner than sound ones succeed.
@@ -179,22 +190,29 @@ class SecondOpinions:
         self._load[witness] += 1
 
     def _uphold(self, case: _Case, now: float) -> bool:
-        """Unless the nodes that failed have yet to prove themselves."""
+        """Or has its items mapped again. False if the nodes that failed have yet to prove themselves."""
         failed = {attempt.member: self._last_doubted.get(attempt.member, 0) for attempt in case.work.attempts}
-        failed[case.holder] = _last_failing_task(case.doubt)
+        failed |= case.failed_at | {case.holder: _last_failing_task(case.doubt)}
         proven = {member for member, after in failed.items() if self._has_returned(member, after)}
-        if proven == {case.holder} and case.is_tainted:
+        lacks_a_witness = self._lacks_a_witness(case)
+        may_have_recovered = proven and lacks_a_witness and case.doubt.items.without(self._mapped_again)
+        if may_have_recovered or (proven == {case.holder} and case.is_tainted):
+            case.is_void, self._mapped_again = True, ranges.union(self._mapped_again, [case.work.span])
             self._roster.take(case.holder, [case.work.span])
-        elif proven or not self._lacks_a_witness(case):
+        elif proven or not lacks_a_witness:
             case.is_upheld = True
         else:
-            self.unproven |= {member: self._last_doubted.get(member, 0) for member in failed if member.live}
+            for member in (member for member in failed if member.live):
+                after = max(failed[member], self._last_doubted.get(member, 0))
+                self.unproven[member] = max(self.unproven.get(member, 0), after)
             is_under_way = any(member.live and self._may_yet_return(member) for member in failed)
+            if not (is_under_way or self._can_probe or (goals := self._roster.goals).are_all_known):
+                goals.needs_more |= not goals.undealt and any(m.live and not m.unstarted for m in failed)
             case.unproven_since = inf if is_under_way else min(case.unproven_since, now)
             if now > case.unproven_since + self._patience_s() and not self.unsettled:
                 failure = case.failure_at(case.doubt.items.items()[0], "item")
                 self.unsettled = Attempt(case.holder, failure, now, is_first=True, is_unsettled=True)
-        return case.is_upheld
+        return case.is_upheld or case.is_void
 
     def _patience_s(self) -> float:
         """A failure hands a job that has had no success to nodes of another kind, if it has any."""
@@ -206,7 +224,8 @@ class SecondOpinions:
         tried = {attempt.member for attempt in case.work.attempts}
         away = {member for member in self._roster.members.values() if member.cause not in (None, Cause.UNFIT)}
         stuck = {member for member in self._roster.live if not _can_try(member)}
-        has_gone = self._roster.away_since.keys() - {member.address for member in (*tried, *self._roster.live)}
+        addresses = self._roster.away_since.keys() | self._roster.unreached
+        has_gone = addresses - {member.address for member in (*tried, *self._roster.live)}
         return bool(has_gone or (away | stuck | case.hung | case.too_busy) - tried)
 
     def _has_returned(self, member: Member, after: int) -> bool:
@@ -274,7 +293,9 @@ class SecondOpinions:
         elif opinion.outcome == "raised":
             if not skipped_a_stall:
                 case.note_failure_on(witness, now)
-            case.is_upheld = had_all and self._is_proven(witness)
+                case.failed_at[witness] = opinion.serial
+            case.is_agreed = had_all and self._is_proven(witness)
+            case.is_upheld = case.is_agreed and not self._lacks_a_witness(case)
         else:
             case.breakdowns[witness] += 1
             is_spent = case.breakdowns[witness] > self._witnesses

@@ -46,11 +46,11 @@ class Doubts:
     def unanswered(self) -> dict[Span, int]:
         return {items.span: number for number, items in self._asked.items() if number not in self.opinions}
 
-    def answer(self, number: int, raised: StandIns | None) -> bool:
+    def answer(self, number: int, raised: StandIns | None, serial: int) -> bool:
         """Whether `fn` has returned. The worker went through the items in order, and stopped there."""
         if number not in self._asked:
             return False
         failed = {*raised.items()} if raised else set()
         item = next((item for item in self._asked[number].items() if item not in failed), None)
-        self.opinions[number] = Opinion("raised" if item is None else "returned", item)
+        self.opinions[number] = Opinion("raised" if item is None else "returned", item, serial)
         return item is not None

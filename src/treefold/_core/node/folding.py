@@ -143,7 +143,7 @@ class Folding:
         seconds = max(seconds, checking.seconds)  # Only the first leaves out waits for a stream, which may overlap.
         self.work.busy_s += seconds
         if step.opinion:
-            self.evidence.returned(step, self.doubts.answer(step.opinion, stand_ins))
+            self.evidence.returned(step, self.doubts.answer(step.opinion, stand_ins, self._ledger.new_id()))
             self._drop_value_of(task)
             return None
         self.work.added_s += seconds * (step.kind == "add")
