@@ -6,7 +6,7 @@
 
 **Cause.** Each leaf chose the order of its stored axes by its own width, and that order is part of a piece's signature. And a root that came to the caller was made dense before it was staged.
 
-**Fix.** For an image of 16 MiB or more, the first order that any worker proposes to the driver holds for the job, for leaves and sums alike. Dropping the transposition would have made depth slices take seven times their data. A root of Windows is staged box by box. A Window with a NaN still keeps C order, since a NaN's bits depend on its place.
+**Fix.** For an image of 16 MiB or more, the first order that any worker proposes to the driver holds for the job, for leaves and sums alike. Dropping the transposition would have made depth slices take seven times their data. A root of Windows is staged box by box, and under `treefold.add` a zero leaves it sparse. A Window with a NaN still keeps C order, since a NaN's bits depend on its place.
 
 **Test.** `test_a_window_that_is_clipped_leaves_the_round_striped`, `test_a_sum_of_windows_that_comes_to_the_caller_is_not_made_dense`.
 

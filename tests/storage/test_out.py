@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._values.add import ADD, combine
 
 SHAPE, SHOTS = (3, 96, 1500), range(24)
 
@@ -120,6 +121,12 @@ def test_a_sum_of_windows_that_comes_to_the_caller_is_not_made_dense(cluster, mo
     monkeypatch.setattr("treefold._values.window.paint", None)
     misfit, target = cluster.map_reduce(fn, treefold.add, range(5), out=(None, np.ones((99, 99))))
     assert misfit == 4 and np.array_equal(target, wanted)
+
+
+def test_a_dead_items_zero_leaves_a_sum_of_windows_sparse():
+    window = treefold.Window(np.ones(3, "f"), 5, 1 << 50)
+    assert combine(ADD, True, 0, window) is combine(ADD, True, window, 0.0) is window
+    assert combine(ADD, True, treefold.Window([1], 0, 2), 0.0).dtype == float
 
 
 @dataclasses.dataclass

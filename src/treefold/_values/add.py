@@ -11,6 +11,7 @@ from treefold._python.containers import BUILTIN_ATOMS, Kind, build, summed_kind,
 from treefold._python.objects import compares_by_identity
 from treefold._values.collect import Collect
 from treefold._values.in_place import SMALL_ARRAY_BYTES, Op, apply_in_place
+from treefold._values.window import Window
 
 _Path = tuple["_Path", Any] | None
 
@@ -34,7 +35,17 @@ def add(a: Any, b: Any) -> Any:
 def _add_owned(left: Any, right: Any) -> Any:
     if type(left) is np.ndarray and left.nbytes < SMALL_ARRAY_BYTES:
         return left + right
+    if type(left) is Window and _adds_nothing(right, left):
+        return left
+    if type(right) is Window and _adds_nothing(left, right):
+        return right
     return apply_in_place(operator.add, left, right)
+
+
+def _adds_nothing(number: Any, window: Window) -> bool:
+    """A dead item's zero would make the whole image dense."""
+    is_zero = type(number) in (int, float) and number == 0
+    return is_zero and not window._has_nan and np.result_type(window.dtype, number) == window.dtype
 
 
 ADD = LeafByLeaf("treefold.add", summed_kind, operator.add, _add_owned)
