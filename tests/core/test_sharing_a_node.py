@@ -238,12 +238,14 @@ def test_ten_seconds_after_its_caller_is_lost_a_long_job_keeps_no_core_or_memory
     assert node.settle(waves=0) == {"other": 2}
 
 
-def test_a_lost_callers_inputs_stay_beside_the_caches_share_while_it_may_return():
+@pytest.mark.parametrize("callers", [("user", "user"), ("user", "colleague")])
+def test_a_lost_callers_inputs_stay_beside_the_caches_share_while_it_may_return(callers):
     node = Node(2, memory=10 * GB)
-    for job in "ab":
-        node.submit(job, "user", model_bytes=2 * GB)
+    for job, caller in zip("ab", callers, strict=True):
+        node.submit(job, caller, model_bytes=2 * GB)
     assert node.admitted() == {"a", "b"}
-    node.scheduler.driver_closed("user", node.now)
+    for caller in callers:
+        node.scheduler.driver_closed(caller, node.now)
     node.now += RECONNECT_S + 1
     assert node.admitted() == set()
     node.submit("other", "other")

@@ -70,8 +70,7 @@ class Ledger:
         self._cached_values: dict[bytes, tuple[ValueId, int]] = {}
         """Each is also among the cached blocks, with its name in the place of a digest."""
         self._oversized: set[BlockKey] = set()  # of the last job whose inputs exceeded the cache's share
-        self._awaited: set[BlockKey] = set()  # of the caller that was lost last
-        self._awaited_until = 0.0
+        self._awaited: list[tuple[float, set[BlockKey]]] = []  # of each caller that was lost lately, and until when
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
         self.spilled = Counter[JobId]()
@@ -219,26 +218,26 @@ class Ledger:
 
     def await_return(self, keys: Iterable[BlockKey], until: float) -> None:
         """Their jobs may go on. Until then they count as one job's inputs, and stay unless their memory is needed."""
-        self._awaited, self._awaited_until = set(keys), until
+        self._awaited.append((until, set(keys)))
 
     def stop_awaiting(self, now: float) -> None:
-        if self._awaited and self._awaited_until <= now:
-            self._awaited = set()
+        while self._awaited and self._awaited[0][0] <= now:
+            del self._awaited[0]
             self._trim(set())
 
     def _trim(self, keep: set[BlockKey]) -> None:
-        share = int(CACHE_SHARE * self._usable)
-        if sum(key[1] for key in self._awaited) > share:
-            self._oversized &= self._awaited
+        share, awaited = int(CACHE_SHARE * self._usable), {key for _, keys in self._awaited for key in keys}
+        if sum(key[1] for key in awaited) > share:
+            self._oversized &= awaited
         if sum(key[1] for key in keep) > share:
             self._oversized = keep
-            if not keep <= self._awaited:  # only the last large inputs stay beyond the share
-                self._awaited = set()
+            if not keep <= awaited:  # only the last large inputs stay beyond the share
+                self._awaited, awaited = [], set()
         else:
             self._oversized &= self._blocks.keys()
             share += sum(key[1] for key in self._oversized if key in self._cached)
         most_blocks = MOST_TINY_BLOCKS + self.cached_bytes // LEAST_MEAN_BLOCK_BYTES
-        self.evict(self.cached_bytes - share, keep | self._oversized | self._awaited, most_blocks)
+        self.evict(self.cached_bytes - share, keep | self._oversized | awaited, most_blocks)
 
     def spill(
         self,

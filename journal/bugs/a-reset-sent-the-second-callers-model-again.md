@@ -1,0 +1,13 @@
+# A reset sent a second caller's model again
+
+**Found by.** An independent model tester at 90993cce.
+
+**How it showed.** After a firewall had reset connections for 4 s, a live node received one of two callers' 200 MB models again.
+
+**Cause.** The node awaited only the inputs of the caller that it had lost last.
+
+**Fix.** It awaits each lost caller's for a minute, unless their memory is needed.
+
+**Test.** `test_a_lost_callers_inputs_stay_beside_the_caches_share_while_it_may_return`.
+
+**Cost.** A node's cache may exceed its share for that minute.
