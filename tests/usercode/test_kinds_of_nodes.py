@@ -219,3 +219,30 @@ def test_a_job_that_fails_on_every_node_of_one_kind_starts_again_on_another():
             assert cluster.map_reduce(fn, operator.add, range(16), timeout=120) == 120
         with pytest.raises(FileNotFoundError):
             cluster.map_reduce(lambda _: open("/no/such/shot"), operator.add, range(16), timeout=120)  # noqa: SIM115
+
+
+@pytest.mark.skipif(not DISPATCHED, reason="numpy has no choice on this processor")
+def test_a_job_whose_kind_falls_sick_starts_again_on_another(monkeypatch, tmp_path):
+    def fn(item):
+        if UMATH.__cpu_features__[DISPATCHED[0]] and (item == 8 or (tmp_path / "sick").exists()):
+            (tmp_path / "sick").mkdir(exist_ok=True)
+            raise FileNotFoundError("no mount")
+        return item
+
+    monkeypatch.setattr("treefold._core.job.attempts.OUTAGE_S", 5.0)
+    with nodes(OLDER, []) as (cluster, _), pytest.warns(UserWarning, match="failed on all its nodes"):
+        assert cluster.map_reduce(fn, operator.add, range(16), timeout=120) == 120
+
+
+@pytest.mark.skipif(not DISPATCHED, reason="numpy has no choice on this processor")
+def test_an_imap_that_has_lost_its_kind_yields_no_other_kinds_bits(monkeypatch):
+    def fn(item):
+        if (is_callers_kind := UMATH.__cpu_features__[DISPATCHED[0]]) and item >= 30:
+            time.sleep(3600)
+        return is_callers_kind
+
+    monkeypatch.setattr("treefold._core.hope.NO_NODES_S", 5.0)
+    with nodes(OLDER, []) as (cluster, (_, alike)), pytest.raises(treefold.NoNodesLeft, match="kind that made"):
+        for is_callers_kind in cluster.imap(fn, range(32)):
+            assert is_callers_kind
+            alike.kill()

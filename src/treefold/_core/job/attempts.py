@@ -79,6 +79,12 @@ class Attempts:
         """Only a verdict on an item in the table ends the search, so that must hold one."""
         return self._is_searching and bool(self._items)
 
+    @property
+    def are_all_nodes_sick(self) -> bool:
+        """Each live one has only failed since its last success, and some at an item that is sound."""
+        recent = [self._records[member].recent if member in self._records else [] for member in self._roster.live]
+        return all(recent) and any(attempt.is_sound for attempts in recent for attempt in attempts)
+
     def has_failed_on(self, member: Member, items: Span) -> bool:
         if self._second_opinions.has_failed_on(member, items):
             return True

@@ -268,12 +268,15 @@ class Coordinator:
 
     def accepts_run(self, pull: PullRun, now: float) -> bool:
         """Likewise for one that has come without a round."""
+        if any(Cause.UNLIKE in self.members[peer.id].causes for peer in pull.sources.values()):
+            return False
         if counts := not self._over and self.in_order is not None and self.in_order.direct.accepts(pull, now):
             self._deliver(pull.run, now)
         return counts
 
     def _deliver(self, goal: Span, now: float) -> None:
         self.sections_delivered += 1
+        self.kinds.is_bound = self.in_order is not None
         self.reduction.close(goal)
         self.pieces.release(goal, now)
         self._roster.release(goal)
@@ -360,10 +363,11 @@ class Coordinator:
         return in_order.failure if in_order.taken == in_order.end else None
 
     def _keep_to_one_kind(self, now: float) -> None:
-        """The values of `imap` are never merged, so each stands by itself."""
         earlier, self._kind = self._kind, self.kinds.chosen
         is_another = self._kind != earlier if earlier else self._first_processor not in ("", self.processor)
-        if is_another and self.goals.has_sections and not self.in_order:
+        if is_another and self.in_order:  # It has delivered nothing, and what is on its way must not count.
+            self._first_round = self.reduction.rounds + 1
+        elif is_another and self.goals.has_sections:
             self.start_again(Agenda(), now)
             self._commands.append(StartAgain(self.processor))
 
@@ -373,9 +377,9 @@ class Coordinator:
         return self._kind.processor if self._kind else ""
 
     def _may_suit_other_nodes(self, fatal: Attempt, now: float) -> bool:
-        """If `fn` has returned on no node of this kind, the job starts again on another, once for each."""
+        """If `fn` only fails on the nodes of this kind, the job starts again on another, once for each."""
         kinds = self.kinds
-        if not self._may_leave_the_kind() or fatal.failure.work != "item":
+        if not (self._may_leave_the_kind() or self.attempts.are_all_nodes_sick) or fatal.failure.work != "item":
             return False
         if self.goals.delivered and not (kinds.may_return(now) or kinds.is_back()):  # a new kind would void the saves
             return False
@@ -400,7 +404,8 @@ class Coordinator:
 
     def could_use(self, node: NodeId) -> bool:
         """At least once it has no other."""
-        return node not in self.members or not self.members[node].causes.keys() & {Cause.UNFIT, Cause.FAILED}
+        is_out = node in self.members and self.members[node].causes.keys() & {Cause.UNFIT, Cause.FAILED}
+        return not is_out and self.kinds.could_use(node)
 
     def waiting_for(self) -> str:
         """Why nothing is happening, or "" if something is."""
@@ -491,7 +496,10 @@ class Coordinator:
             # Those that were started again, and cannot run the job any more.
             if not (left := [each for each in newest.values() if each.causes.keys() == {Cause.UNFIT}]):
                 addresses = ", ".join(sorted(lost)[:10])
-                return errors.NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s: {addresses}")
+                kind = " of the kind that made the earlier values" * (not all(map(self.kinds.could_use, self.members)))
+                return errors.NoNodesLeft(
+                    f"every node{kind} has refused connections for {NO_NODES_S:.0f} s: {addresses}"
+                )
         if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left) and not self._may_restart(now):
             reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
             kinds = {
@@ -518,7 +526,9 @@ class Coordinator:
 
     def _fit(self) -> list[Member]:
         """Or all, if none is. One that restarts is waited for, although nodes that sit the job out are up."""
-        fit = [member for node, member in self.members.items() if node not in self._refusals]
+        fit = [
+            member for node, member in self.members.items() if node not in self._refusals and self.kinds.could_use(node)
+        ]
         return fit or [*self.members.values()]
 
     def _fail(self, command: Fail | Reraise) -> None:

@@ -29,15 +29,21 @@ class Kinds:
         self._of: dict[NodeId, Kind | None] = {}
         self._chosen: Kind | None = None
         self._is_mixed = False
+        self.is_bound = False
+        """The caller has got values that cannot be taken back, so no other processor may take over."""
         self._replaced: Kind | None = None
         self._lost: tuple[Kind, float] | None = None
         self._failed: set[Kind | None] = set()
-        """The kinds on which `fn` returned for no item."""
+        """The kinds on which `fn` only failed."""
 
     def note(self, node: NodeId, kind: Kind | None) -> None:
         """None means that the node has been asked, and has not said yet."""
         self._of[node] = kind or self._of.get(node)
         self._is_mixed |= self._chosen is None or self._of[node] != self._chosen
+
+    def could_use(self, node: NodeId) -> bool:
+        kind, chosen = self._of.get(node), self._chosen
+        return not (self.is_bound and kind and chosen and kind.processor != chosen.processor)
 
     def decide(self, now: float) -> bool:
         """Sets aside the nodes of other kinds. False if the job should not start yet."""
@@ -80,7 +86,7 @@ class Kinds:
         return min(self._answered_at - self._began_at, NO_NODES_S)
 
     def try_another(self, now: float) -> bool:
-        """For when `fn` has returned on no node of the chosen kind. False if that is to end the job."""
+        """For when `fn` only fails on the nodes of the chosen kind. False if that is to end the job."""
         self._failed.add(self._chosen)
         self._choose(others := self._could_take_over(), now)
         self._is_mixed |= bool(others)
@@ -91,6 +97,7 @@ class Kinds:
             member
             for member in self._roster.members.values()
             if (kind := self._of[member.id]) and kind not in self._failed and (chosen := self._chosen)
+            if self.could_use(member.id)
             if kind.has_folder >= chosen.has_folder and member.answers and _FOR_GOOD.isdisjoint(member.causes)
         ]
 
@@ -121,7 +128,7 @@ class Kinds:
     def _choose(self, answering: list[Member], now: float) -> None:
         slots = Counter[Kind]()
         for member in answering:
-            if kind := self._of[member.id]:
+            if (kind := self._of[member.id]) and self.could_use(member.id):
                 slots[kind] += member.slots
         if slots:
             best = max(slots, key=lambda kind: (kind.has_folder, kind.has_callers_processor, slots[kind], kind))
