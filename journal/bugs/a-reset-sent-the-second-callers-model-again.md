@@ -6,7 +6,7 @@
 
 **Cause.** The node awaited only the inputs of the caller that it had lost last.
 
-**Fix.** It awaits each lost caller's for a minute, unless their memory is needed.
+**Fix.** It also awaits those of callers that were lost while that one's job ran. Keeping every lost caller's broke the test of the cache's share, for callers that come and die in turn.
 
 **Test.** `test_a_lost_callers_inputs_stay_beside_the_caches_share_while_it_may_return`.
 

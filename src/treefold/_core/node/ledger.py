@@ -7,6 +7,7 @@ from itertools import count
 
 from ..blocks import BlockKey
 from ..messages import Admit, JobId
+from ..timings import NO_NODES_S
 from .commands import Command, Discard, Join, Spill, ValueId
 
 DAEMON_BYTES = 96 << 20  # the node's own process, the one that forks workers, and buffers for transfers
@@ -70,7 +71,7 @@ class Ledger:
         self._cached_values: dict[bytes, tuple[ValueId, int]] = {}
         """Each is also among the cached blocks, with its name in the place of a digest."""
         self._oversized: set[BlockKey] = set()  # of the last job whose inputs exceeded the cache's share
-        self._awaited: list[tuple[float, set[BlockKey]]] = []  # of each caller that was lost lately, and until when
+        self._awaited: list[tuple[float, set[BlockKey]]] = []  # when each caller was lost, and its inputs
         self._values: dict[ValueId, _Value] = {}
         self._ids = count(1)
         self.spilled = Counter[JobId]()
@@ -216,12 +217,15 @@ class Ledger:
                 self.cached_bytes += key[1]
         self._trim(set(keys))
 
-    def await_return(self, keys: Iterable[BlockKey], until: float) -> None:
-        """Their jobs may go on. Until then they count as one job's inputs, and stay unless their memory is needed."""
-        self._awaited.append((until, set(keys)))
+    def await_return(self, keys: Iterable[BlockKey], used_since: float, now: float) -> None:
+        """Their jobs may go on. For a minute they count as one job's inputs, and stay unless their memory is needed.
+
+        So do those of callers that were lost while these were in use, as by the same reset.
+        """
+        self._awaited = [*(each for each in self._awaited if each[0] > used_since), (now, set(keys))]
 
     def stop_awaiting(self, now: float) -> None:
-        while self._awaited and self._awaited[0][0] <= now:
+        while self._awaited and self._awaited[0][0] + NO_NODES_S <= now:
             del self._awaited[0]
             self._trim(set())
 

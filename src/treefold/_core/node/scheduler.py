@@ -25,7 +25,7 @@ from ..messages import (
 from ..parcels import Keep
 from ..ranges import Ranges
 from ..stand_ins import Makers, StandIns
-from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, NO_NODES_S, RECONNECT_S, UNAIDED_S, YIELD_S
+from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, RECONNECT_S, UNAIDED_S, YIELD_S
 from .admission import Admission
 from .budget import NOISE_BYTES, MemoryBudget
 from .commands import (
@@ -575,7 +575,7 @@ class Scheduler:
     def _forget(self, driver: DriverId, now: float) -> None:
         jobs = [job for job in self.jobs.values() if job.driver == driver]
         if driver in self._lost_at and (keys := [key for job in jobs for key in job.keys[: job.pinned]]):
-            self.ledger.await_return(keys, now + NO_NODES_S)  # a firewall may only be resetting it
+            self.ledger.await_return(keys, min(job.asked_at for job in jobs), now)  # a firewall may be resetting it
         for job in jobs:
             self._end(job, LOST_ITS_CALLER, now, reports=False)
         self.workers.end_all(lambda worker: worker.driver == driver)
