@@ -496,9 +496,9 @@ class Coordinator:
             # Those that were started again, and cannot run the job any more.
             if not (left := [each for each in newest.values() if each.causes.keys() == {Cause.UNFIT}]):
                 addresses = ", ".join(sorted(lost)[:10])
-                kind = " of the kind that made the earlier values" * (not all(map(self.kinds.could_use, self.members)))
+                which = " of the kind that made the earlier values" * (not all(map(self.kinds.could_use, self.members)))
                 return errors.NoNodesLeft(
-                    f"every node{kind} has refused connections for {NO_NODES_S:.0f} s: {addresses}"
+                    f"every node{which} has refused connections for {NO_NODES_S:.0f} s: {addresses}"
                 )
         if left and all(member.cause in (Cause.UNFIT, Cause.FAILED) for member in left) and not self._may_restart(now):
             reasons = "; ".join(f"{member.address}: {member.reason}" for member in left[:3])
