@@ -45,6 +45,8 @@ class Wanted(NamedTuple):
         part = self.part_of(value, "the result")
         if type(part) in (np.ndarray, np.memmap, bool, int, float, complex) or isinstance(part, np.generic):
             array: Any = np.asarray(part)
+        elif type(part) is Window:
+            array = part
         elif is_tensor(part) and (dtype := numpy_type(part)):
             array = numbers_of(part.resolve_conj().resolve_neg())[0].astype(dtype, copy=False)
         else:
