@@ -14,7 +14,7 @@ from .. import ranges
 from ..messages import Admit
 from ..ranges import Ranges
 from ..timings import PROBATION_S
-from ..tree import Span, ceil_power_of_two, floor_power_of_two
+from ..tree import Span, ceil_power_of_two, floor_power_of_two, length
 from .costs import Costs
 from .member import Member
 from .pieces import Pieces
@@ -117,8 +117,17 @@ class Sections:
 
     def _cut_the_front(self, cadence: Cadence) -> None:
         cost, least = self._most_cost(cadence), self._least_items(cadence)
-        while ranges.size(left := self._left()) > least and self.costs.total(left) > cost:
+        while self._has_too_many_waves(self._goals.front) or (
+            ranges.size(left := self._left()) > least and self.costs.total(left) > cost
+        ):
             self.cut(self._goals.front)
+
+    def _has_too_many_waves(self, goal: Span) -> bool:
+        """One of the least size may, on few workers, if it was cut before any item's time was known."""
+        is_taken_back = 0 < ranges.size(ranges.intersect([goal], self._goals.dealt)) < length(goal)
+        waves = ceil(length(goal) / self._cores) + is_taken_back
+        is_long = bool(self.cadence and waves * self._longest_item_s > 2.5 * self.cadence.longest_s)
+        return 2 < length(goal) <= LEAST_ITEMS and waves > 2 and is_long
 
     def cut(self, goal: Span) -> None:
         self._goals.cut(goal)
@@ -225,6 +234,8 @@ class Sections:
             if is_late := waited_s >= patience_s:
                 self._blocked_after[member] = member.heard.work.items
             return is_late
+        if self._has_too_many_waves(goal):
+            return True
         meant_s = max(self.cadence.longest_s, self._shortest_s) if self.cadence else inf
         # What is taken back is dealt in short spans, and each of those is a further partial in the section's round.
         allowed_s = min(2 * meant_s, 3 * self.seconds_for([goal]) + DELIVERIES * self._round_s)

@@ -1,0 +1,10 @@
+# The first save waited for four long items in a row
+
+Found by an independent model tester at 90993cce. On 2 workers with items of 28 s, nothing was saved after 94 s.
+
+- **Cause.** A section has 8 items while no item's time is known, and was too short to count as late.
+- **Fix.** If such a section proves to need over two waves and 50 s, its waiting items are taken back and it is cut again. In the simulator the first save then comes after 56 s, for 112.
+- **What failed.** Counting only the section's length left 84 s on two nodes of one worker, each of which had begun two items in a row.
+- **Not chosen.** To cut a section whose items have all begun could map some twice in a job with no fault.
+- **Still open.** Two waves are 60 s with items of 30 s. On five nodes of one worker, a kill can cost 67 s with items of 28 s.
+- **Test.** `test_long_items_on_few_workers_are_first_saved_within_a_minute`.
