@@ -91,14 +91,15 @@ class FileContents:
                         (f"{CONTENT}{self._token} {how} {_size_and_times(state)}", name) for how, name, state in asked
                     ]
                     for version, answers in zip(asked, self._states_on_nodes(questions, most_nodes), strict=True):
-                        if PENDING in answers:
-                            waiting.append(version)
-                        elif len(contents := answers - {""}) == 1:
+                        if len(contents := answers - {"", PENDING}) == 1:
                             yield version, contents.pop()
+                        elif PENDING in answers and not contents:
+                            waiting.append(version)
                         else:
                             left.append(version)
                     time.sleep(pause_s * bool(waiting))
                     pause_s = min(1.5 * pause_s, _LONGEST_PAUSE_S)
+                left += waiting
 
 
 def contents_among(uses: Iterable[Use]) -> dict[Use, set[str]]:

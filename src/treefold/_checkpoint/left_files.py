@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
@@ -31,8 +32,8 @@ from treefold._pack.ignored_files import IgnoredFiles
 from treefold._system.file_stamps import times_at, with_any_ctime
 
 _FILES_AT_ONCE, _PARTS_A_CLAIM = 2000, 64
-OWN_NOTE, _LONGEST_NOTE_BYTES = "treefold: checkpoint ", 1 << 16
-"""Before a folder's path. Every restart logs some."""
+_OWN_NOTE, _LONGEST_NOTE_BYTES = re.compile(rb"(?<![\w/])treefold: "), 1 << 16
+"""How treefold's own records begin. Every restart logs some."""
 
 
 class LeftFile(NamedTuple):
@@ -186,9 +187,7 @@ class LeftFiles:
 def _has_only_own_notes(path: str, start: int) -> bool:
     with contextlib.suppress(OSError), open(path, "rb") as file:
         if file.seek(start) < os.fstat(file.fileno()).st_size:
-            return all(
-                f"{OWN_NOTE}/".encode() in line for line in iter(lambda: file.readline(_LONGEST_NOTE_BYTES), b"")
-            )
+            return all(map(_OWN_NOTE.search, iter(lambda: file.readline(_LONGEST_NOTE_BYTES), b"")))
     return False
 
 

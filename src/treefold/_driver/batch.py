@@ -1,6 +1,5 @@
 """What a caller does for `treefold run`: it saves each job's report, and its checkpoints before a signal ends it."""
 
-import ctypes
 import logging
 import os
 import queue
@@ -14,6 +13,7 @@ from types import FrameType
 from typing import Any
 
 from .._checkpoint.script import script
+from .._system.signal_actions import Action
 from .._system.under_run import REPORT_FILE, is_under_run, next_call_number
 from .._system.waiting import Latch
 from .._wire.pool import in_background
@@ -28,8 +28,6 @@ _sessions: weakref.WeakKeyDictionary[Session, int] = weakref.WeakKeyDictionary()
 """Each with its process, since a fork has none of its threads."""
 _saving: set[Future[Any]] = set()
 """The running calls that have a checkpoint."""
-_get_c_handler = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi))
-_set_c_handler = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int, ctypes.c_void_p)(("PyOS_setsig", ctypes.pythonapi))
 
 
 def save_before_signals(session: Session, job: Future[Any]) -> None:
@@ -41,8 +39,7 @@ def save_before_signals(session: Session, job: Future[Any]) -> None:
     job.add_done_callback(_has_ended)
     for number in SAVE_S if threading.current_thread() is threading.main_thread() else ():
         if (previous := signal.getsignal(number)) is not None and not isinstance(previous, _SaveFirst):
-            signal.signal(number, handler := _SaveFirst(previous))
-            handler.in_c = _get_c_handler(number) if previous == signal.SIG_DFL else None
+            _SaveFirst(number, previous)
     _catch_only_while_saving()
 
 
@@ -57,31 +54,58 @@ def _catch_only_while_saving() -> None:
     while is_caught != bool(_saving):  # another thread may have begun or ended a call meanwhile
         is_caught = bool(_saving)
         for number in SAVE_S:
-            if isinstance(handler := signal.getsignal(number), _SaveFirst) and handler.in_c:
-                _set_c_handler(number, handler.in_c if is_caught else int(signal.SIG_DFL))
+            if isinstance(handler := signal.getsignal(number), _SaveFirst):
+                handler.catch() if is_caught else handler.stand_aside()
 
 
 class _SaveFirst:
     """Then the signal does what it would have done."""
 
-    def __init__(self, previous: Any) -> None:
-        self._previous, self._is_saving = previous, False
-        self.in_c: int | None = None
-        """The interpreter's own handler, if the signal would otherwise end the process at once."""
+    def __init__(self, number: int, previous: Any) -> None:
+        self._number, self._previous = number, previous
+        self._is_saving = self._is_passing_on = False
+        self._scripts: Action | None = Action.of(number)
+        """What was in force before the calls began. Python does not know of one that C has set, as `faulthandler`'s."""
+        signal.signal(number, self)
+        self._interpreters = Action.of(number)
+
+    def catch(self) -> None:
+        if (found := Action.of(self._number)).handler != self._interpreters.handler:
+            self._scripts = found
+            self._interpreters.put()
+
+    def stand_aside(self) -> None:
+        scripts, self._scripts = self._scripts, None
+        if scripts and Action.of(self._number).handler == self._interpreters.handler:
+            scripts.put()
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
         if self._is_saving:  # the batch system and `treefold run` may each have sent it
             return
-        self._is_saving = True
-        try:
-            _save(number)
-        finally:
-            self._is_saving = False
-        if callable(self._previous):
+        scripts = None if self._is_passing_on else self._scripts
+        if not self._is_passing_on:
+            self._is_saving = True
+            try:
+                _save(number)
+            finally:
+                self._is_saving = False
+        if scripts and scripts.handler != self._interpreters.handler:
+            self._pass_on(scripts)
+        elif callable(self._previous):
             self._previous(number, frame)
         elif self._previous == signal.SIG_DFL:
             signal.signal(number, signal.SIG_DFL)
             signal.raise_signal(number)
+
+    def _pass_on(self, action: Action) -> None:
+        """That may call the interpreter's handler in turn."""
+        self._is_passing_on = True
+        try:
+            action.put()
+            signal.raise_signal(self._number)
+        finally:
+            self._is_passing_on = False
+            _catch_only_while_saving()
 
 
 def _save(number: int) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import os
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -26,9 +27,11 @@ class Checkpointing(Purpose):
     suits_a_crew = False
 
     def __init__(
-        self, cluster: Connection, call: Call, folder: CheckpointFolder, preflight: Preflight, warm: WarmWorkers
+        self, cluster: Connection, call: Call, path: str | os.PathLike[str], preflight: Preflight, warm: WarmWorkers
     ) -> None:
-        folder.first_entry().remove()  # before a generator is drawn or an item verified
+        with preflight.waiting_for("the checkpoint's folder", 0, 0):  # before a generator is drawn or an item verified
+            folder = preflight.aside(lambda: CheckpointFolder(path))
+            preflight.aside(lambda: folder.first_entry().remove())
         self._session, self._loop, self._call = cluster._session, cluster._loop, call
         self._folder, self._preflight, self._warm = folder, preflight, warm
 

@@ -17,7 +17,6 @@ from .._call.hashers import Hashers
 from .._call.late_globals import LateGlobals
 from .._call.packed_job import PackedJob
 from .._checkpoint.call import CheckpointedJob
-from .._checkpoint.folder import CheckpointFolder
 from .._checkpoint.warm_workers import WarmWorkers
 from .._core.blocks import DIGEST_BYTES
 from .._core.job.coordinator import ASSUMED_LINK_RATE, NEW_NODES, Coordinator
@@ -348,8 +347,7 @@ class Cluster:
         preflight, call.shows_progress_later = Preflight(call, sink), bool(is_submitted and updates)
         purpose = purpose or reading(self, call, items, given)
         if given["checkpoint"] is not None:  # every other purpose has refused it
-            folder = CheckpointFolder(given["checkpoint"])
-            purpose = Checkpointing(self, call, folder, preflight, self._warm_workers)
+            purpose = Checkpointing(self, call, given["checkpoint"], preflight, self._warm_workers)
         self._session.links.folders = added_folders()
         links = list(self._session.links.by_node.values())
         heads, gpus = self._session.heads, float(given["gpus_per_worker"])

@@ -3,14 +3,18 @@
 import contextlib
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import TypeVar
 
 from .._errors import JobTimeout
 from .._report.model import Progress
 from .._report.progress import Sink
+from .._wire.pool import in_background
 from .call import Call
+from .outcome import Outcome
 from .run import PROGRESS_S
 
+Result = TypeVar("Result")
 _QUIET_S = 0.5  # nodes nearly always answer sooner
 
 
@@ -33,6 +37,13 @@ class Preflight:
             self._thread = None
         if self._error is not None:
             raise self._error
+
+    def aside(self, function: Callable[[], Result]) -> Result:
+        """In a thread that can be left behind, since nothing interrupts a call to a file server that hangs."""
+        in_background((outcome := Outcome[Result]()).settle, function)
+        while not outcome._ended.wait(PROGRESS_S):
+            self.tick()
+        return outcome.result()
 
     def tick(self) -> None:
         if self._thread != threading.get_ident() or (now := time.monotonic()) < self._due_at:

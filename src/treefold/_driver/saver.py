@@ -8,7 +8,6 @@ from typing import Any, Self
 from .._call.parts import Merge
 from .._checkpoint.call import CheckpointedJob
 from .._checkpoint.folder import CheckpointFolder, Entry
-from .._checkpoint.left_files import OWN_NOTE
 from .._checkpoint.script import script
 from .._checkpoint.stored import LostValue
 from .._checkpoint.work import FinishedWork
@@ -70,7 +69,7 @@ class Saver(Merger):
     def say(self, text: str) -> None:
         """At once, since the process may not live to give a report."""
         self.notes.append(text)
-        logging.getLogger("treefold").warning(f"{OWN_NOTE}%s: %s", self._path, text)
+        logging.getLogger("treefold").warning("treefold: checkpoint %s: %s", self._path, text)
 
     def note_delivery(self, has_result: bool) -> None:
         """A call is finished only when its caller has the result."""

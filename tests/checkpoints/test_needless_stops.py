@@ -1,0 +1,60 @@
+"""A restart with nothing changed resumes, and a checkpoint takes nothing else from its script."""
+
+import operator
+import os
+import subprocess
+import sys
+import threading
+
+import pytest
+
+import treefold
+from treefold._checkpoint import contents
+from treefold._checkpoint.folder import CheckpointFolder
+from treefold._evidence.states import BYTES, PENDING, Use
+
+
+def run_by_itself(folder, script, **variables):
+    (folder / "job.py").write_text(script)
+    kept = {name: value for name, value in os.environ.items() if not name.startswith(("XDG_", "MPL"))}
+    command = [sys.executable, "-m", "treefold", "run", "--workers", "1", "job.py"]
+    return subprocess.run(command, cwd=folder, env=kept | variables, capture_output=True, text=True)
+
+
+def test_another_node_digests_a_file_whose_mount_hangs_on_the_first(monkeypatch):
+    def states_on_nodes(uses, most_nodes):
+        return [{PENDING} if most_nodes else {PENDING, "digest"}]
+
+    monkeypatch.setattr(contents, "_PATIENCE_S", 1)
+    assert contents.FileContents(states_on_nodes).now([model := Use(BYTES, "/model", "1 2 3")]) == {model: "digest"}
+
+
+@pytest.mark.parametrize("step", ["__init__", "new_entry"])
+def test_a_folder_that_hangs_does_not_outlast_the_timeout(cluster, tmp_path, monkeypatch, step):
+    def hang(*_):
+        is_back.wait(60)
+        raise ZeroDivisionError
+
+    is_back = threading.Event()
+    monkeypatch.setattr(CheckpointFolder, step, hang)
+    with pytest.raises(treefold.JobTimeout, match="the checkpoint's folder"):
+        cluster.map_reduce(abs, operator.add, range(4), checkpoint=tmp_path, timeout=0.5)
+    is_back.set()
+
+
+ASKED_WHERE_IT_IS = """
+import faulthandler, operator, os, signal, sys, treefold
+if CHAINS:
+    signal.signal(signal.SIGUSR1, lambda *_: os.write(2, b"the script's handler"))
+faulthandler.register(signal.SIGUSR1, all_threads=False, chain=CHAINS)
+treefold.map_reduce(lambda pid: os.kill(pid, signal.SIGUSR1), max, [os.getpid()], checkpoint="saved")
+signal.raise_signal(signal.SIGUSR1)
+print("finished")
+"""
+
+
+@pytest.mark.parametrize("chains", [False, True])
+def test_a_signal_handler_in_c_runs_during_a_call_and_after_it(tmp_path, chains):
+    done = run_by_itself(tmp_path, ASKED_WHERE_IT_IS.replace("CHAINS", str(chains)))
+    counts = [done.stderr.count(each) for each in ("most recent call first", "the script's handler")]
+    assert (done.stdout, counts) == ("finished\n", [2, 2 * chains]), done.stderr
