@@ -14,8 +14,10 @@ from users import PIPES, command_lines, treefold_runs_on
 
 import treefold
 from testbed.environments import Environment
+from tests.nodes import test_head
+from tests.nodes.test_head import start  # noqa: F401 (a fixture)
 from tests.sharing.gates import Gates
-from treefold._driver.adapter import _use
+from treefold._driver.adapter import _unbegun, _use
 from treefold._launch.slurm_queue import _seconds
 from treefold._wire.protocol import Drain
 
@@ -239,3 +241,14 @@ def test_a_node_that_was_taken_for_idle_stays_if_it_has_got_work(tmp_path):
         [row] = cluster.status()
         gates.open_all()
         assert not row["leaving"] and job.result() == 3
+
+
+def test_an_imap_whose_loop_is_behind_wants_no_more_nodes(start):  # noqa: F811
+    start(head := start())
+    with treefold.Cluster(head.address) as cluster, contextlib.closing(cluster.imap(abs, range(10**9))) as values:
+        next(values)
+        [call] = wait_until(lambda: test_head.calls(cluster))
+        wait_until(lambda: not _unbegun(rows := cluster.status()) and "'caller_silent': True" not in str(rows))
+        [node] = [row for row in cluster.status() if row["workers"]]
+        node["jobs"][0]["running"] = 0
+        assert _use(node).is_in_use and not _use(node, ahead={call["id"]}).is_in_use

@@ -1,13 +1,16 @@
+import contextlib
 import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import treefold
 from treefold._errors import AuthenticationFailed
 from treefold._launch.group import NodeGroup
 from treefold._launch.key import find_key, find_or_create_key, key_file
 from treefold._launch.launch import Launch
+from treefold._launch.local import LocalNodes
 
 KEY = 'a key with a " in it, of 32 characters or more'
 
@@ -64,3 +67,16 @@ def test_the_key_is_blanked_in_what_a_node_prints():
     nodes = NodeGroup([Launch("login", ["sh", "-c", "echo treefold node is waiting for its key; head -n1"])], KEY)
     nodes.close()
     assert '["[key]", {}]' in nodes.failures[0]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_what_an_editor_adds_is_no_part_of_the_key(encoding):
+    find_or_create_key()
+    key_file().write_text(f"{KEY}\r\n", encoding)
+    with contextlib.closing(LocalNodes(1, 1, "1GB", KEY)) as nodes:
+        for key in (None, f"\ufeff{KEY}\n"):
+            with treefold.Cluster(nodes.address, key=key) as cluster:
+                assert cluster.status()[0]["workers"] == 1
+        key_file().write_text(f"TREEFOLD_KEY={KEY}")
+        with pytest.raises(AuthenticationFailed, match=f"another cluster key.*{key_file()}"):
+            treefold.Cluster(nodes.address)

@@ -55,13 +55,15 @@ def test_it_outlives_its_temporary_folder_when_another_caller_connects(tmp_path)
             assert other.status()[0]["workers"] == 2
 
 
-def test_it_logs_one_line_for_each_job_with_its_owner_and_outcome():
+def test_it_logs_each_job_with_its_owner_and_outcome():
     with node_and_cluster() as (node, cluster, _):
         cluster.map_reduce(abs, operator.add, range(10))
         with pytest.raises(ZeroDivisionError):
             cluster.map_reduce(lambda item: 1 / item, operator.add, range(1))
-        first, second = node.stderr.readline(), node.stderr.readline()
-    assert f"pid {os.getpid()} succeeded after" in first
+        lines = [node.stderr.readline() for _ in range(4)]
+    first, second, *outcomes = sorted(lines, key=lambda line: "says its caller" in line)
+    assert f"pid {os.getpid()} succeeded after" in outcomes[0] and "failed with ZeroDivisionError" in outcomes[1]
+    assert f"pid {os.getpid()} ended after" in first
     assert "10 of its 10 items ran here" in first
     assert f"pid {os.getpid()} failed with ZeroDivisionError" in second
 

@@ -115,3 +115,9 @@ def test_watch_follows_a_job_from_before_it_begins_until_ctrl_c(site, tmp_path, 
             watcher.send_signal(signal.SIGINT)
         assert watcher.wait() == 130
     assert (b"\x1b[H" in seen) == is_a_terminal
+
+
+def test_a_call_that_raises_in_its_last_step_has_not_succeeded(site):
+    with pytest.raises(TypeError):
+        site.connect().map_reduce(abs, lambda a, b: a + b, range(2), initial="text", name="late")
+    assert "failed with TypeError" in site.shows(r"ENDED JOB.*\n.*late")

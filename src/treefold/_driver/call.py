@@ -17,6 +17,7 @@ from .._python.frames import without_our_frames
 from .._report.report import Report
 from .._storage.out import Out
 from .._system.waiting import Readers
+from .awaited_job import AwaitedJob
 from .batch import next_report_file, save_report
 from .collector import memory_bytes
 from .job import Job, Reporter, describe_error
@@ -54,7 +55,7 @@ last_blocking = LastReport()
 class Call:
     def __init__(self, timeout: float | None, job: Job[Any] | None = None) -> None:
         """`job` is that of `submit`."""
-        self.is_submitted, self.job = job is not None, job or Job()
+        self.is_submitted, self.job = job is not None, job or AwaitedJob()
         self.tally, self._timeout = Tally(time.monotonic()), timeout
         self.deadline: float | None = None
         self.report_file: Path | None = None
@@ -72,6 +73,7 @@ class Call:
         self.unless_launched: Callable[[], None] = lambda: None
         self.let_go: Callable[[], None] = lambda: None
         """Drops what refers to the inputs."""
+        self._raised = ""
 
     def run(self, work: Callable[["Call"], Result]) -> Result:
         is_going_on, resume_collections = False, resuming_collections()
@@ -89,6 +91,7 @@ class Call:
         except BaseException as error:
             resume_collections()
             is_going_on, self.job._reporter.error = False, describe_error(error)
+            self._raised = type(error).__name__
             without_our_frames(error)
             if self.out:
                 self.out.close(error)
@@ -121,6 +124,8 @@ class Call:
     def _end(self) -> None:
         """It may be repeated."""
         self.job.cancel()
+        if isinstance(self.job, AwaitedJob):
+            self.job.on_return(self._raised)
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
             self.stop()
         reporter = self.job._reporter

@@ -31,7 +31,8 @@ class Extent(NamedTuple):
 class Heads:
     """Lives on the session's event loop."""
 
-    def __init__(self, links: Links, warn: Callable[[str], None]) -> None:
+    def __init__(self, links: Links, warn: Callable[[str], None], waits_for_its_loop: Callable[[str], bool]) -> None:
+        self._waits_for_its_loop = waits_for_its_loop
         self._links, self._warn, self._loop = links, warn, asyncio.get_running_loop()
         self._calls: dict[Job[Any], CallsNeed] = {}
         self._has_warned = False
@@ -84,7 +85,7 @@ class Heads:
     def _tell(self) -> None:
         calls = [*itertools.islice(self._calls.copy().items(), MOST_CALLS_TOLD)] if self._links.heads else []
         for job, need in calls:
-            need.items_done = _items_done(job)
+            need.items_done, need.waits_for_its_loop = _items_done(job), self._waits_for_its_loop(need.id)
         for head in self._links.heads.values():
             head.send(Demand([need for _, need in calls]))
         is_waiting = bool(calls) and self.are_alone

@@ -34,6 +34,7 @@ from .._core.timings import (
     patience_under,
 )
 from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
+from .._launch.key import key_source
 from .._libraries.arithmetic import for_a_job
 from .._system.under_run import note_caller
 from .._wire.addresses import join_address
@@ -320,7 +321,10 @@ class Links:
         all_failed = not (count or self.heads) and len(errors) == len(self._seeds)
         for seed, error in errors if all_failed else []:
             if isinstance(error, ssl.SSLCertVerificationError):
-                return AuthenticationFailed(f"the node at {seed} holds another cluster key; check $TREEFOLD_KEY")
+                return AuthenticationFailed(
+                    f"the node at {seed} holds another cluster key. This process took key= if that was given, and "
+                    f"otherwise all of {key_source()}"
+                )
             if isinstance(error, OtherVersion):
                 return EnvironmentMismatch(f"the node at {seed} runs another release: {error}")
         if waited_s < (min(refused_s, timeout_s) if all_failed else timeout_s):

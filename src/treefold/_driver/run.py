@@ -221,9 +221,10 @@ class Run:
         self.packed, self._blocks = None, []
         members = self.coordinator.members.values()
         self._yet_to_end = {member.id for member in members if member.live}
+        outcome = outcome or outcome_of(self.job).replace("succeeded", "ended")  # Its last step may yet fail.
         for member in members:
             if link := self._links.by_node.get(member.id):
-                link.send(End(self.id, outcome or outcome_of(self.job)))
+                link.send(End(self.id, outcome))
 
     def close(self) -> None:
         self.end()
@@ -326,7 +327,7 @@ class Run:
                     packed.delivery.add_warning(f"node {member.address} sat the job out, because {reason}")
             if packed.is_submitted:  # its last step may take long, and the round would seem to stand still
                 with contextlib.suppress(RuntimeError):  # the cluster has been closed
-                    self._loop.call_soon_threadsafe(self._free_the_nodes, "succeeded")
+                    self._loop.call_soon_threadsafe(self._free_the_nodes, "ended")
             self.settle(functools.partial(self._deliver, packed, deliver))
 
     def _deliver(self, packed: PackedJob, deliver: Callable[[PackedJob], Any]) -> Any:

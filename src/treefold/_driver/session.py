@@ -83,7 +83,7 @@ class Session:
         self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate: float | None = None
         self.links = Links(seeds, keys, self)
-        self.heads = Heads(self.links, self.warn)
+        self.heads = Heads(self.links, self.warn, self._waits_for_its_loop)
         self.witnesses = Witnesses(self.links)
         self.node_states = NodeStates(self.links)
         self.custody = Custody(self.links)
@@ -197,6 +197,10 @@ class Session:
         if waits := job in self._submitted.waiting and self._uplink.holds_up(self._queued[job], self._loop.time()):
             self._uplink_poll = self._uplink_poll or self._loop.call_later(UPLINK_POLL_S, poll)
         return waits
+
+    def _waits_for_its_loop(self, job: JobId) -> bool:
+        in_order = (run := self.runs.get(job)) and run.coordinator.in_order
+        return bool(in_order and in_order.is_ahead)
 
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]

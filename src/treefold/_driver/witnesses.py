@@ -5,10 +5,12 @@ import contextlib
 import heapq
 import itertools
 import time
+import weakref
 from collections import deque
 from typing import Any
 
 from .._wire.protocol import CallsNeed, JobEnded, JobSoFar, Testimony
+from .awaited_job import AwaitedJob
 from .job import Job, outcome_of
 from .links import Links
 
@@ -29,12 +31,18 @@ class Witnesses:
     def add(self, job: Job[Any], need: CallsNeed, called_at: float) -> None:
         """From any thread."""
         self._jobs[job] = need, called_at
-        job.add_done_callback(self._note_end)
+        if isinstance(job, AwaitedJob):
+            reference = weakref.ref(job)
+            job.on_return = lambda raised: self._note_end(reference(), raised)
+        else:
+            job.add_done_callback(self._note_end)
 
-    def _note_end(self, job: Any) -> None:
+    def _note_end(self, job: Any, raised: str = "") -> None:
         if known := self._jobs.pop(job, None):
             need, called_at = known
-            self._ended.append(JobEnded(need.id, need.name, need.items, time.monotonic() - called_at, outcome_of(job)))
+            if (outcome := outcome_of(job)) == "succeeded" and raised:
+                outcome = f"failed with {raised}"
+            self._ended.append(JobEnded(need.id, need.name, need.items, time.monotonic() - called_at, outcome))
             if not self._is_due:
                 self._is_due = True
                 with contextlib.suppress(RuntimeError):  # the cluster has been closed
@@ -43,7 +51,7 @@ class Witnesses:
     def tell(self) -> None:
         running = []
         for job in itertools.islice(self._jobs.copy(), MOST_TOLD):
-            if job.done():
+            if job.done() and not isinstance(job, AwaitedJob):
                 self._note_end(job)
             elif now := job._progress:
                 facts = (now.items_done, now.elapsed_s, now.remaining_s, now.nodes_lost, now.waiting_for)

@@ -1,6 +1,8 @@
 """Where the cluster key comes from."""
 
 import contextlib
+import io
+import json
 import os
 import secrets
 import shlex
@@ -8,18 +10,20 @@ import tempfile
 from pathlib import Path
 
 from treefold._errors import AuthenticationFailed
+from treefold._wire.keys import bare_key
 
 MIN_KEY_CHARACTERS = 32
 
 
 def find_key() -> str:
-    """`$TREEFOLD_KEY`, else the key file. White space around a key is not part of it."""
+    """`$TREEFOLD_KEY`, else the key file."""
     if "TREEFOLD_KEY" in os.environ:
-        return _long_enough(os.environ["TREEFOLD_KEY"].strip(), "$TREEFOLD_KEY")
+        return _long_enough(os.environ["TREEFOLD_KEY"], "$TREEFOLD_KEY")
     path = key_file()
     try:
-        with path.open() as file:
-            status, key = os.fstat(file.fileno()), file.read()
+        with path.open("rb") as file:
+            status, data = os.fstat(file.fileno()), file.read()
+        key = io.StringIO(data.decode(json.detect_encoding(data)), newline=None).read()  # PowerShell saves UTF-16.
     except FileNotFoundError:
         raise AuthenticationFailed(
             f"no cluster key: $TREEFOLD_KEY is not set and {path} does not exist. Set $TREEFOLD_KEY to the key that "
@@ -34,7 +38,7 @@ def find_key() -> str:
         )
     if status.st_mode & 0o077:
         raise AuthenticationFailed(f"other users can open the key file: run chmod 600 {shlex.quote(str(path))}")
-    return _long_enough(key.strip(), f"the key in {path}")
+    return _long_enough(key, f"the key in {path}")
 
 
 def find_or_create_key() -> str:
@@ -61,7 +65,7 @@ def key_file() -> Path:
 
 
 def _long_enough(key: str, source: str) -> str:
-    if len(key) < MIN_KEY_CHARACTERS:
+    if len(key := bare_key(key)) < MIN_KEY_CHARACTERS:
         raise AuthenticationFailed(
             f"{source} has {len(key)} characters, and a cluster key needs {MIN_KEY_CHARACTERS} or more: "
             "`openssl rand -hex 32` makes one"

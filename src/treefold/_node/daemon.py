@@ -361,7 +361,7 @@ class _Node:
                 if isinstance(message, Received):
                     client.outbox.received(message.number)
                 elif isinstance(message, Testimony):
-                    runtime.chronicle.hear(driver, client.owner, message)
+                    runtime.hear_testimony(driver, message)
                 elif not isinstance(message, Demand):
                     runtime.heard(driver, message)
                     if isinstance(message, Admit) and message.job in self._cancelled:

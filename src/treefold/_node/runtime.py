@@ -25,7 +25,7 @@ from .._system.threads import Threads
 from .._values.float_state import reset_float_state
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
-from .._wire.protocol import Held, Later, Offer, PeersRequest, PullAnswer, PullChunks, PullPiece
+from .._wire.protocol import Held, Later, Offer, PeersRequest, PullAnswer, PullChunks, PullPiece, Testimony
 from .arena import Segment, Storage, most_shared_bytes
 from .block_store import BlockStore
 from .broadcast import STARVED_S
@@ -111,6 +111,16 @@ class Runtime:
             if job.id == call:
                 self.scheduler.job_failed(job.id, Failure("cancelled", f"it was cancelled by {by}"))
         self._owners.decide_soon()
+
+    def hear_testimony(self, driver: DriverId, testimony: Testimony) -> None:
+        self.chronicle.hear(driver, self.clients[driver].owner, testimony)
+        for job in testimony.ended:
+            self._log_job(job.id, driver, f"{job.outcome} after {job.seconds:.1f} s, says its caller")
+
+    def _log_job(self, job: JobId, driver: DriverId, text: str) -> None:
+        if self._logger:
+            line = f"job {job} of {self.clients[driver].owner} {text}"
+            self._logger.submit(_log.info, "%s", line.encode("unicode_escape").decode())
 
     def end_idle_workers(self) -> None:
         self._owners.post(None, self.scheduler.budget.end_idle_workers)
@@ -353,9 +363,8 @@ class Runtime:
                     closed.close()
                     self._store.set_aside.job_ended(closed.client.id, (each.key for each in closed.broadcast.blocks))
                 self._tasks.job_closed()
-            case do.Log(job_id, driver, text) if self._logger:
-                line = f"job {job_id} of {self.clients[driver].owner} {text}"
-                self._logger.submit(_log.info, "%s", line.encode("unicode_escape").decode())
+            case do.Log(job_id, driver, text):
+                self._log_job(job_id, driver, text)
             case do.ForgetDriver(driver, abandoned):
                 self._store.set_aside.forget(driver)
                 if client := self.clients.pop(driver, None):

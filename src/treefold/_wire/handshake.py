@@ -23,6 +23,7 @@ from .._errors import AuthenticationFailed
 from .._system.libc import memfd_create
 from .addresses import split_address
 from .frames import HEADER_BYTES, MOST_MESSAGE_BYTES, BadFrame, Cipher, decode, read_header
+from .keys import bare_key
 from .protocol import VERSION, Forwarded, Hello, Welcome
 
 LEAST_KEY_LENGTH = 32
@@ -62,7 +63,7 @@ class Connection:
 @functools.lru_cache(maxsize=8)
 def credentials(key: str) -> Credentials:
     """Everyone who holds the key derives the same certificate, and trusts no other."""
-    if len(key) < LEAST_KEY_LENGTH:
+    if len(key := bare_key(key)) < LEAST_KEY_LENGTH:
         raise AuthenticationFailed(f"the cluster key has {len(key)} characters and needs {LEAST_KEY_LENGTH} or more")
     private = Ed25519PrivateKey.from_private_bytes(
         hashlib.scrypt(key.encode(), salt=b"treefold cluster key", n=1 << 14, r=8, p=1, dklen=32)

@@ -51,6 +51,12 @@ class InOrder:
         self._item_bytes: float = LEAST_ITEM_BYTES
         self._changed: set[Span] = set()
 
+    @property
+    def is_ahead(self) -> bool:
+        """Whether the caller already has the run after the one that the loop is taking."""
+        stop = next((stop for start, stop in [*self._sizes] if start == self.taken), None)
+        return stop is not None and ranges.contains(self._goals.delivered, (self.taken, stop + 1))
+
     def note_pieces(self, runs: set[Span]) -> None:
         self._changed |= runs
 
