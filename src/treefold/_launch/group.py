@@ -9,13 +9,13 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from subprocess import DEVNULL
 
 from treefold._core.timings import LAUNCH_S, STOP_S
 from treefold._launch import supervised
 from treefold._launch.launch import Launch
 from treefold._launch.process import LaunchProcess
+from treefold._system.threads import Threads
 
 MOST_LOGINS = 8
 """At once, through one gateway. With sshd's default `MaxStartups`, it begins to drop them at ten."""
@@ -102,8 +102,10 @@ class NodeGroup:
 
         if launches:
             deadline, is_limited = time.monotonic() + STOP_S, any(each.gateway for each in launches)
-            with ThreadPoolExecutor(MOST_LOGINS if is_limited else len(launches)) as threads:
-                threads.map(log_in, launches)
+            threads = Threads(MOST_LOGINS if is_limited else len(launches), "treefold-login")
+            for login in [threads.submit(log_in, launch) for launch in launches]:
+                login.result()
+            threads.shutdown()
 
     def _start(self, launch: Launch) -> LaunchProcess:
         process = LaunchProcess(launch, self._key, self._environment, self._news.set, self._on_exit, self._restart)
