@@ -250,5 +250,5 @@ def test_an_imap_whose_loop_is_behind_wants_no_more_nodes(start):  # noqa: F811
         [call] = wait_until(lambda: test_head.calls(cluster))
         wait_until(lambda: not _unbegun(rows := cluster.status()) and "'caller_silent': True" not in str(rows))
         [node] = [row for row in cluster.status() if row["workers"]]
-        node["jobs"][0]["running"] = 0
+        node["jobs"][0]["running"] = node["idle_s"] = 0
         assert _use(node).is_in_use and not _use(node, ahead={call["id"]}).is_in_use
