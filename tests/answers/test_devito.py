@@ -31,6 +31,21 @@ PROGRAMS = {
         held = f.dx.subs(x, x + x.spacing), f.dx2.evaluate, Eq(u.forward, u.backward)
         fn = lambda i: [f.gain, *(str(each.evaluate) for each in held)]
     """,
+    "attributes of any kind": """
+        import types
+        f.bounds, f._taper, f.mask, f.model = (1.5, 4.5), np.ones(3), None, types.SimpleNamespace(vp=f)
+        fn = lambda i: [getattr(f, name, "lost") for name in ("bounds", "_taper", "mask")] + [f.model.vp is f]
+    """,
+    "a field that is staggered to the left": """
+        u = TimeFunction(name="u", grid=grid, space_order=2, staggered=(-x, y))
+        step = Eq(u.forward, u + u.dx + f)
+        ready, options = Operator(step), dict(scratch=[u])
+        def run(operator):
+            u.data[:] = 0
+            operator(time_M=2)
+            return np.array(u.data)
+        fn = lambda i: [run(ready), run(Operator(step)), str(u.dx.evaluate)]
+    """,
     "an operator on a set of subdomains": """
         class Patches(SubDomainSet):
             name = "patches"

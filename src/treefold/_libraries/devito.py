@@ -2,6 +2,8 @@
 
 import contextlib
 import functools
+import inspect
+import re
 import sys
 from typing import Any
 
@@ -15,19 +17,22 @@ _SETTINGS = (int, float, complex, str, np.number, np.bool_)
 
 
 def reduce_devito_function(function: Any) -> Any:
-    """Devito's own pickle drops a shift, as in `u.forward`, a radius, and an array that serves as the allocator."""
+    """Devito's own pickle drops a shift, as in `u.forward`, a radius, a stagger's sign, and a lent array."""
     arguments, keywords = function.__getnewargs_ex__()
     kind = getattr(function, "_pickle_reconstructor", None) or type(function)
     if "interpolation" in keywords:
         keywords["r"] = function.r
+    if -1 in (staggered := keywords.get("staggered") or ()):
+        keywords["staggered"] = tuple(staggered)
     if function.function is not function:  # It has the data of that.
-        return _devito_function, (kind, function.args, keywords | {"initializer": None}, _form_of(function), {})
-    recipe = kind, arguments, keywords, _form_of(function), _settings_of(function)
+        return _devito_function, (kind, function.args, keywords | {"initializer": None}, _form_of(function))
+    recipe = kind, arguments, keywords, _form_of(function)
+    state = _settings_of(function) | attached_to(function), None, None, _set_attributes  # It may lead back here.
     lent = getattr(function._allocator, "numpy_array", None)
     if (data := lent if function._data is None else function._data) is None:
-        return _devito_function, recipe
+        return _devito_function, recipe, *state
     keywords["initializer"] = None
-    return _with_data, (recipe, data.view(np.ndarray), function._mask_outhalo, lent is not None)
+    return _with_data, (recipe, data.view(np.ndarray), function._mask_outhalo, lent is not None), *state
 
 
 def _form_of(function: Any) -> str:
@@ -45,11 +50,39 @@ def _settings_of(function: Any) -> dict[str, Any]:
     }
 
 
-def _devito_function(kind: Any, arguments: Any, keywords: Any, form: str, settings: dict[str, Any]) -> Any:
+def attached_to(function: Any) -> dict[str, Any]:
+    """The other objects that the program or a subclass has given it."""
+    own = _fields_of_devitos(type(function))
+    held = sorted(vars(function).items())
+    return {name: each for name, each in held if name not in own and not isinstance(each, _SETTINGS)}
+
+
+def _fields_of_devitos(kind: Any) -> set[str]:
+    """Those that its code assigns, and what it caches."""
+    assigned = (name for base in kind.__mro__ for name in _assigned_in(base.__module__))
+    cached = (name for base in kind.__mro__ for name, each in vars(base).items() if hasattr(type(each), "__get__"))
+    return {*assigned, *cached, "_memoized_meth__cache_meth"}
+
+
+@functools.cache
+def _assigned_in(module: str) -> list[str]:
+    return re.findall(r"\.(\w+) = ", inspect.getsource(sys.modules[module])) if module.startswith("devito.") else []
+
+
+def _set_attributes(function: Any, attributes: dict[str, Any]) -> None:
+    vars(function).update(attributes)
+
+
+def reduce_evaluated_derivative(derivative: Any) -> Any:
+    """SymPy's pickle has only the terms, and not what they are the derivative of."""
+    keywords = {name: getattr(derivative, name) for name in derivative.__rkwargs__}
+    return functools.partial(type(derivative), **keywords), derivative.args
+
+
+def _devito_function(kind: Any, arguments: Any, keywords: Any, form: str) -> Any:
     function = kind.__new__(kind, *arguments, **keywords)
     if _form_of(function) != form:
         raise NotSerializable(f"Devito rebuilds {form} as {_form_of(function)}. Make it inside fn.")
-    vars(function).update(settings)
     return function
 
 

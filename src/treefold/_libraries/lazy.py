@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries.devito import attached_to
 from treefold._libraries.row import WhatCounts
 
 
@@ -97,6 +98,7 @@ def devito_data(function: Any) -> WhatCounts:
     if function.function is not function:  # `u.forward`, for example
         return lambda: function.function
     others = [getattr(function, name) for name in getattr(function, "_sub_functions", ())]
+    others += attached_to(function).values()
     if function._data is None and function._initializer is None:
         return lambda: (function._data is not None and bool(function._data.view(np.ndarray).any()), others)
     _ = function.data_ro_domain
