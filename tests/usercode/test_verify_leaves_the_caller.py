@@ -1,4 +1,4 @@
-"""`verify=` runs `fn` on a copy of the caller, whose own state it must neither change nor put back."""
+"""`verify=` runs `fn` in the caller. What that leaves there would travel with the next call."""
 
 import functools
 import importlib
@@ -10,7 +10,6 @@ import numpy as np
 import pytest
 
 from tests.answers.test_imap import wait_until
-from treefold._python.in_a_fork import in_a_fork
 
 LOADERS = """
     import functools, numpy as np
@@ -136,14 +135,6 @@ def test_what_another_thread_does_meanwhile_stays_done(one_worker, tmp_path):
     other.join()
     assert survey["images"] == {0: "image"}
     assert np.random.rand() not in draws
-
-
-def test_the_callers_files_keep_their_places_and_their_buffers(tmp_path):
-    (tmp_path / "traces").write_bytes(b"0123")
-    with open(tmp_path / "traces", "rb", 0) as traces, open(tmp_path / "log", "a") as log:
-        log.write(traces.read(1).decode())
-        assert in_a_fork(lambda: log.flush() or traces.read(), lambda: None) == b"123" == traces.read()
-    assert (tmp_path / "log").read_text() == "0"
 
 
 def test_an_item_that_needs_the_callers_threads_is_verified_all_the_same(one_worker, write_module):

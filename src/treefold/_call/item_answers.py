@@ -1,14 +1,15 @@
 """What a worker may ask its driver about the items, or tell of them."""
 
 import contextlib
-import random
 import reprlib
 import threading
 import time
+from collections.abc import Iterator
 from typing import Any
 
 from treefold._call.findings import SharedContainers
 from treefold._call.inputs import PackedInputs
+from treefold._call.tidying import tidying_up
 from treefold._core.job.goals import Verdict
 from treefold._core.tree import Span
 from treefold._errors import JobTimeout
@@ -17,13 +18,18 @@ from treefold._ops.fold import Folder
 from treefold._ops.thread_pools import in_one_thread
 from treefold._pack.exceptions import call_here
 from treefold._pack.variables import leaves
-from treefold._python.in_a_fork import in_a_fork
+from treefold._python.contexts import around_users_code
+from treefold._system.waiting import renew_after_fork
 from treefold._values.compare import digest
 from treefold._values.float_state import default_float_state
 from treefold._values.ownership import Ownership
 
+_LOOK_S = 0.1
+
 
 class ItemAnswers:
+    turn = threading.RLock()
+
     def __init__(self, inputs: PackedInputs, lock: threading.RLock) -> None:
         """`lock` guards the shipment."""
         self._inputs, self._lock = inputs, lock
@@ -34,26 +40,14 @@ class ItemAnswers:
         """For `verify=`: the digest and the look of the values that the caller has mapped, by index."""
 
     def map_here(self, initial: Any, deadline: float | None) -> None:
-        """The items that `verify=` asks for, in a fork. What that cannot do, as on a GPU, is done as by a loop."""
-        inputs, verified = self._inputs, self._inputs.manifest.verified
-
-        def check_the_time() -> None:
-            if deadline is not None and time.monotonic() > deadline:
-                raise JobTimeout("the job timed out before it began, while the caller mapped items for verify=")
-
-        def map_the_sound_ones() -> dict[int, tuple[str, str]]:
-            random.setstate(draws)  # A fork seeds it anew.
-            for index in verified:
-                with contextlib.suppress(Exception):
-                    self._map(index, Folder(inputs.fn, inputs.op, initial))
-            return self.expected
-
-        draws = random.getstate()
-        self.expected = in_a_fork(map_the_sound_ones, check_the_time) or {}
+        """The items that `verify=` asks for."""
+        inputs = self._inputs
         bad_items = BadItems(inputs.on_error) if inputs.on_error is not None else None
-        for index in sorted({*verified} - self.expected.keys()):
-            check_the_time()
-            self._map(index, Folder(inputs.fn, inputs.op, initial, bad_items=bad_items))
+        writes = inputs.scratch or not inputs.manifest.check_fn
+        with _taking_turns(deadline) if writes else contextlib.nullcontext(), tidying_up(inputs):
+            for index in inputs.manifest.verified:
+                _check_the_time(deadline)
+                self._map(index, Folder(inputs.fn, inputs.op, initial, bad_items=bad_items))
 
     def _map(self, index: int, folder: Folder) -> None:
         def expect(value: Any) -> None:
@@ -77,3 +71,22 @@ class ItemAnswers:
                 with_fn = {*map(id, reach.originals.values()), *map(id, inputs.common)}
                 self._shared = SharedContainers(inputs.items, with_fn, captured, inputs.scratch)
         self._shared.refuse_changes(span, places)
+
+
+def _check_the_time(deadline: float | None) -> None:
+    if deadline is not None and time.monotonic() > deadline:
+        raise JobTimeout("the job timed out before it began, while the caller mapped items for verify=")
+
+
+@around_users_code
+def _taking_turns(deadline: float | None) -> Iterator[None]:
+    """Two threads' calls may list the same scratch space."""
+    while not ItemAnswers.turn.acquire(timeout=_LOOK_S):
+        _check_the_time(deadline)
+    try:
+        yield
+    finally:
+        ItemAnswers.turn.release()
+
+
+renew_after_fork(ItemAnswers, "turn")

@@ -10,6 +10,7 @@ from concurrent.futures import InvalidStateError
 from typing import Any, TypeVar
 
 from .._errors import JobError, JobTimeout, OutOfMemory
+from .._python.company import as_company
 from .._report.lines import describe
 from .._report.model import Progress
 from .._report.notebook import bar_html, text_html
@@ -83,6 +84,9 @@ class Job(Outcome[Result]):
         """That of a submitted job, which is closed before the job is seen to have ended."""
         # To the base class it stays pending, which is what lets it be cancelled.
         self.add_done_callback(lambda job: job.cancelled() and job.set_running_or_notify_cancel())
+
+    def add_done_callback(self, fn: Callable[[Any], object]) -> None:
+        super().add_done_callback(as_company(fn))
 
     def set_result(self, result: Result) -> None:
         self._settle(functools.partial(super().set_result, result))

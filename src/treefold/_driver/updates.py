@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .._errors import JobTimeout
+from .._python.company import as_company
 from .._report.model import Progress
 from .._report.progress import Sink
 from .._system.waiting import longest_nap_s
@@ -39,7 +40,7 @@ class Updates(queue.SimpleQueue[Any]):
             updates = [each for each in news if isinstance(each, Progress)]
             for update, later in zip(updates, [*updates[1:], None], strict=False):
                 if sink is not None and not (later and later.phase == update.phase) and not _has_timed_out(job):
-                    sink(update)
+                    as_company(sink)(update)
             if None in news:
                 return
 

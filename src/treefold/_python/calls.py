@@ -39,3 +39,24 @@ def run_watched(function: Callable[[], Result], watcher: Watcher) -> Result:
         return function()
     finally:
         sys.setprofile(before)
+
+
+class FunctionsRun:
+    """Those that begin in this thread while it is entered. It sees none under a debugger, whose hook it leaves."""
+
+    def __init__(self) -> None:
+        self._codes: set[int] = set()
+
+    def __enter__(self) -> None:
+        if sys.gettrace() is None:
+            sys.settrace(self._see)
+
+    def __exit__(self, *_: object) -> None:
+        if sys.gettrace() == self._see:
+            sys.settrace(None)
+
+    def _see(self, frame: types.FrameType, event: str, argument: Any) -> None:
+        self._codes.add(id(frame.f_code))
+
+    def __contains__(self, function: Any) -> bool:
+        return id(getattr(function, "__code__", None)) in self._codes
