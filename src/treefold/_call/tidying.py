@@ -44,11 +44,11 @@ def tidying_up(inputs: PackedInputs) -> Iterator[None]:
     known += (value for _, value in reach.variables())
     caches = {id(each): each for each in (*_caches_by_name(), *filter(_is_a_cache, known))}
     known += map(results_in, caches.values())
-    fills = [(each, _of_a_cache(each)) for each in caches.values()]
+    fills: list[tuple[Any, _Note]] = [(each, _of_a_cache(each)) for each in caches.values()]
     fills += (fill for each in all_parts(known, but=is_a_librarys_object) for fill in _of_properties(each))
     # Whatever another thread wrote to an array that is listed itself, `fn` might have overwritten.
     own = _of_arrays([each for each in inputs.scratch if type(each) is np.ndarray or is_a_librarys_object(each)])
-    shared = [*_of_generators(), functools.partial(_clear_new_caches, caches)]
+    shared: list[_Note] = [*_of_generators(), functools.partial(_clear_new_caches, caches)]
     holders = [each for each in inputs.scratch if type(each) is not np.ndarray and not is_a_librarys_object(each)]
     shared += _of_arrays(holders)
     if inputs.manifest.check_fn:

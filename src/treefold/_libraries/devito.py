@@ -76,7 +76,8 @@ def _set_attributes(function: Any, attributes: dict[str, Any]) -> None:
 def reduce_evaluated_derivative(derivative: Any) -> Any:
     """SymPy's pickle has only the terms, and not what they are the derivative of."""
     keywords = {name: getattr(derivative, name) for name in derivative.__rkwargs__}
-    return functools.partial(type(derivative), **keywords), derivative.args
+    kind: Any = type(derivative)
+    return functools.partial(kind, **keywords), derivative.args
 
 
 def _devito_function(kind: Any, arguments: Any, keywords: Any, form: str) -> Any:
