@@ -168,6 +168,24 @@ def test_a_workers_line_waits_for_the_end_of_the_scripts(cluster, tmp_path, monk
     assert rows.getvalue() == "script,end\nworker\n"
 
 
+def test_a_failed_print_spares_a_job_that_printed_nothing(cluster, tmp_path):
+    class Full:
+        def write(self, _):
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    def wait_until_told(shot):
+        while not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        return shot
+
+    with contextlib.redirect_stdout(Full()):
+        quiet = cluster.submit(wait_until_told, max, [7])
+        with pytest.raises(treefold.JobError, match="No space left"):
+            cluster.map_reduce(print_a_row, max, [0])
+        (tmp_path / "go").touch()
+        assert quiet.result() == 7
+
+
 @pytest.mark.filterwarnings("ignore:.*fork")
 def test_a_fork_inherits_no_lock_of_a_stream(cluster):
     class Locked(io.StringIO):

@@ -143,6 +143,14 @@ def test_two_workers_may_update_one_file_only_if_it_is_listed(cluster, tmp_path,
     assert cluster.map_reduce(in_turns(update, listed), operator.add, range(4), ignore_files=[listed]) == 6
 
 
+@pytest.mark.parametrize("grow", [lambda rows: rows.append([1]), lambda rows: rows.resize((rows.shape[0] + 1,))])
+def test_they_may_not_both_add_to_a_zarr_arrays_end(cluster, tmp_path, grow):
+    zarr = pytest.importorskip("zarr", "3")
+    zarr.create_array(tmp_path / "picks", shape=(0,), chunks=(1,), dtype="i8")
+    with pytest.raises(treefold.ImpureFunction, match=f"items in two workers update {tmp_path}/picks"):
+        cluster.map_reduce(in_turns(lambda path, _: grow(zarr.open_array(path)), tmp_path), operator.add, range(4))
+
+
 def test_they_may_read_a_shelf_that_they_open_for_updating(cluster, tmp_path):
     add_to_a_shelf(path := f"{tmp_path}/picks", 9)
 

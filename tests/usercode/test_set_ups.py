@@ -1,11 +1,14 @@
 """A cached call or `setup` runs in each worker. It may not destroy what items write, by any library or program."""
 
+import contextlib
+import fcntl
 import functools
 import gzip
 import lzma
 import operator
 import os
 import shutil
+import sqlite3
 import subprocess
 
 import pytest
@@ -137,3 +140,47 @@ def test_nor_may_setup(cluster, tmp_path, out):
     fn = in_turns(lambda _, shot: add_a_row(out, shot), tmp_path)
     with pytest.raises(treefold.ImpureFunction, match=f"{out}/table in setup"):
         cluster.map_reduce(fn, operator.add, range(4), setup=lambda: write_a_header(out))
+
+
+def test_a_set_up_that_only_removes_spares_an_earlier_calls_output(one_worker, out):
+    @functools.cache
+    def clear():
+        (out / "table").unlink(missing_ok=True)
+
+    one_worker.map_reduce(lambda shot: clear() or add_a_row(out, shot) or shot, max, range(3))
+    with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+        one_worker.map_reduce(lambda shot: clear() or shot, max, [3])
+    assert sorted((out / "table").read_text().split()) == [*"012"]
+
+
+def test_one_that_first_found_nothing_to_remove_fails_the_later_call(one_worker, out):
+    @functools.cache
+    def sweep():
+        remove_its_files(out)
+
+    one_worker.map_reduce(lambda shot: sweep() or add_a_row(out, shot) or shot, max, range(3))
+    with pytest.raises(treefold.ImpureFunction, match=f"has removed {out}/table"):
+        one_worker.map_reduce(lambda shot: sweep() or shot, max, [3])
+
+
+@pytest.mark.parametrize("journal", ["delete", "truncate", "wal"])
+def test_a_set_up_may_share_a_database_and_a_locks_file_with_items(cluster, tmp_path, out, journal):
+    def execute(statement):
+        with open(out / "mutex", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            with contextlib.closing(sqlite3.connect(out / "picks.db", isolation_level=None)) as database:
+                database.execute(f"pragma journal_mode={journal}")
+                return database.execute(statement).fetchall()
+
+    @functools.cache
+    def create():
+        execute("create table if not exists picks (shot)")
+        execute("insert into picks values (0)")
+
+    def fn(shot):
+        meet(tmp_path), create(), execute(f"insert into picks values ({shot})")
+        return shot
+
+    for shots in (range(4), range(4, 8)):
+        cluster.map_reduce(fn, operator.add, shots)
+    assert execute("select sum(shot) from picks") == [(28,)]

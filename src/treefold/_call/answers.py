@@ -12,6 +12,7 @@ from treefold._call.late_files import LateFiles
 from treefold._call.late_globals import LateGlobals
 from treefold._call.set_ups import SetUpRecord, of_earlier_calls
 from treefold._errors import NotSerializable
+from treefold._pack.fills import first_called_at
 from treefold._pack.held_classes import held_by_libraries
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.manifest import Imports
@@ -147,6 +148,10 @@ class Answers:
         at_risk = self._set_ups.add(function, writer, news)
         kept_outputs.update(of_earlier_calls.keys() & {function})
         return at_risk
+
+    def age_of_a_set_up(self, name: str, token: str) -> float:
+        """The seconds since the call in which a loop would have run it."""
+        return time.monotonic() - min(first_called_at.get(name, self._called_at), self._called_at)
 
     def set_up_earlier(self, function: str) -> dict[str, int]:
         return self._set_ups.earlier.get(function, {})

@@ -17,7 +17,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .._errors import JobError, JobTimeout
-from .._report.output import OutputPrinter
+from .._report.output import ANY_JOB, OutputPrinter
 from .._report.transcript import Line, Transcript
 from .._system.waiting import Latch, seconds_until
 from .._wire.pool import in_background
@@ -46,7 +46,7 @@ class Printing:
     def show(self, node: str, output: Output | Logged) -> None:
         def show_it() -> None:
             if isinstance(output, Output):
-                self._printer.write(node, output.stream, output.text.decode(errors="surrogateescape"))
+                self._printer.write(node, output.stream, output.text.decode(errors="surrogateescape"), output.jobs)
             else:
                 self._printer.log(node, output.record)
 
@@ -119,13 +119,14 @@ class Printing:
 
     def has_handled_all(self, call: str, called_at: float) -> bool:
         """It waits for what has come so far, unless a handler is stuck."""
-        return self.flush(None) and call not in self._printer.errors and self._failure_since(called_at) is None
+        return self.flush(None) and call not in self._printer.errors and self._failure_since(call, called_at) is None
 
-    def _failure_since(self, moment: float) -> BaseException | None:
-        return failure[1] if (failure := self._printer.failure) and failure[0] >= moment else None
+    def _failure_since(self, call: str, moment: float) -> BaseException | None:
+        failures = filter(None, map(self._printer.failures.get, (call, ANY_JOB)))
+        return next((error for failed_at, error in failures if failed_at >= moment), None)
 
     def check(self, call: str, called_at: float) -> None:
-        if (error := self._failure_since(called_at)) is not None:
+        if (error := self._failure_since(call, called_at)) is not None:
             raise JobError(f"the caller could not write what items had printed: {error!r}") from error
         if (error := self._printer.errors.get(call)) is not None:
             raise JobError(

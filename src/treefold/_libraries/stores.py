@@ -7,6 +7,7 @@ import random
 from typing import Any
 
 from treefold._libraries.row import WorkerFacts
+from treefold._libraries.zarr_arrays import root_behind
 from treefold._system.file_stamps import place_of
 
 _H5PY = ("bool_names", "complex_names", "track_order")
@@ -53,6 +54,22 @@ def tell_of_partial_writes(module: Any, worker: WorkerFacts) -> None:
         await write(self, batch, *arguments, **options)
 
     module.BatchedCodecPipeline.write = tell_and_write
+
+
+def tell_of_resizing(module: Any, worker: WorkerFacts) -> None:
+    """An array grows from the shape that its own handle has, and so over another worker's rows."""
+
+    def telling(update: Any, changes_nothing: Any) -> Any:
+        @functools.wraps(update)
+        def tell_and_update(self: Any, *arguments: Any, **options: Any) -> Any:
+            if not changes_nothing(self, *arguments, **options) and (root := root_behind(self.store)):
+                worker.before_updating_a_file(os.path.join(root, self.path))
+            return update(self, *arguments, **options)
+
+        return tell_and_update
+
+    module.Array.append = telling(module.Array.append, lambda *_, **__: False)
+    module.Array.resize = telling(module.Array.resize, lambda array, new_shape: repr(new_shape) == repr(array.shape))
 
 
 def get_h5py(h5py: Any) -> dict[str, Any]:

@@ -333,6 +333,7 @@ TABLE = {
         compiled_versions=numba.numbas_compiled_versions,
         only_peeks_at_modules=True,
     ),
+    "zarr.core.array": Library(on_import=stores.tell_of_resizing),
     "zarr.core.codec_pipeline": Library(on_import=stores.tell_of_partial_writes),
     "zarr.core.config": Library(stores.get_zarr, stores.set_zarr),
     "fsspec.config": Library(stores.get_fsspec, stores.set_fsspec, has_secrets=True),

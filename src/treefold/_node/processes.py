@@ -215,7 +215,7 @@ class WorkerProcess:
             self._read_output(stream)
             if rest := self._unfinished_lines[stream]:
                 self._unfinished_lines[stream] = b""
-                self.client.outbox.add(Output(stream, rest + ending))
+                self._pass_on(stream, rest + ending)
         self._read_logs()
 
     def close(self, code: int) -> str:
@@ -343,4 +343,8 @@ class WorkerProcess:
         cut = len(data) if len(data) - cut > LONGEST_LINE else cut
         self._unfinished_lines[stream] = data[cut:]
         if lines := _NOT_THE_USERS.sub(b"", data[:cut]):
-            self.client.outbox.add(Output(stream, lines))
+            self._pass_on(stream, lines)
+
+    def _pass_on(self, stream: int, text: bytes) -> None:
+        jobs = (self.task.job, *self.open_files, *self.unloading) if self.task else ()
+        self.client.outbox.add(Output(stream, text, jobs=jobs))

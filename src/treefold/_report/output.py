@@ -24,6 +24,7 @@ from treefold._report.whole_lines import between_lines, writing
 from treefold._report.written_files import before_writing, ends_in_a_file
 from treefold._system.appending import append_with
 
+ANY_JOB = ""
 _FOLD_WINDOW_S = 10.0
 _MAX_REMEMBERED_LINES = 1000
 DISABLED_UP_TO = "logging.disable()"  # carried among the loggers' levels, under a name that no logger has
@@ -52,9 +53,10 @@ class OutputPrinter:
         self._lock = threading.RLock()
         self._shown: dict[Hashable, _Shown] = {}  # oldest first
         self._assembler = Assembler()
-        self._unflushed: dict[int, Any] = {}
-        self.failure: tuple[float, BaseException] | None = None
-        """When a print last could not be written or flushed, and why. A print does not say whose it is."""
+        self._unflushed: dict[int, tuple[Any, set[str]]] = {}
+        """Each file with the jobs whose prints it may hold."""
+        self.failures: dict[str, tuple[float, BaseException]] = {}
+        """By job or `ANY_JOB`: when its prints last could not be written or flushed, and why."""
         self.errors: dict[str, BaseException] = {}
         """By call, the first that a handler or a filter has raised."""
         self._transcripts: dict[str, weakref.ref[Transcript]] = {}
@@ -70,24 +72,24 @@ class OutputPrinter:
             self._log(line.node, call, SentRecord.parse(line.data), passage)
         elif not passage.has_reached(file := _standard(line.stream)):
             before_writing(file if ends_in_a_file(file) else None)
-            self._write(line.node, line.stream, line.data.decode(errors="surrogatepass"))
+            self._write(line.node, line.stream, line.data.decode(errors="surrogatepass"), (call,))
 
     def _open_transcripts(self) -> dict[str, Transcript]:
         return {call: it for call, each in self._transcripts.copy().items() if (it := each()) and it.is_open}
 
-    def write(self, node: str, stream: int, text: str) -> None:
+    def write(self, node: str, stream: int, text: str, jobs: tuple[str, ...] = ()) -> None:
         if transcripts := self._open_transcripts():
             (passage := Passage()).enters(_standard(stream))
             line = Line(node, stream, text.encode(errors="surrogatepass"), next(self._serials))
             for each in transcripts.values() if passage.is_to_be_kept else ():
                 each.lines.append(line)
-        self._write(node, stream, text)
+        self._write(node, stream, text, jobs or (ANY_JOB,))
 
-    def _write(self, node: str, stream: int, text: str) -> None:
+    def _write(self, node: str, stream: int, text: str, jobs: tuple[str, ...]) -> None:
         file = _standard(stream)
         if file is not None and not is_watched(file):
-            with self._noting_failure(), bars_hidden(), between_lines(file):  # It may lead to the console too.
-                self._unflushed[id(file)] = file
+            (at_stake := self._unflushed.setdefault(id(file), (file, set()))[1]).update(jobs)
+            with self._noting_failure(at_stake), bars_hidden(), between_lines(file):  # It may lead to the console too.
                 _write_as_it_is(file, text)
             return
         text = text.encode(errors="surrogateescape").decode(errors="replace")
@@ -152,17 +154,17 @@ class OutputPrinter:
             while self._shown:
                 self._forget_oldest()
         while self._unflushed:
-            _, file = self._unflushed.popitem()
-            with self._noting_failure(), between_lines(file):
+            _, (file, at_stake) = self._unflushed.popitem()
+            with self._noting_failure(at_stake), between_lines(file):
                 if hasattr(file, "flush") and not getattr(file, "closed", False):
                     file.flush()
 
     @contextlib.contextmanager
-    def _noting_failure(self) -> Iterator[None]:
+    def _noting_failure(self, jobs: set[str]) -> Iterator[None]:
         try:
             yield
         except Exception as error:
-            self.failure = time.monotonic(), error
+            self.failures |= dict.fromkeys(jobs, (time.monotonic(), error))
 
     def _fold(self, node: str, identity: Hashable, emit: _Emit) -> None:
         now_s = self._clock()

@@ -11,6 +11,8 @@ from treefold._tracing.damage import HOLDS_NO_DATA, entry_in
 from treefold._tracing.system_calls import flags_of_an_open, width_of_a_path
 
 _CHANGING_NAMES = ("open", "creat", "truncate", "ftruncate", "unlink", "rmdir", "rename", "mkdir")
+_JOURNALS = ("-journal", "-wal")
+"""SQLite empties and removes them under its locks, once the database has their data."""
 
 
 class SetUp:
@@ -27,7 +29,7 @@ class SetUp:
     def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
         paths = self._writes.changed_by(thread, call, arguments) if call.startswith(_CHANGING_NAMES) else []
         for path in paths:
-            if f"{path}/".startswith(self._private) or HOLDS_NO_DATA.search(path):
+            if f"{path}/".startswith(self._private) or HOLDS_NO_DATA.search(path) or path.endswith(_JOURNALS):
                 continue
             if not (how := _effect_on(path, thread, call, arguments)):
                 continue

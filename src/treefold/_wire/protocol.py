@@ -148,6 +148,8 @@ class Output(Message):
     text: bytes
     number: int = 0
     """Numbers rise, so that what is sent again on a new connection is shown once."""
+    jobs: tuple[JobId, ...] = ()
+    """Those that may have printed it. Empty if any may have."""
 
 
 class Logged(Message):

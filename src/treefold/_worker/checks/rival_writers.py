@@ -113,7 +113,7 @@ class RivalWriters:
         if self.set_ups.paths:
             kept = (path for path in _open_for_writing() if not (path in unused or is_ignored(path)))
             written = [path for path, before in changes.items() if _is_written(path, before)]
-            self.set_ups.note_writes([*written, *unfinished, *kept])
+            self.set_ups.note_writes([*written, *kept], unfinished)
         for path, before in changes.items() if self._has_no_hdf5_locks else ():
             if not self._is_settled(path) and _read(path, is_hdf5):
                 self._share(path, self._task, is_changed=_has_changed(path, before.hdf5_digest))

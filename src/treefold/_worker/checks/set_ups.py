@@ -9,6 +9,7 @@ import contextlib
 import math
 import os
 import secrets
+import stat
 import tempfile
 import threading
 import time
@@ -19,7 +20,7 @@ from typing import Any, NoReturn
 from treefold._pack.manifest import Manifest
 from treefold._python.contexts import around_users_code
 from treefold._supervision.tempfolder import RECORD
-from treefold._system.file_changes import WRITTEN, Writer
+from treefold._system.file_changes import MADE, WRITTEN, Writer
 from treefold._system.file_stamps import disk_of
 from treefold._tracing import tracing, write_guard
 from treefold._tracing.opened_to_write import Before, OpenedToWrite
@@ -94,10 +95,12 @@ class SetUps:
                     stack.enter_context(tracing.starting_a_traced_program())
             yield
 
-    def note_writes(self, paths: Collection[str]) -> None:
+    def note_writes(self, written: Collection[str], unfinished: Collection[str]) -> None:
         """Those of items."""
         news = defaultdict(list)
-        for path in self.paths.keys() & (each for file in paths for each in with_its_folders(file)):
+        for path in self.paths.keys() & (each for file in (*written, *unfinished) for each in with_its_folders(file)):
+            if path not in unfinished and _is_empty(path):  # as a lock's file is
+                continue
             function, disk = self.paths.pop(path)
             news[function].append((path, disk, WRITTEN))
         for function, its_news in news.items():
@@ -138,23 +141,31 @@ class SetUps:
                 status = os.lstat(path)
             except (FileNotFoundError, NotADirectoryError):
                 removed[path] = written_at
-            else:
-                disks[status.st_dev] = disk = disks.get(status.st_dev) or disk_of(status)
-                news.append((path, disk, how))
-                self.paths[path] = function, disk
+                if how & MADE or not os.path.isdir(folder := os.path.dirname(path)):  # It was the set-up's own.
+                    continue
+                status = os.stat(folder)
+            disks[status.st_dev] = disk = disks.get(status.st_dev) or disk_of(status)
+            news.append((path, disk, how))
+            self.paths[path] = function, disk
         if news:
             watched_writes.start()
             self._tell(function, news)
         if any(removed.values()):  # The worker that wrote it may have had nothing to set up, and so is not watched.
-            age_s = self._ask("age", secrets.token_hex(8))[0]
+            age_s = self._ask("age_of_a_set_up", function.rpartition(".")[2], secrets.token_hex(8))[0]
             if removed[newest := max(removed, key=removed.__getitem__)] > time.time() - age_s:
-                self._refuse(f"{_named(function)} has removed {newest}, which was written during the call. {_REMEDY}")
+                self._refuse(f"{_named(function)} has removed {newest}, which items may have written. {_REMEDY}")
 
     def _tell(self, function: str, news: list[tuple[str, str, int]]) -> None:
         if path := self._ask("set_up", function, Writer(self._token, self._items()), news)[0]:
             self._refuse(
                 f"two workers have emptied or replaced {path} in {_named(function)}, and items write there. {_REMEDY}"
             )
+
+
+def _is_empty(path: str) -> bool:
+    with contextlib.suppress(OSError):
+        return stat.S_ISREG((status := os.stat(path)).st_mode) and not status.st_size
+    return False
 
 
 def _named(function: str) -> str:
