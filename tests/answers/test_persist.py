@@ -198,8 +198,8 @@ def test_misuse_is_refused_by_name(cluster, tmp_path):
 
 
 def test_each_way_of_letting_go_frees_the_values(cluster, tmp_path):
-    gc.collect()
-    wait_until(lambda: not held(cluster))
+    # An earlier test's handle becomes garbage only once the threads of its last call have ended.
+    wait_until(lambda: gc.collect() >= 0 and not held(cluster))
     first, second = cluster.persist(record, range(8)), cluster.persist(record, range(8))
     assert held(cluster) >= 16 and "PERSISTED BY" in format_status(cluster.status())
     gate = tmp_path / "gate"

@@ -155,9 +155,12 @@ def test_an_object_is_itself_beside_its_older_state(clusters, route):
 
 def test_a_persisted_value_does_not_become_the_object_that_has_its_address(clusters):
     cluster = clusters(LAYOUTS[-1])
-    values = cluster.persist(same, [[float("nan"), Shot()] for _ in range(2000)])
+    values = cluster.persist(same, rows := [[float("nan"), Shot()] for _ in range(2000)])
+    addresses = [[*map(id, row)] for row in rows]
+    del rows
     others = {each for _ in range(20_000) for each in (float("nan"), Shot())}
     assert not any(gather(cluster.map_reduce, others.intersection, values))
+    assert [[*map(id, row)] for row in values] == addresses
 
 
 def test_a_section_that_is_merged_in_the_caller_keeps_what_it_has_collected():

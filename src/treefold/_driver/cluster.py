@@ -42,6 +42,7 @@ from .._options import (
 )
 from .._pack.packages import added_folders
 from .._pack.settings import note_inheritance
+from .._python.frames import clear_our_frames
 from .._report.notebook import text_html
 from .._report.progress import Sink, progress_sink
 from .._report.report import Report
@@ -382,7 +383,7 @@ class Cluster:
         if not is_submitted:
             call.let_go = functools.partial(_let_go, job, packed)
         else:
-            job.add_done_callback(functools.partial(_let_go_if_it_failed, weakref.ref(packed)))
+            job.add_done_callback(functools.partial(_let_go_if_it_failed, [packed]))
         if policy.costs is not None and len(policy.costs) != packed.count:
             raise ValueError(f"costs has {len(policy.costs)} numbers, for {packed.count} items")
         if not packed.count:
@@ -503,13 +504,14 @@ def _let_go(job: Job[Any], packed: PackedJob) -> None:
         packed.release()
 
 
-def _let_go_if_it_failed(inputs: weakref.ref[PackedJob], job: Any) -> None:
-    """A submitted job's exception has frames that lead to its copies of the inputs."""
+def _let_go_if_it_failed(held: list[PackedJob], job: Any) -> None:
+    """A submitted job's exception has frames that lead to its inputs. So would `held`, if it were not emptied."""
+    packed = held.pop()
 
     def let_go() -> None:
-        if packed := inputs():
-            packed.readers.close()
-            _let_go(job, packed)
+        packed.readers.close()
+        _let_go(job, packed)
+        clear_our_frames(job.exception())
 
     def once_it_is_reported(_: object) -> None:
         with contextlib.suppress(RuntimeError):  # no thread can start

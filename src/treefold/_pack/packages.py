@@ -112,7 +112,10 @@ def _installed_in(folder: str, *, own: bool) -> set[str]:
 
 def _is_own(distribution: importlib.metadata.Distribution) -> bool:
     """Whether it was installed from a folder or a repository (PEP 610), and not by a tool that builds all that way."""
-    source = json.loads(distribution.read_text("direct_url.json") or "{}")
+    try:
+        source = dict(json.loads(distribution.read_text("direct_url.json") or "{}"))
+    except (ValueError, TypeError):  # It is damaged. Nodes must then have the same build.
+        return False
     if not source.keys() & {"dir_info", "vcs_info"} or "conda" in (distribution.read_text("INSTALLER") or ""):
         return False
     # The folder is PREFIX/lib/python3.N/site-packages.
@@ -177,7 +180,10 @@ def _modules() -> list[tuple[importlib.metadata.Distribution, set[str]]]:
 
 
 def _record(distribution: importlib.metadata.Distribution) -> str:
-    return distribution.read_text("RECORD") or ""
+    try:
+        return distribution.read_text("RECORD") or ""
+    except UnicodeDecodeError as error:
+        return os.fsdecode(error.object)
 
 
 @functools.cache

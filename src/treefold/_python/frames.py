@@ -1,7 +1,9 @@
 """What a function can learn about those that called it."""
 
+import contextlib
 import fnmatch
 import functools
+import inspect
 import os
 import sys
 import traceback
@@ -68,8 +70,21 @@ def without_our_frames(error: BaseException) -> BaseException:
         entry = entry.tb_next
     has_met_others = False
     for each in reversed(entries):
-        is_ours = str(each.tb_frame.f_globals.get("__name__")).startswith("treefold.")
+        is_ours = _is_ours(each.tb_frame)
         has_met_others |= not is_ours
         if not (is_ours and has_met_others):
             each.tb_next, entry = entry, each
     return BaseException.with_traceback(error, entry)
+
+
+def clear_our_frames(error: BaseException) -> None:
+    """Those that its traceback keeps lose their variables, unless they may yet run."""
+    for entry, _ in traceback.walk_tb(error.__traceback__):
+        for frame, _ in traceback.walk_stack(entry):
+            if _is_ours(frame) and not frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_COROUTINE):
+                with contextlib.suppress(RuntimeError):
+                    frame.clear()
+
+
+def _is_ours(frame: types.FrameType) -> bool:
+    return str(frame.f_globals.get("__name__")).startswith("treefold.")
