@@ -7,6 +7,8 @@ import operator
 import os
 import queue
 import shutil
+import subprocess
+import sys
 from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
 
@@ -128,4 +130,16 @@ def test_the_notes_of_restarts_are_no_growth_of_a_log(call):
     for resumes in (False, True, True):
         with handled_by(logging.FileHandler("round.log"), ""):
             assert [call(abs)[1], call(log)[1]] == [resumes] * 2
+        os.truncate("round.log", os.path.getsize("round.log") + 9)  # As a power cut leaves a note.
         restart()
+
+
+@pytest.mark.parametrize("mode", "wa")
+def test_the_file_of_stderr_has_each_row_once(nodes, tmp_path, mode):
+    (tmp_path / "job.py").write_text(TWO_AT_ONCE.replace("print(shot)", "print(shot, file=sys.stderr)"))
+    for resumed in "04":
+        with open(tmp_path / "errors", mode) as errors:
+            subprocess.check_call(
+                [sys.executable, "job.py", resumed], cwd=tmp_path, env=os.environ | nodes, stderr=errors
+            )
+        assert sorted(filter(str.isdigit, (tmp_path / "errors").read_text().splitlines())) == ROWS

@@ -6,7 +6,7 @@ import time
 import psutil
 import pytest
 
-from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa: F401
+from tests.checkpoints.test_what_resumed_items_left import Task, call, data_files, restart  # noqa: F401
 from tests.memory.gauge import wait_until
 from treefold._launch.local import LocalNodes
 from treefold._system.environment import VARIABLES_AT_START
@@ -63,3 +63,11 @@ def test_a_task_of_a_job_array_resumes_only_its_own_work(call, monkeypatch):  # 
         monkeypatch.setitem(VARIABLES_AT_START, b"SLURM_ARRAY_TASK_ID", task.encode())
         assert call(abs)[1] == resumes
         restart()
+
+
+def test_to_overwrite_an_earlier_jobs_output_costs_no_save(tmp_path):
+    for job in ("earlier", "later"):
+        (task := Task(tmp_path / "out")).made.begin_task(job)
+        with task.open() as file:
+            file.write(job.encode())
+    assert not data_files().obstacle(task.save())

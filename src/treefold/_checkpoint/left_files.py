@@ -121,7 +121,8 @@ class LeftFiles:
             if not is_of_a_file(now) or now.split()[:words] in [each.split()[:words] for each in known[path]]:
                 return False
             is_here = now.split()[:2] == here[path].split()[:2]
-            return not (is_here and _has_only_own_notes(path, max(map(size_in, filter(None, known[path])), default=0)))
+            size = max(map(size_in, filter(None, known[path])), default=0)
+            return not (is_here and _has_only_own_notes(path, size, is_text=not copies[path]))
 
         here = {path: times_at(path) for path in known}
         elsewhere = [(LEFT, path) for path, count in copies.items() if count > 1 or here[path] not in known[path]]
@@ -184,10 +185,12 @@ class LeftFiles:
         return changed
 
 
-def _has_only_own_notes(path: str, start: int) -> bool:
+def _has_only_own_notes(path: str, start: int, *, is_text: bool) -> bool:
+    """A power cut may have turned the last into zeros."""
     with contextlib.suppress(OSError), open(path, "rb") as file:
         if file.seek(start) < os.fstat(file.fileno()).st_size:
-            return all(map(_OWN_NOTE.search, iter(lambda: file.readline(_LONGEST_NOTE_BYTES), b"")))
+            lines = iter(lambda: file.readline(_LONGEST_NOTE_BYTES), b"")
+            return all(_OWN_NOTE.search(line) or (is_text and line.endswith(b"\0")) for line in lines)
     return False
 
 

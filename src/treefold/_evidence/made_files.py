@@ -233,7 +233,8 @@ class MadeFiles:
             return False
         if not size_in(state):  # A rival may have removed it, and died as it made another.
             return not (signatures.has_signed_last(real) and self._inodes.get(real) == _inode_at(real))
-        if real in signatures.taken_over and not self._holds(real, state, signatures.cut[real]):
+        is_a_repeats = real in signatures.taken_over and not self._earlier_job(real)
+        if is_a_repeats and not self._holds(real, state, signatures.cut[real]):
             return True  # The rival had not finished it.
         # What a rival has put back is what it saw before its cut, which may not have been all.
         return not self._written_to.get(real) and signatures.rivals(real) is not None

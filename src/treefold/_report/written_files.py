@@ -1,6 +1,7 @@
 """The files to which the caller writes workers' records and prints. To a checkpoint they are outputs of the items."""
 
 import contextlib
+import fcntl
 import os
 import stat
 import sys
@@ -50,6 +51,8 @@ def ends_in_a_file(stream: Any) -> bool:
     """Or in a device. Any class but Python's own may write to more places than its descriptor shows."""
     with contextlib.suppress(AttributeError, OSError, TypeError, ValueError):
         mode = os.fstat(stream.fileno()).st_mode
+        if stream is sys.__stderr__ and stat.S_ISREG(mode):  # It is not compared, and `2>` empties it at every start.
+            return bool(fcntl.fcntl(2, fcntl.F_GETFL) & os.O_APPEND)
         return top_of(type(stream).__module__) in sys.stdlib_module_names and (stat.S_ISREG(mode) or stat.S_ISCHR(mode))
     return False
 
