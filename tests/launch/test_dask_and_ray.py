@@ -21,6 +21,7 @@ from benchmarks.systems import fresh_site, on_dask, on_ray
 from testbed.driver import kept
 from tests.memory.gauge import wait_until
 from tests.nodes.test_connections import free_address
+from tests.sharing.gates import Gates
 from treefold._launch.group import NodeGroup
 from treefold._launch.hosted import NodeRequest, checked_request
 from treefold._launch.launch import Launch
@@ -131,7 +132,7 @@ def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system):
         lost, _ = nodes = nodes_on(bed, 1) + nodes_on(bed, 2)
         lost.parent().kill()
         assert psutil.wait_procs([lost], 60)[1] == []
-        assert caller.run(run_a_job) == {bed.hostname(2)}
+        assert bed.hostname(2) in caller.run(run_a_job)  # The other host may have a new node by its end.
 
         started = [nodes[1], *nodes[1].children(recursive=True)]
         caller.process.kill()
@@ -333,3 +334,47 @@ def test_an_adaptive_dask_cluster_grows_while_items_wait_and_shrinks_afterwards(
     pytest.importorskip("distributed")
     with fresh_site(1) as site:
         assert site.driver().run(grow_from_no_workers, tmp_path) == (496, 3)
+
+
+def lose_the_only_node(fault, folder):
+    import distributed
+
+    def drop_the_clients(dask_scheduler):
+        for stream in [*dask_scheduler.client_comms.values()]:
+            stream.comm.abort()
+
+    options = {"threads_per_worker": 1, "host": LOOPBACK, "dashboard_address": None}
+    options |= {"worker_port": 9000} if fault == "worker restarted at its address" else {}
+    gates, count = Gates(folder), 2 if fault == "worker killed" else 1
+    with (
+        distributed.LocalCluster(n_workers=count, **options) as pool,
+        distributed.Client(pool) as client,
+        treefold.Cluster.from_dask(client, workers=1 if count == 2 else None) as cluster,
+    ):
+        job = cluster.submit(gates.enter, operator.add, [7], timeout=100)
+        wait_until(gates.arrived)
+        [link] = cluster._session.links.by_node.values()
+        workers = map(psutil.Process, client.run(os.getpid).values())
+        [node] = [child for each in workers for child in each.children() if "--supervised" in child.cmdline()]
+        if fault == "node frozen":
+            node.suspend()
+            pool.scale(2)
+        elif fault == "client reconnected":
+            pool.loop.add_callback(drop_the_clients, pool.scheduler)
+        else:
+            (node if fault == "node killed" else node.parent()).kill()
+        wait_until(lambda: link.silent or not link.control)
+        gates.open_all()
+        result = job.result()
+        if fault == "node frozen":
+            node.resume()
+    return result
+
+
+@pytest.mark.parametrize(
+    "fault", ["node killed", "node frozen", "worker killed", "worker restarted at its address", "client reconnected"]
+)
+def test_a_job_finishes_on_dask_after_losing_its_only_node(fault, tmp_path):
+    pytest.importorskip("distributed")
+    with fresh_site(1) as site:
+        assert site.driver().run(lose_the_only_node, fault, tmp_path) == 7

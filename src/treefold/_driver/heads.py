@@ -72,10 +72,9 @@ class Heads:
                 why = f"the job was stopped with `treefold cancel`: it was cancelled by {message.by}"
                 fail(job, JobCancelled(why))
 
-    def cores_wanted(self) -> int:
-        """Beyond those that the nodes have. From any thread."""
-        cores = sum((need.items - _items_done(job)) * need.threads for job, need in self._calls.copy().items())
-        return max(cores - sum(link.facts.workers for link in [*self._links.by_node.values()]), 0)
+    def cores_needed(self) -> int:
+        """From any thread. A call whose items are all done may yet need a merge."""
+        return sum(max(need.items - _items_done(job), 1) * need.threads for job, need in self._calls.copy().items())
 
     @property
     def are_alone(self) -> bool:

@@ -10,7 +10,7 @@ import itertools
 import random
 import secrets
 import time
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Container, Hashable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -18,7 +18,7 @@ from distributed import Client, Status, get_worker
 from distributed.comm import get_address_host
 
 from treefold._core.timings import LAUNCH_S, QUESTION_S, STOP_S
-from treefold._launch.hosted import STILL_BUSY, NodeRequest, StartOutcome, started_addresses
+from treefold._launch.hosted import STILL_BUSY, NodeRequest, StartOutcome
 from treefold._launch.supervised import LOOPBACK
 from treefold._system.cores import own_cores
 
@@ -53,6 +53,8 @@ class _Machine:
         self._tasks: list[Any] = []
         self._patience_s, self._due_at = _FIRST_TRY_S, 0.0
         self.outcome = STILL_BUSY
+        self.holder = ""
+        """The worker whose task holds the node."""
 
     def advance(self, holding: dict[str, StartOutcome | None], busy: Callable[[], dict[str, Any]]) -> None:
         if errors := [task.exception() for task in self._tasks if task.status == "error"]:
@@ -71,6 +73,11 @@ class _Machine:
     def release(self) -> None:
         while self._tasks:
             self._tasks.pop().release()
+
+    def has_lost_its_node(self, held: dict[str, Any] | None) -> bool:
+        """By what its `holder` says, if that answers. One that was restarted may have run the task again."""
+        first = self._tasks[0]
+        return first.status != "pending" or (held is not None and tuple(held.get(first.key) or ()) != self.outcome)
 
     def _note_resumed(self) -> None:
         paused = [address for address, each in self.workers.items() if each.is_paused]
@@ -98,36 +105,41 @@ class _Machine:
             threads += [(thread >= free, each.is_paused, thread, address) for thread in range(each.threads)]
         request = self._request.on(host_of(self.name), len(threads), sum(limits) if all(limits) else 0)
         for *_, address in sorted(threads)[: request.workers]:
-            node = None if self._tasks else request
+            node, self.holder = (None, self.holder) if self._tasks else (request, address)
             self._tasks += [
                 self._client.submit(_hold, node, key=next(self._keys), workers=[address], priority=_PRIORITY)
             ]
 
 
-@contextlib.contextmanager
-def dask_nodes(client: Client, everyone: list[str], request: NodeRequest, timeout_s: float) -> Iterator[list[str]]:
-    """On these workers."""
-    prefix = f"{_PREFIX}{secrets.token_hex(8)}"
-    answers = _ask_each(client, everyone, max(timeout_s, STOP_S), _describe, on_error="return")
-    sizes = {address: each for address, each in answers.items() if not isinstance(each, BaseException)}
-    machines = [_Machine(client, f"{prefix}-{at}", each, request) for at, each in enumerate(_by_machine(sizes))]
-    try:
-        for holding in _polls(client, [*sizes], prefix, timeout_s, LAUNCH_S):
-            busy = functools.cache(client.processing)
+class DaskNodes:
+    """The machines whose threads one caller holds."""
+
+    def __init__(self, client: Client, request: NodeRequest) -> None:
+        self._client, self._request = client, request
+        self._prefix, self._numbers = f"{_PREFIX}{secrets.token_hex(8)}", itertools.count()
+        self._machines: list[_Machine] = []
+        self._asked: set[str] = set()
+        """The workers that may have its tasks."""
+
+    def start(self, everyone: list[str], timeout_s: float, is_closed: Callable[[], bool]) -> dict[str, StartOutcome]:
+        """On these workers."""
+        answers = _ask_each(self._client, everyone, max(timeout_s, STOP_S), _describe, on_error="return")
+        sizes = {address: each for address, each in answers.items() if not isinstance(each, BaseException)}
+        self._asked |= sizes.keys()
+        machines = [
+            _Machine(self._client, f"{self._prefix}-{next(self._numbers)}", each, self._request)
+            for each in _by_machine(sizes)
+        ]
+        try:
+            for holding in _polls(self._client, [*sizes], self._prefix, timeout_s, LAUNCH_S):
+                if is_closed() or self._advance(machines, holding):
+                    break
+        finally:
             for machine in machines:
-                if machine.outcome is STILL_BUSY:
-                    machine.advance(holding, busy)
-            if not (awaited := [machine for machine in machines if machine.outcome is STILL_BUSY]):
-                break
-            # Of two callers that each have a machine that the other waits for, one gives way.
-            seniors = {rival for machine in awaited for rival in machine.rivals(busy()) if rival < prefix}
-            for machine in machines:
-                if machine.outcome.address and seniors & machine.rivals(busy()):
+                if machine.outcome.address:
+                    self._machines.append(machine)
+                else:
                     machine.release()
-                    machine.outcome = STILL_BUSY
-        for machine in machines:
-            if not machine.outcome.address:
-                machine.release()
         left_out = {
             address: StartOutcome(failure="it does not answer") for address in everyone if address not in answers
         }
@@ -135,13 +147,46 @@ def dask_nodes(client: Client, everyone: list[str], request: NodeRequest, timeou
             address: StartOutcome(failure=repr(each)) for address, each in answers.items() if address not in sizes
         }
         left_out |= {address: _STOPPED for address in sizes if not any(address in each.workers for each in machines)}
-        outcomes = {next(iter(machine.workers), machine.name): machine.outcome for machine in machines}
-        yield started_addresses("Dask", left_out | outcomes)
-    finally:
+        return left_out | {next(iter(machine.workers), machine.name): machine.outcome for machine in machines}
+
+    def _advance(self, machines: list[_Machine], holding: dict[str, StartOutcome | None]) -> bool:
+        """Whether each has its outcome."""
+        busy = functools.cache(self._client.processing)
         for machine in machines:
-            machine.release()
-        if client.status == "running" and not client.asynchronous:  # it is in Dask's own thread, if collected there
-            all(_polls(client, [*sizes], prefix, STOP_S))  # what cannot answer stops its node when it can
+            if machine.outcome is STILL_BUSY:
+                machine.advance(holding, busy)
+        if not (awaited := [machine for machine in machines if machine.outcome is STILL_BUSY]):
+            return True
+        # Of two callers that each have a machine that the other waits for, one gives way.
+        seniors = {rival for machine in awaited for rival in machine.rivals(busy()) if rival < self._prefix}
+        for machine in machines:
+            if machine.outcome.address and seniors & machine.rivals(busy()):
+                machine.release()
+                machine.outcome = STILL_BUSY
+        return False
+
+    def release_the_lost(self, answering: Container[str]) -> None:
+        """A node that is not among those `answering` is kept for as long as its worker may still hold it."""
+        if doubted := [each for each in self._machines if each.outcome.address not in answering]:
+            alive = [*self._client.nthreads().keys() & {each.holder for each in doubted}]
+            answers = _ask_each(self._client, alive, QUESTION_S, _held, self._prefix)
+            for machine in doubted:
+                if machine.holder not in alive or machine.has_lost_its_node(answers.get(machine.holder)):
+                    machine.release()
+                    self._machines.remove(machine)
+
+    def free_workers(self) -> list[str]:
+        """A machine that has given its `workers` gives no more."""
+        taken = {address for machine in self._machines for address in machine.workers}
+        spent = {*map(host_of, taken)} if self._request.workers else set()
+        return [each for each in self._client.nthreads().keys() - taken if host_of(each) not in spent]
+
+    def close(self) -> None:
+        while self._machines:
+            self._machines.pop().release()
+        # It is in Dask's own thread, if collected there. What cannot answer stops its node when it can.
+        if self._client.status == "running" and not self._client.asynchronous:
+            all(_polls(self._client, [*self._asked], self._prefix, STOP_S))
 
 
 def host_of(worker: str) -> str:
@@ -211,6 +256,8 @@ def _hold(node: NodeRequest | None) -> None:
         group, _holding[task.key] = node.start() if node else (None, StartOutcome())
         # Dask cannot interrupt a task that it cancels, and only marks it.
         while task.state == "executing" and worker.status in (Status.running, Status.paused):
+            if group and group.addresses and not group.running():
+                break
             time.sleep(_POLL_S)
     finally:
         if group:

@@ -67,9 +67,12 @@ class NodeGroup:
     def pids(self) -> list[int]:
         return [process.pid for process in self._processes if process.addresses]
 
+    def running(self) -> list[LaunchProcess]:
+        return [each for each in self._processes if each.addresses and not each.ended.is_set()]
+
     def wait(self) -> None:
         """Block until no node is left."""
-        while running := [each for each in self._processes if each.addresses and not each.ended.is_set()]:
+        while running := self.running():
             running[0].ended.wait()
 
     def close(self) -> None:

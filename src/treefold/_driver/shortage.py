@@ -1,0 +1,26 @@
+"""What a launcher in the caller's own process needs to know, to add nodes and replace them. It has its own thread."""
+
+from .links import Link
+from .loop import LoopThread
+from .session import Session
+
+
+class Shortage:
+    def __init__(self, session: Session, loop: LoopThread) -> None:
+        self._session, self._loop = session, loop
+
+    def cores_wanted(self) -> int:
+        """Beyond those that the jobs can use now."""
+        jobs = [run.coordinator for run in [*self._session.runs.values()] if not run.ended]
+        nodes = (link.facts for link in self._links() if not link.is_leaving)
+        usable = sum(node.workers for node in nodes if all(job.could_use(node.node) for job in jobs))
+        return max(self._session.heads.cores_needed() - usable, 0)
+
+    def answering(self) -> set[str]:
+        return {link.facts.address for link in self._links()}
+
+    def dial(self, address: str) -> None:
+        self._loop.post(self._session.links.start_dialling, address)
+
+    def _links(self) -> list[Link]:
+        return [link for link in [*self._session.links.by_node.values()] if link.control and not link.silent]
