@@ -6,7 +6,7 @@ Found by an independent model tester at 90993cce.
 
 **Cause.** The caller was told once, and nodes forgot the job with its caller.
 
-**Fix.** Heads and nodes keep the last 10,000 cancelled ids, and answer each later mention of one. They keep them in memory, so a restart of all of them before the caller is back still forgets.
+**Fix.** Heads and nodes keep the last 10,000 cancelled ids, and answer each later mention of one. They keep them in memory, so a restart of all of them before the caller is back still forgets. The command fails unless some node answers on the connection that carried its order.
 
 **Cost.** None known.
 

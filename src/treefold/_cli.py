@@ -13,14 +13,14 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from treefold._errors import JobError
+from treefold._errors import ClusterUnreachable, JobError
 from treefold._launch import succession, supervised
 from treefold._launch.key import find_key
 from treefold._launch.resources import available_cores, available_memory
 from treefold._sizes import format_size, parse_size
 from treefold._system.cores import BINDING_VARIABLES, use_own_cores
 from treefold._system.platform import NO_GUARD
-from treefold._wire.addresses import port_range
+from treefold._wire.addresses import join_address, port_range, split_address
 
 if TYPE_CHECKING:
     from treefold import Cluster
@@ -244,8 +244,16 @@ def _cancel(args: argparse.Namespace) -> int:
 def _drain(args: argparse.Namespace) -> int:
     from treefold._driver.steering import drain
 
-    with _connect(args) as cluster:
-        cluster._await(drain(cluster._session.links, cluster.address.split(",")))
+    nodes = [join_address(*split_address(each)) for each in args.address.split(",") if each.strip()]
+    try:
+        cluster = _connect(args)
+    except ClusterUnreachable as error:
+        try:  # A head may lead to them.
+            cluster = _connect(argparse.Namespace(address=None))
+        except (JobError, ValueError):
+            raise error from None
+    with cluster:
+        cluster._await(drain(cluster._session.links, nodes))
     return 0
 
 

@@ -1,6 +1,7 @@
 """A caller that reaches only the head."""
 
 import operator
+import os
 import secrets
 import socket
 import ssl
@@ -99,6 +100,13 @@ def test_a_head_that_was_last_reached_through_another_is_reached_by_its_tunnel_a
             tunnels.add(to_second.address)
             first.kill(), first.wait()
             assert cluster.map_reduce(abs, operator.add, range(4)) == 6
+
+
+def test_a_node_is_drained_through_the_head(testbed, tmp_path):
+    bed, cluster = behind_a_head(testbed, tmp_path, [1])
+    variables = os.environ | cluster.env | {"TREEFOLD_CLUSTER": cluster.address(HEAD)}
+    subprocess.run(bed.command(0, [*test_head.TREEFOLD, "drain", cluster.address(1)]), env=variables, check=True)
+    assert cluster.processes[1].wait() == 0
 
 
 def test_a_head_forwards_only_for_holders_of_the_key_and_only_to_members(start):  # noqa: F811

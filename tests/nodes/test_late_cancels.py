@@ -8,8 +8,10 @@ import treefold
 from tests.memory.gauge import wait_until
 from tests.nodes.test_head import command, start  # noqa: F401 (a fixture)
 from tests.sharing.gates import Gates
+from treefold._cli import main
 from treefold._driver import links
 from treefold._wire.handshake import dial
+from treefold._wire.protocol import Cancel
 
 
 def cut_off(cluster, patch):
@@ -43,3 +45,16 @@ def test_the_job_ends_when_its_caller_is_back(start, tmp_path, monkeypatch, is_r
             cluster._loop.call(link.control.abort)
             wait_until(lambda: not is_listed())
         assert isinstance(job.exception(), treefold.JobCancelled)
+
+
+def test_an_order_that_is_lost_with_its_connection_is_not_called_a_success(start, monkeypatch):  # noqa: F811
+    def lose_cancels(link, message):
+        link.control.abort() if isinstance(message, Cancel) else send(link, message)
+
+    head, send = start(), links.Link.send
+    with treefold.Cluster(head.address) as cluster:
+        job = cluster.submit(abs, operator.add, range(4))
+        wait_until(lambda: cluster.status()[0].get("calls"))
+        monkeypatch.setattr(links.Link, "send", lose_cancels)
+        status = main(["cancel", job.id, head.address])
+        assert job.cancel() and status == 1

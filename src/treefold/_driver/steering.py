@@ -4,10 +4,10 @@ import asyncio
 import time
 from typing import Any
 
-from .._core.timings import BLOCKED_S, RECONNECT_S, REDIAL_S
+from .._core.timings import BLOCKED_S, HANDSHAKE_S, RECONNECT_S, REDIAL_S
 from .._errors import ClusterUnreachable
 from .._wire.protocol import Cancel, Drain
-from .links import Link, Links
+from .links import SILENCE, Link, Links
 from .session import Session
 
 POLL_S = 0.05
@@ -24,9 +24,13 @@ async def cancel(session: Session, id_or_name: str) -> dict[str, Any]:
     if len(found) > 1:
         raise ValueError(f"{len(found)} jobs are named {id_or_name!r}; give the id that `treefold status` shows")
     job: dict[str, Any] = found[0]
-    for link in session.links.all().values():
+    told = [(link, link.control) for link in session.links.all().values() if link.control]
+    for link, _ in told:
         link.send(Cancel(job["id"]))
-    await session.overview()  # its answers show that the nodes have heard
+    answering = {row["address"] for row in await session.overview() if "error" not in row}
+    # An answer on the same connection shows that a node has heard.
+    if not any(link.control is control and {link.facts.address, link.dialled} & answering for link, control in told):
+        raise ClusterUnreachable(f"job {job['id']} may still run, since no node has confirmed the order: try again")
     return job
 
 
@@ -47,6 +51,11 @@ async def stop_jobs(session: Session, ids: set[str], *, only_if_silent: bool = F
 
 async def drain(links: Links, addresses: list[str]) -> None:
     """Returns once these nodes have stopped. If one cannot be reached, none is told."""
+    deadline = time.monotonic() + (HANDSHAKE_S if links.heads else 0)  # The way through a head takes longer.
+    for address in addresses:
+        links.start_dialling(address)
+    while SILENCE in map(links.unanswered().get, addresses) and time.monotonic() < deadline:
+        await asyncio.sleep(POLL_S)
     answered = links.all().values()  # A dial by a second name breaks a node's connection for a moment.
     known = {name: link for link in answered for name in (*link.names, link.facts.address, link.reached)}
     if missing := [address for address in addresses if address not in known]:
