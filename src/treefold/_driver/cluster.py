@@ -75,6 +75,7 @@ from .repair import start_repair
 from .reporting import empty_report
 from .run import Run
 from .session import Session
+from .shortage import Shortage
 from .storer import box_bytes_for
 from .updates import Updates
 
@@ -162,8 +163,7 @@ class Cluster:
         request = checked_request(secrets.token_hex(32), workers, memory, ports)
         growth = DaskGrowth(client, request)
         cluster = cls._owning(growth.first_nodes(connect_timeout), request.key, connect_timeout)
-        dial = functools.partial(cluster._loop.post, cluster._session.links.start_dialling)
-        cluster._resources.enter_context(growth.growing(cluster._session.heads.cores_wanted, dial))
+        cluster._resources.enter_context(growth.growing(Shortage(cluster._session, cluster._loop)))
         return cluster
 
     @classmethod
