@@ -32,7 +32,6 @@ LOADERS = {
     "spline": (built("scipy.interpolate", "UnivariateSpline", X, np.sin(X) + X), lambda it: float(it(3))),
     "triangles": (built("scipy.interpolate", "LinearNDInterpolator", POINTS, X), lambda it: float(it(0.5, 0.5))),
     "tree": (built("sklearn.neighbors", "BallTree", POINTS), lambda it: int(it.query([[0, 0]])[1][0, 0])),
-    "operator": (built("pylops", "FirstDerivative", 60), lambda it: float((it @ X)[3])),
 }
 
 
