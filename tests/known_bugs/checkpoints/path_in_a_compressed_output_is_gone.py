@@ -1,0 +1,23 @@
+"""Items note a $TMPDIR path in a gzip file, and that is cleared before the restart. --control: in a plain file."""
+
+import shutil
+
+import _saving as runs
+
+BODY = """
+    import gzip, tempfile
+
+    def fn(item):
+        np.save((work := tempfile.mkdtemp()) + "/gather", item)
+        with (open if os.environ["IS_PLAIN"] == "True" else gzip.open)(f"note{item}", "wt") as note:
+            note.write(work * 9)
+        return 1
+"""
+with runs.folder() as place:
+    runs.program(place, BODY)
+    (scratch := place / "t").mkdir()
+    assert runs.run(place, "killed", IS_PLAIN=runs.CONTROL, TMPDIR=scratch).saved
+    shutil.rmtree(scratch, ignore_errors=True)
+    scratch.mkdir(exist_ok=True)
+    again, count = runs.run(place, "whole", IS_PLAIN=runs.CONTROL, TMPDIR=scratch), len([*scratch.rglob("*.npy")])
+runs.verdict([f"no error, and {count} of 64 gathers"] * (count < 64 and not again.error), "they were missed")
