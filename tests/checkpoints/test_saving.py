@@ -68,6 +68,12 @@ class Call:
     def adopt(self, facts, files, bad_items, entry):
         self.bad |= bad_items
 
+    def untried(self, span):
+        return {}
+
+    def adopt_untried(self, values):
+        assert not values
+
     def forget_values(self, span):
         self.bad.clear()
 

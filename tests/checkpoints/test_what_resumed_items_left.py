@@ -383,7 +383,7 @@ def test_a_file_with_saved_items_records_or_prints_must_still_have_them(call, wr
 def tear(path):
     """As a repeat on another node does: no tracer sees it."""
     with socket.socket(socket.AF_UNIX) as repeat:
-        repeat.connect("repeat")
+        repeat.connect("/proc/self/cwd/repeat")
         repeat.sendall(path.encode())
         repeat.recv(1)
 

@@ -34,7 +34,7 @@ class SectionValues:
     def decode(self, stored: memoryview, span: Span, copied_below_bytes: float = inf) -> Any:
         load = functools.partial(self._delivery.load, stored, span, self._delivery.frozen_op(), copied_below_bytes)
         value = self._delivery.as_at_the_call(load, applies_op=False)
-        for run in runs_within(span, self._awaiting_a_trial(span)):
+        for run in runs_within(span, self.awaiting_a_trial(span)):
             for index in run:
                 del self._first_values[index]
         if type(value) is WithTrials:
@@ -48,14 +48,18 @@ class SectionValues:
 
     def encode(self, held: Held, span: Span) -> memoryview:
         """As an operand for a worker."""
-        value, first_values = held.look(), self._awaiting_a_trial(span)
+        value, first_values = held.look(), self.awaiting_a_trial(span)
         held.let_go()
         encoded = encode(WithTrials(value, first_values) if first_values else value, None, self._inputs.originals())
         encoded.write_into(stored := np.empty(encoded.form.nbytes, np.uint8).data)
         return stored
 
+    def adopt(self, first_values: dict[int, Any]) -> None:
+        """From a save whose items have yet to meet the rest of their trial."""
+        self._first_values |= {index: FirstValue.of(value) for index, value in first_values.items()}
+
     def forget(self, span: Span) -> None:
-        for index in self._awaiting_a_trial(span):
+        for index in self.awaiting_a_trial(span):
             del self._first_values[index]
 
     def merge(self, nodes_processor: str, operands: dict[Span, Held], span: Span) -> list[Any]:
@@ -77,7 +81,7 @@ class SectionValues:
     def _merge_pair(self, nodes_processor: str, pair: dict[Span, Held], span: Span) -> list[Any]:
         """By a worker's own function. It declines wherever the process could matter to what that gives."""
         is_first_of_a_trial = length(span) == 2 and span[1] <= trial_stop(span[0])
-        if (is_first_of_a_trial and self._delivery.initial is not NO_INITIAL) or self._awaiting_a_trial(span):
+        if (is_first_of_a_trial and self._delivery.initial is not NO_INITIAL) or self.awaiting_a_trial(span):
             return []
         left, right = map(pair.get, children(span))
         if (
@@ -100,7 +104,7 @@ class SectionValues:
         except FloatingPointError:
             return []
 
-    def _awaiting_a_trial(self, span: Span) -> dict[int, FirstValue]:
+    def awaiting_a_trial(self, span: Span) -> dict[int, FirstValue]:
         return {index: each for index, each in self._first_values.copy().items() if span[0] <= index < span[1]}
 
 

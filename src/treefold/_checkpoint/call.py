@@ -202,6 +202,12 @@ class CheckpointedJob(PackedJob):
             builds |= {name: build for each in files for name, build in each.get("library", ())}
         self.inputs.calls_builds.adopt(builds)
 
+    def untried(self, span: Span) -> dict[int, Any]:
+        return {index: each.value for index, each in self.sections.awaiting_a_trial(span).items()}
+
+    def adopt_untried(self, values: dict[int, Any]) -> None:
+        self.sections.adopt(values)
+
     def forget_values(self, span: Span) -> None:
         earlier = self._earlier_bad_items
         self._earlier_bad_items = {item: error for item, error in earlier.items() if not span[0] <= item < span[1]}

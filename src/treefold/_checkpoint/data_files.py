@@ -29,7 +29,9 @@ from treefold._evidence.states import (
     FILLED,
     FOLDER,
     FOLDERS_TIME,
+    FOUND,
     IN_MEMORY,
+    INSTALLED,
     JOB,
     LEADS_TO,
     LEFT,
@@ -48,6 +50,7 @@ from treefold._evidence.states import (
     TIMED,
     UNSIGNED,
     UPDATED,
+    VARIABLES,
     Addition,
     Use,
     is_of_a_file,
@@ -68,7 +71,7 @@ _States = dict[tuple[str, str], set[str]]
 
 _LEAST_SEALED = 10_000  # A job may have a file for each of a million items, so a long list is not written again.
 _WORDS = {
-    **dict.fromkeys((*CONTENT_OF, BLANK), "the file {}"),
+    **dict.fromkeys((*CONTENT_OF, BLANK, FOUND, INSTALLED), "the file {}"),
     DENIED: "the rights to {}",
     FOLDERS_TIME: "the mtime of {}",
     ATTRIBUTES: "the extended attributes of {}",
@@ -77,6 +80,7 @@ _WORDS = {
     "searched": "the modules in {}",
     PLUG_INS: "the plug-ins in the group {}",
     "variable": "${}",
+    VARIABLES: "${}",
     "library": "the version of {}",
 }
 _DOUBTS = {
@@ -255,6 +259,10 @@ class DataFiles:
         for use in [use for use, then in states.items() if use[0] == BLANK and FILLED in then]:
             if ("read", use[1]) not in states:
                 del states[use]
+        left = {name for how, name, _ in uses if how == LEFT}
+        for _, name in [use for use in states if use[0] == FOUND]:
+            if name in left or self._ignored.matches(name):
+                del states[FOUND, name]
         # A job may have a million files. If the nodes see one as this machine does, it speaks for its neighbours.
         samples = {os.path.dirname(use[1]): use for use, then in states.items() if _is_here(*use, then)}
         answers = zip(samples.items(), self._states_on_nodes([*samples.values()]), strict=True)
@@ -273,6 +281,9 @@ class DataFiles:
         changed = self._first_with_other_content(states, differing, {} if reads_times else contents)
         changed = changed or self._first_changed_in_memory(uses, differing)
         changed = changed or self._first_changed_here(doubts, states, present, contents)
+        if changed and changed[0] == VARIABLES:
+            names = [{*each.split()} for each in states[changed] | present[changed]]
+            changed = VARIABLES, min(set.union(*names) - set.intersection(*names), default="")
         return _WORDS[changed[0]].format(changed[1]) if changed else ""
 
     def _first_changed_here(

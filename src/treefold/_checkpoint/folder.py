@@ -70,13 +70,14 @@ class Index(msgspec.Struct):
     all_items: str = ""
     build: str = ""
     output: list[str] = []
+    untried: list[Part] = []
 
     @property
     def is_finished(self) -> bool:
         return self.total is not None and self.total.span == (0, self.count)
 
     def named_files(self) -> set[str]:
-        return {*self.files, *self.output, *(part.file for part in (*self.parts, self.total) if part)}
+        return {*self.files, *self.output, *(part.file for part in (*self.parts, *self.untried, self.total) if part)}
 
 
 class Entry:

@@ -55,6 +55,8 @@ class CallHooks(Protocol):
     def obstacle(self, files: list[FileList], *, is_finished: bool) -> Obstacle | None: ...
     def bad_items(self) -> dict[int, str]: ...
     def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path) -> None: ...
+    def untried(self, span: Span) -> dict[int, Any]: ...
+    def adopt_untried(self, values: dict[int, Any]) -> None: ...
     def forget_values(self, span: Span) -> None: ...
     def import_class(self, module: str, name: str) -> type | None: ...
     def encode(self, value: Any) -> Encoded: ...
@@ -90,6 +92,10 @@ class _Match:
                 if is_ours and first_span(start, stop, self.count, self.count) == part.span:
                     yield part
 
+    def untried_in(self, part: Part) -> list[Part]:
+        index = next(index for _, index in self.saves if part in index.parts)
+        return [each for each in index.untried if ranges.contains([part.span], each.span)]
+
     def size(self) -> int:
         return ranges.size(ranges.union(part.span for part in self.parts()))
 
@@ -115,6 +121,8 @@ class FinishedWork(Parts[Stored]):
         self._folder, self._entry, self._job, self._say = folder, entry, job, say
         self._output = output or KeptOutput()
         self._items: dict[Span, str] = {}
+        self._untried: dict[int, Stored] = {}
+        """The values of single items that the last save keeps for the trial of `op`."""
         self._files: list[tuple[FileList, str]] = []
         """Each list of the job's files, and where it is stored."""
         self._repeat, self._has_entry, self._has_played = 0, False, False
@@ -294,13 +302,14 @@ class FinishedWork(Parts[Stored]):
                 damage = self._load(match)
                 if not (damage and readings_left and match.is_outdated()):
                     break
-                self._parts, self._total = {}, {}
+                self._parts, self._total, self._untried = {}, {}, {}
             self._damage += damage
             if not self._parts:
                 return
             newest = match.newest
             self._items = {span: each for span, each in match.items.items() if ranges.contains(self.done, span)}
             self._job.adopt(newest.facts, match.files, dict(_among(self.done, newest.bad_items)), entry.path)
+            self._job.adopt_untried({index: held.look() for index, held in self._untried.items()})
             self._output.adopt(entry, newest.output)
             self._has_played = bool(newest.output)
             # The next save would remove what cannot be read now.
@@ -324,18 +333,22 @@ class FinishedWork(Parts[Stored]):
         """A part that is damaged is made good from the earlier save, as far as that goes, and else mapped again."""
         damage: list[Damaged] = []
 
-        def load(part: Part) -> dict[Span, Stored]:
+        def read(part: Part) -> Stored:
+            return Stored(match.entry.value(part, self._job.import_class, stand_ins=False), part.file)
+
+        def load(part: Part, untried: Iterable[Part] = ()) -> dict[Span, Stored]:
             try:
-                held = Stored(match.entry.value(part, self._job.import_class, stand_ins=False), part.file)
+                held, values = read(part), {each.span[0]: read(each) for each in untried}
             except Damaged as error:
                 damage.append(error)
                 return {}
+            self._untried |= values
             self._leave_on_disk(match.entry, part.span, held)
             return {part.span: held}
 
         for part in match.parts():
             if not ranges.intersect(self.done, [part.span]):
-                self._parts |= load(part)
+                self._parts |= load(part, match.untried_in(part))
         if (total := match.newest.total) and total.span[0] == 0 and ranges.contains(self.done, total.span):
             self._total = {total.span: self._parts[total.span]} if total.span in self._parts else load(total)
         return damage
@@ -421,6 +434,11 @@ class FinishedWork(Parts[Stored]):
 
         parts = [stored(span, self._parts[span]) for span in sorted(self._parts)]
         total = next((stored(*each) for each in self._total.items()), None)
+        self._untried = {
+            index: held if (held := self._untried.get(index)) and held.look() is value else Stored(value)
+            for span in (() if self.is_complete else self.done)
+            for index, value in self._job.untried(span).items()
+        }
         for at, files in enumerate(self._job.files(self.done)):
             if not any(
                 same is files or same == files for same, name in self._files[at : at + 1] if self._entry.has(name)
@@ -439,6 +457,7 @@ class FinishedWork(Parts[Stored]):
             repeat=self._repeat,
             bad_items=_among(self.done, self._job.bad_items().items()),
             all_items=all_items,
+            untried=[stored((index, index + 1), held) for index, held in self._untried.items()],
             build=this_build(),
             output=self._output.store(self._entry),
         )

@@ -12,10 +12,11 @@ import sysconfig
 import time
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
-from pathlib import PurePath
+from pathlib import Path, PurePath
 
 from treefold._evidence.child_pythons import ChildPythons
 from treefold._evidence.made_files import MadeFiles, takes_what_is_there
+from treefold._evidence.obstacles import Obstacles
 from treefold._evidence.own_files import OwnFiles
 from treefold._evidence.states import (
     ATTRIBUTES,
@@ -26,6 +27,7 @@ from treefold._evidence.states import (
     FOLDER,
     FOLDERS_TIME,
     IN_MEMORY,
+    INSTALLED,
     LEFT,
     LISTINGS,
     MISSING,
@@ -35,6 +37,7 @@ from treefold._evidence.states import (
     SPECIAL,
     TEMPORARY,
     TIMED,
+    VARIABLES,
     Event,
     contents_before_a_link,
     entry_of,
@@ -45,11 +48,13 @@ from treefold._evidence.states import (
     state_of,
 )
 from treefold._evidence.temporary_paths import leading_to
+from treefold._evidence.whereabouts import is_a_machines_file, is_a_machines_socket, is_a_sessions_variable
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._system.durable_files import is_file
+from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import is_in_memory, with_any_ctime
 from treefold._tracing.late_cut import LateCut
-from treefold._tracing.system_calls import flags_of_an_open, internet_port, path_in, path_of, width_of_a_path
+from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
 
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
@@ -91,14 +96,17 @@ class Recorder:
         tops = {"", "/usr", sys.prefix.rstrip("/"), sys.base_prefix.rstrip("/")}
         folders = [f"{top}/{each}" for top in tops for each in _OF_A_SYSTEM]
         folders += [f"{top}/{each}" for top in tops if top for each in ("include", "share", "pyvenv.cfg")]
-        folders += ["/sys", sysconfig.get_path("stdlib"), os.path.dirname(os.path.dirname(__file__))]
-        self._system = tuple({f"{path}/" for each in folders for path in (each, os.path.realpath(each))})
-        """These differ from one cluster to the next, and the versions of Python and treefold stand for them."""
+        self._versioned = _prefixes(sys.executable, sysconfig.get_path("stdlib"), str(PurePath(__file__).parents[1]))
+        """The versions of Python and treefold stand for these."""
+        self._system = _prefixes("/sys", *folders) + self._versioned
+        """These differ from one cluster to the next, so only what is read or run there counts."""
         self._above = {str(each) for folder in (*self._system, *temporary) for each in PurePath(folder).parents}
         self._seen: set[tuple[object, ...]] = set()
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
-        self._pythons = ChildPythons()
+        self._pythons, self._obstacles = ChildPythons(), Obstacles()
+        self._first_change = ""
+        """The path that the call at hand is to make or remove, if the task has at most looked at it so far."""
         self._own, self._made = OwnFiles(worker, temporary), MadeFiles(worker)
         self._effects: list[Callable[[], object]] = []
         """What is to be noted if the call at hand succeeds. One that fails makes nothing the task's own."""
@@ -119,7 +127,7 @@ class Recorder:
         """By their inotify watch, the files that are open for updating and have not been read."""
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
-        self._effects, self._targets, self._late_cut = [], [], None
+        self._effects, self._targets, self._late_cut, self._first_change = [], [], None, ""
         if call in _HOW:
             if self._importing and (left := self._importing.pop(thread, 0)) > 1:
                 self._importing[thread] = left - 1
@@ -139,9 +147,10 @@ class Recorder:
         elif call.startswith("symlink"):
             self._linked(path_in(thread, arguments[1 : 1 + width_of_a_path(call)]))
         elif call in ("connect", "sendto"):
-            if (REMOTE,) not in self._seen and (port := internet_port(thread, call, arguments)):
+            peer = "" if (REMOTE,) in self._seen else peer_of(thread, call, arguments)
+            if peer and not (peer.startswith(self._passing) or is_a_machines_socket(peer)):
                 self._seen.add((REMOTE,))
-                self._write(Event(REMOTE, f"port {port}", SPECIAL))
+                self._write(Event(REMOTE, peer, SPECIAL))
         else:
             self.lose_sight(f"fn used {call}")
         if not self._effects:
@@ -152,6 +161,8 @@ class Recorder:
     def _returned(self, call: str, targets: list[str], effects: list[Callable[[], object]], error: int) -> None:
         removes = call.startswith(("unlink", "rmdir"))
         is_so_already = error == (errno.ENOENT if removes else errno.EEXIST) and _HOW.get(call) != "moved"
+        if self._first_change and (is_so_already or error == errno.EISDIR):
+            self._obstacles.met(self._first_change)
         if not error or is_so_already:
             for effect in effects:
                 effect()
@@ -171,6 +182,17 @@ class Recorder:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             self._note("read", program := os.readlink(f"/proc/{thread}/exe"))
             self._pythons.executed(thread, program)
+            self._note_once(VARIABLES, "")
+            for entry in Path(f"/proc/{thread}/environ").read_bytes().split(b"\0"):
+                name, _, value = entry.partition(b"=")
+                # Any other value has come from the caller or the job's code, and is a fact of the job.
+                if VARIABLES_AT_START.get(name) == value and not is_a_sessions_variable(os.fsdecode(name)):
+                    self._note_once("variable", os.fsdecode(name))
+
+    def _note_once(self, how: str, name: str) -> None:
+        if (how, name) not in self._seen:
+            self._seen.add((how, name))
+            self._write(Event(how, name, state_of(how, name)))
 
     def lose_sight(self, why: str) -> None:
         if ("unwatched", why) not in self._seen:
@@ -182,19 +204,25 @@ class Recorder:
         path, rest = path_in(thread, arguments[:width]), arguments[width:]
         self._pythons.named(thread, path)
         self._note_pythons_listings()
+        was_only_seen = self._obstacles.named(path, is_a_look=how == "looked")
+        changed = path_in(thread, rest[:width]) if how in ("moved", "linked") else path
+        if (was_only_seen if changed == path else self._obstacles.named(changed, is_a_look=False)) is not False:
+            self._first_change = changed
         if path.startswith(SIGNS):
             self._heed(thread, path.removeprefix(SIGNS))
         elif _DESCRIPTOR.fullmatch(path) and _looks_only_at_a_link(call, rest):
             pass  # As the worker does to see what its programs wait for. That is no use of the file.
         elif how == "moved":
-            self._moved(path, path_in(thread, rest[:width]))
+            self._moved(path, changed)
         elif how == "linked":
             self._note(how, path)
-            self._note("wrote", path_in(thread, rest[:width]), may_create=True)
+            self._note("wrote", changed, may_create=True)
         elif call.startswith("unlink"):
             self._made.opening(path)
             self._removed(path)
             self._effects += self._made.unlinking(path)
+            if was_only_seen and self._targets:
+                self._effects.append(functools.partial(self._obstacles.removed, path))
         else:
             if how == "opened":
                 flags = flags_of_an_open(thread, call, arguments)
@@ -285,6 +313,8 @@ class Recorder:
                 is_written = real in still_open or look_at(real)[0] != event.state.partition(" -> ")[0]
                 self._write(event._replace(how="wrote" if is_written else "looked"))
             self._unwritten.clear()
+            for event in self._obstacles.end_task():
+                self._write(event)
             for event in (made := self._made.end_task(thread)) + self._made.sync(filter(is_file, self._made_temporary)):
                 self._write(event)
             while self._made_temporary:
@@ -389,7 +419,10 @@ class Recorder:
         if _NO_DATA.search(path) or (path in self._above and how not in LISTINGS) or is_beside_a_database(path, "-shm"):
             return True
         if not (found := _IN_A_SITE.match(path)):
-            return f"{path}/".startswith(self._system)
+            is_the_systems = f"{path}/".startswith(self._system)
+            if is_the_systems and how == "read" and self._may_be_an_input(path):
+                self._note_once(INSTALLED, path)
+            return is_the_systems
         site, name, is_deeper = found.groups()
         is_there = bool(is_deeper) or os.path.lexists(path)
         is_a_librarys = is_there and site in self._sites and not _is_the_users(site, top := top_of(name))
@@ -397,6 +430,10 @@ class Recorder:
             self._seen.add((PACKAGE, top))
             self._write(Event(PACKAGE, top, SPECIAL))
         return is_a_librarys
+
+    def _may_be_an_input(self, installed: str) -> bool:
+        names = installed, look_at(installed)[1]
+        return not any(f"{each}/".startswith(self._versioned) or is_a_machines_file(each) for each in names)
 
     # To stop at every `read` would be slow, so inotify tells which of the files that are open for updating are inputs.
 
@@ -436,6 +473,10 @@ class Recorder:
         if status.st_dev not in self._devices:
             self._devices[status.st_dev] = is_in_memory(status)
         return self._devices[status.st_dev]
+
+
+def _prefixes(*paths: str) -> tuple[str, ...]:
+    return tuple({f"{name}/" for each in paths for name in (each, os.path.realpath(each))})
 
 
 def _is_fresh(path: str) -> bool:

@@ -16,6 +16,7 @@ from collections.abc import Iterable
 from concurrent.futures import Future
 from typing import NamedTuple, Protocol, Self
 
+from treefold._evidence.whereabouts import is_a_sessions_variable
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import digest_at, digest_of_part, opened, times_of, with_any_ctime
 from treefold._system.machine import core_versions, installs, versions_in
@@ -63,7 +64,13 @@ OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY, LEADS_TO, TAKEN_OVER)
 LOGGED = "logged"
 """The real path of a file to which the caller has written workers' records or prints. The state is an `Addition`."""
 REMOTE = "remote"
-"""An internet socket was used, so the values may depend on anything. The name has the first peer's port."""
+"""A server was asked, so the values may depend on anything. The name is the first one's port or Unix socket."""
+FOUND = "found"
+"""Only whether a file or a folder is there has mattered. See `obstacles`."""
+INSTALLED = "installed"
+"""A file in the system's folders was read or run. Each machine has a copy of its own, so the state is a digest."""
+VARIABLES = "variables"
+"""A program was run, which may ask for any. The state has the names of those that count."""
 OUTPUTS_LINK = "output's link"
 """The name by which a task has reached an output or its folder, if that has a link. The state is where it leads."""
 DENIED = "denied"
@@ -91,8 +98,7 @@ class PythonSetup(Protocol):
 
     path: list[str]
 
-    @property
-    def variables(self) -> dict[bytes, bytes]: ...
+    def environment(self) -> dict[bytes, bytes]: ...
     def versions(self) -> dict[str, str]: ...
 
 
@@ -100,7 +106,7 @@ class Use(NamedTuple):
     how: str
     """One of `LISTINGS`, `OUTPUTS`, `BLANK`, `REWRITTEN`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
     "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", `OUTPUTS_LINK`, "variable", "library",
-    `PLUG_INS`, `REMOTE`, and "unwatched", whose name says why.
+    `PLUG_INS`, `REMOTE`, `FOUND`, `INSTALLED`, `VARIABLES`, and "unwatched", whose name says why.
 
     With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
@@ -276,6 +282,11 @@ def _coming_content(question: str, name: str) -> Future[str]:
     return _digesters().submit(content_of, kind, name, times)
 
 
+@functools.lru_cache(1 << 14)
+def _digest_of_installed(name: str, times: str) -> str:
+    return digest_at(name, lambda status: times_of(status) == times) or times
+
+
 def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
     """By default, in this process's Python as it began. Ask again for a content that is `PENDING`."""
     if how.startswith(CONTENT):
@@ -284,9 +295,15 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
         except RuntimeError:  # No thread is to be had.
             return ""
         return content.result() if content.done() else PENDING
-    if how == "variable":
-        value = (python.variables if python else VARIABLES_AT_START).get(os.fsencode(name))
-        return MISSING if value is None else _digest(value)
+    if how in ("variable", VARIABLES):
+        variables = python.environment() if python else VARIABLES_AT_START
+        if how == VARIABLES:
+            return " ".join(sorted(each for each in map(os.fsdecode, variables) if not is_a_sessions_variable(each)))
+        return MISSING if (value := variables.get(os.fsencode(name))) is None else _digest(value)
+    if how in (FOUND, INSTALLED):
+        if not is_of_a_file(state := look_at(name)[0].partition(" -> ")[0]):
+            return state
+        return "a file" if how == FOUND else _digest_of_installed(name, state)
     if how == "library":
         return (python.versions() if python else versions_in(sys.path) | core_versions()).get(name, MISSING)
     if how == PLUG_INS:

@@ -16,7 +16,6 @@ from .._core.timings import START_PYTHON_S
 from .._libraries.arithmetic import processor
 from .._partials.fingerprints import fingerprints
 from .._system.accounts import Accounts, account_name
-from .._system.environment import VARIABLES_AT_START
 from .._system.interpreter import Interpreter
 from .._system.machine import THREAD_VARIABLES, are_same_builds, core_versions, is_same_build, versions_in
 from .._system.threads import Threads
@@ -44,10 +43,6 @@ class Python:
     def command(self, module: str) -> list[str]:
         """`Popen` waits until its program is loaded, and a caller's may lie on a file system that hangs."""
         return _THEN_RUN * bool(self.changes) + [self.executable, "-Pu", "-m", f"treefold._worker.{module}"]
-
-    @property
-    def variables(self) -> dict[bytes, bytes]:
-        return self._changed(VARIABLES_AT_START)
 
     def environment(self) -> dict[bytes, bytes]:
         """Thread counts and the order of sets change results' bits, so they are the same in every worker."""

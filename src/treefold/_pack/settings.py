@@ -25,17 +25,12 @@ from treefold._pack.moment import environment
 from treefold._pack.pickling import DeferredCall
 from treefold._python.notes import add_note
 from treefold._system.accounts import callers_accounts
-from treefold._system.cores import BINDING_VARIABLES
 from treefold._system.environment import VARIABLES_AT_START
-from treefold._system.machine import THREAD_VARIABLES
+from treefold._system.machine import is_the_nodes_own
 
 Settings = dict[str, bytes]
 """Pickles, by the module that they are for. A worker loads one only once it has imported that module."""
 
-_NODES_OWN_VARIABLES = re.compile(
-    "|".join(THREAD_VARIABLES + BINDING_VARIABLES)
-    + r"|TREEFOLD_.*|TMPDIR|PYTHONHASHSEED|HOSTNAME|SLURM_(PROCID|NODEID|LOCALID)|SLURMD_.*|.*_VISIBLE_DEVICES"
-)
 _LEAD_TO_CODE = ("PATH", "PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "LD_LIBRARY_PATH", "LD_PRELOAD")
 NOWHERE = "/proc/self/task"
 """Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
@@ -221,10 +216,6 @@ def _values_of(names: Iterable[bytes]) -> dict[str, str | None]:
     now = environment()
     values = {os.fsdecode(name): os.fsdecode(now[name]) if name in now else None for name in sorted(names)}
     return {name: value for name, value in values.items() if not is_the_nodes_own(name)}
-
-
-def is_the_nodes_own(variable: str) -> bool:
-    return bool(_NODES_OWN_VARIABLES.fullmatch(variable))
 
 
 def note_inheritance() -> None:

@@ -12,6 +12,8 @@ import sys
 from collections.abc import Iterable
 from pathlib import Path
 
+from treefold._system.cores import BINDING_VARIABLES
+
 ALWAYS_COMPARED = ("python", "treefold", "numpy", "cloudpickle")
 THREAD_VARIABLES = (
     *(f"{library}_NUM_THREADS" for library in ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMEXPR", "NUMBA")),
@@ -29,6 +31,16 @@ def canonical(distribution: str) -> str:
 def python_version() -> str:
     """Bytecode is the same within a minor version."""
     return f"{platform.python_implementation()} {sys.version_info.major}.{sys.version_info.minor}"
+
+
+_NODES_OWN_VARIABLES = re.compile(
+    "|".join(THREAD_VARIABLES + BINDING_VARIABLES)
+    + r"|TREEFOLD_.*|TMPDIR|PYTHONHASHSEED|HOSTNAME|SLURM_(PROCID|NODEID|LOCALID)|SLURMD_.*|.*_VISIBLE_DEVICES"
+)
+
+
+def is_the_nodes_own(variable: str) -> bool:
+    return bool(_NODES_OWN_VARIABLES.fullmatch(variable))
 
 
 def build_of(distribution: importlib.metadata.Distribution) -> str:

@@ -25,8 +25,8 @@ class Architecture(NamedTuple):
 
 
 MACHINES = {
-    "x86_64": Architecture(0, 0xC000003E, 317, 27, (15, 14, 13, 12, 7, 9), 10, (10, -errno.ENOSYS % (1 << 64))),
-    "aarch64": Architecture(1, 0xC00000B7, 277, 34, (8, 0, 1, 2, 3, 4), 0, (7, 0)),
+    "x86_64": Architecture(0, 0xC000003E, 317, 27, (15, 14, 13, 12, 7, 9, 8), 10, (10, -errno.ENOSYS % (1 << 64))),
+    "aarch64": Architecture(1, 0xC00000B7, 277, 34, (8, 0, 1, 2, 3, 4, 5), 0, (7, 0)),
 }
 _Table = dict[str, tuple[int | None, int | None]]
 _NAME_FILES: _Table = {
@@ -81,7 +81,7 @@ _WRITE: _Table = {
 }
 _NAME_PEERS: _Table = {"connect": (42, 203), "sendto": (44, 206)}
 _CLOSE: _Table = {"close": (3, 57)}
-_INTERNET = (2, 10)
+_UNIX, _INTERNET, _LONGEST_ADDRESS_BYTES = 1, (2, 10), 110
 """The families of IPv4 and IPv6."""
 SHIELDED: _Table = {"recvmsg": (47, 212), "recvmmsg": (299, 243), "sendmmsg": (307, 269), "splice": _WRITE["splice"]}
 """A tracer could not go on with these once a signal had cut them short."""
@@ -195,10 +195,17 @@ def path_of(thread: int, descriptor: int) -> str:
         return ""
 
 
-def internet_port(thread: int, call: str, arguments: Sequence[int]) -> int:
-    """That of the peer which the call names, or 0 for another kind of socket."""
-    address = bytes_at(thread, arguments[1 if call == "connect" else 4], 4)
-    return int.from_bytes(address[2:], "big") if int.from_bytes(address[:2], sys.byteorder) in _INTERNET else 0
+def peer_of(thread: int, call: str, arguments: Sequence[int]) -> str:
+    """An internet port, or a Unix socket's path or "@" and its abstract name. It is empty for any other kind."""
+    at = 1 if call == "connect" else 4
+    address = bytes_at(thread, arguments[at], min(ctypes.c_uint(arguments[at + 1]).value, _LONGEST_ADDRESS_BYTES))
+    family, name = int.from_bytes(address[:2], sys.byteorder), address[2:]
+    if family in _INTERNET and (port := int.from_bytes(name[:2], "big")):
+        return f"port {port}"
+    if family != _UNIX or not name:
+        return ""
+    path = os.fsdecode(name.lstrip(b"\0").partition(b"\0")[0])
+    return os.path.join(os.path.realpath(f"/proc/{thread}/cwd"), path) if name[0] else f"@{path}"
 
 
 def flags_of_an_open(thread: int, call: str, arguments: Sequence[int]) -> int:

@@ -37,6 +37,7 @@ from treefold._evidence.states import (
     ALL_PACKAGES,
     BYTES,
     FOLDER,
+    INSTALLED,
     MISSING,
     OUTPUTS,
     OUTPUTS_LINK,
@@ -46,11 +47,13 @@ from treefold._evidence.states import (
     SPECIAL,
     TEMPORARY,
     TIMED,
+    VARIABLES,
     Use,
     events_in,
     inputs_among,
     state_of,
 )
+from treefold._evidence.whereabouts import is_a_sessions_variable
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import LIBRARIES, missing_folder
 from treefold._python.contexts import around_users_code
@@ -67,9 +70,7 @@ _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_froz
 _PASS_ON = re.compile(r"genericpath|pathlib(\..*)?")
 _LIST_FOR_OTHERS = re.compile(r"(glob|os|pathlib|importlib\.resources)(\..*)?")
 _WALK_FOR_OTHERS = re.compile(r"(pathlib|importlib\.metadata|treefold\._worker\.files)(\..*)?")
-_OF_A_SESSION = re.compile(r"(SLURM|PBS|LSB|SGE|SSH|XDG|PYTEST|TERM|COLOR).*|JOB_ID|COLUMNS|LINES|DISPLAY|PWD|_")
-"""Libraries read these to describe where they run. The user's own code may compute with them."""
-_NO_DATA = ("variable", "library", TIMED)
+_NO_DATA = ("variable", VARIABLES, "library", TIMED)
 _AUDITED = frozenset({"open", "os.listdir", "os.scandir", "os.getxattr", "os.listxattr"})
 _asks_for_a_group = ContextVar("asks_for_a_group", default=False)
 
@@ -153,7 +154,7 @@ class Uses:
     @property
     def may_serve_another_call(self) -> bool:
         def is_data(use: Use) -> bool:
-            is_of_code = use.how in (*_NO_DATA, "source", PLUG_INS) or use in self._library_files
+            is_of_code = use.how in (*_NO_DATA, "source", PLUG_INS, INSTALLED) or use in self._library_files
             return not (is_of_code or (use.how == "read" and use.state in (MISSING, FOLDER)))
 
         return not (self._is_bound or any(self._written) or any(map(is_data, self._all_told())))
@@ -335,6 +336,6 @@ class _FailedImports:
 @functools.cache
 def _tell_of_variable(name: str, asker: str) -> None:
     if not (
-        asker.startswith("treefold.") or "\0" in name or (is_library_module(asker) and _OF_A_SESSION.fullmatch(name))
+        asker.startswith("treefold.") or "\0" in name or (is_library_module(asker) and is_a_sessions_variable(name))
     ):
         _sign(VARIABLE + name)

@@ -13,9 +13,10 @@ from typing import Any
 from treefold._pack import caches
 from treefold._pack.moment import environment
 from treefold._pack.packages import is_library_module
-from treefold._pack.settings import is_the_nodes_own, swap_variables
+from treefold._pack.settings import swap_variables
 from treefold._pack.working_folder import LOGIN_VARIABLES, Login
 from treefold._python.frames import callers
+from treefold._system.machine import is_the_nodes_own
 from treefold._worker.loading import login
 
 _PASS_THE_NAME_ON = ("collections", "_collections_abc", "collections.abc", "string")

@@ -1,0 +1,45 @@
+"""What only says where a job runs, and so is no input of it. docs/long-jobs.md has these lists."""
+
+import re
+
+from treefold._system.machine import is_the_nodes_own
+
+_OF_A_SESSION = re.compile(
+    r"""
+    (SLURM|SRUN|SBATCH|SALLOC|PBS|LSB|LSF|SGE|FLUX|KUBERNETES|RAY|DASK)_.* | JOB_ID | JOB_NAME | ENVIRONMENT
+    | (OMPI|ORTE|PRTE|PMIX?|HYDRA|I_MPI_HYDRA|MPI_LOCAL).* | MPIR_CVAR_CH3_INTERFACE_HOSTNAME
+    | (SSH|XDG|DBUS|SUDO|SYSTEMD|MEMORY_PRESSURE|VSCODE|JPY|PYTEST)_.* | INVOCATION_ID | JOURNAL_STREAM | KRB5CCNAME
+    | HOME | USER | LOGNAME | MAIL | SHELL | HOST | (OLD)?PWD | SHLVL | _ | MOTD_SHOWN | TMP | .*_TMPDIR | .*SCRATCH
+    | TERM(_.*|INFO.*|CAP)? | COLOR(TERM|FGBG) | LS_COLORS | COLUMNS | LINES | TMUX(_PANE)? | STY | WINDOW(ID)?
+    | DISPLAY | XAUTHORITY | GPG_TTY
+    """,
+    re.VERBOSE,
+)
+_OF_A_MACHINE = re.compile(
+    r"""
+    /sys(/.*)? | /etc/(passwd|group|hosts?(name|\.conf)?|(nsswitch|resolv|gai)\.conf|machine-id|mtab|ld\.so\..*)
+    | /etc/(ssh|ssl|pki|slurm|selinux)/.* | .*/os-release | .*/(ld-linux|libc\.so|libnss_|libpython)[^/]*
+    | .*/pyvenv\.cfg
+    """,
+    re.VERBOSE,
+)
+_OF_A_SERVICE = re.compile(
+    r"""
+    (/var)?/run/(nscd|nslcd|samba|systemd|dbus|munge|nvidia-[^/]*)/.* | /var/lib/sss/.* | /dev/log | /run/user/\d+/bus
+    | @?/tmp/(\.X11-unix|nvidia-mps)/.*
+    """,
+    re.VERBOSE,
+)
+
+
+def is_a_sessions_variable(name: str) -> bool:
+    """The user's own code may compute with one, and then it counts."""
+    return bool(_OF_A_SESSION.fullmatch(name)) or is_the_nodes_own(name)
+
+
+def is_a_machines_file(path: str) -> bool:
+    return bool(_OF_A_MACHINE.fullmatch(path))
+
+
+def is_a_machines_socket(address: str) -> bool:
+    return bool(_OF_A_SERVICE.fullmatch(address))

@@ -1,0 +1,139 @@
+"""Whatever could change a value is an input, and what only says where a job runs is none."""
+
+import os
+import signal
+import socketserver
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from tests.checkpoints.test_evidence import OWN_NODE, SCRIPT, run  # noqa: F401
+from tests.memory.gauge import wait_until
+
+# ruff: noqa: F811
+
+TRIES = """
+def fn(shot):
+    path = f"work{shot}"
+    try:
+        STEP
+    except OSError:
+        return 0
+    return 1
+"""
+OBSTACLES = {
+    "a work folder": ("os.mkdir(path); os.rmdir(path)", "mkdir work3", "rmdir work3", 8, 9),
+    "a program's": ("if os.system(f'mkdir {path} && rmdir {path}'): return 0", "mkdir work3", "rmdir work3", 8, 9),
+    "a lock": ("open(path, 'x').close(); os.remove(path)", "touch work3", "rm work3", 8, 9),
+    "a folder for a file": ("open(path, 'w').close(); os.remove(path)", "mkdir work3", "rmdir work3", 8, 9),
+    "nothing to remove": ("os.remove(path)", "true", "touch work3", 0, 1),
+    "an empty file": ("if not os.path.getsize(path): return os.remove(path) or 0", "touch work3", "echo >work3", 0, 1),
+}
+
+
+@pytest.mark.parametrize("name", OBSTACLES)
+def test_what_a_task_finds_before_it_changes_a_path_is_an_input(run, tmp_path, name):
+    step, prepare, repair, before, after = OBSTACLES[name]
+    subprocess.run(prepare, shell=True, cwd=tmp_path, check=True)
+    assert [run(TRIES.replace("STEP", step)), run("")] == [(before, 0), (before, 9)]
+    subprocess.run(repair, shell=True, cwd=tmp_path, check=True)
+    assert run("") == (after, 0) and "work3" in run.said
+
+
+@pytest.mark.parametrize("step", ["os.makedirs(path, exist_ok=True)", "os.system(f'mkdir -p {path}')"])
+def test_a_folder_that_a_task_only_makes_sure_of_is_no_input(run, tmp_path, step):
+    (tmp_path / "work3").mkdir()
+    assert run(TRIES.replace("STEP", step)) == (9, 0)
+    (tmp_path / "work3").rmdir()
+    assert run("") == (9, 9)
+
+
+SOLVER = "fn = lambda shot: int(subprocess.check_output('echo ${SOLVER_GAIN:-1}', shell=True, env=ENV))"
+
+
+def test_a_programs_variables_are_inputs_unless_they_say_where_it_runs(run):
+    def restart(job, **variables):
+        session = dict.fromkeys(["SLURM_JOB_ID", "SSH_CLIENT", "OLDPWD", "KRB5CCNAME", f"PMIX_{job}"], str(job))
+        return run(SOLVER.replace("ENV", "None"), **OWN_NODE, **session, **variables)
+
+    assert [restart(1), restart(2)] == [(9, 0), (9, 9)]
+    assert restart(3, SOLVER_GAIN="2") == (18, 0) and "$SOLVER_GAIN" in run.said
+    assert restart(4, SOLVER_GAIN="3") == (27, 0) and "$SOLVER_GAIN" in run.said
+
+
+def test_the_value_of_a_variable_that_no_program_gets_is_no_input(run):
+    assert [run(SOLVER.replace("ENV", "{}"), **OWN_NODE, SOLVER_GAIN=gain) for gain in "23"] == [(9, 0), (9, 9)]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("changed", ["solver", "gain"])
+def test_a_solver_and_its_files_are_inputs_in_the_systems_folders_too(tmp_path, changed):
+    def install_and_run(**gains):
+        (system / "solver").write_text(f"#!/bin/sh\necho $(({gains.get('solver', 1)} * $(cat /usr/include/gain)))")
+        (system / "solver").chmod(0o755)
+        (system / "gain").write_text(str(gains.get("gain", 1)))
+        command = ["unshare", "--mount", "sh", "-c", 'mount --bind system /usr/include && "$0" job.py', sys.executable]
+        return subprocess.check_output(command, cwd=tmp_path, text=True).strip()
+
+    (system := tmp_path / "system").mkdir()
+    body = "fn = lambda shot: int(subprocess.check_output('/usr/include/solver'))"
+    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", body))
+    assert [install_and_run(), install_and_run(), install_and_run(**{changed: 2})] == ["9 0", "9 9", "18 0"]
+
+
+def test_a_server_behind_a_unix_socket_counts_as_the_network(run, tmp_path, monkeypatch):
+    class Gain(socketserver.BaseRequestHandler):
+        def handle(self):
+            self.request.sendall(gain)
+
+    body = """
+    import socket
+    def fn(shot):
+        with socket.socket(socket.AF_UNIX) as server:
+            server.connect("gains")
+            return int(server.recv(9))
+    """
+    monkeypatch.chdir(tmp_path)
+    with socketserver.UnixStreamServer("gains", Gain) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            for gain in (b"1", b"2"):
+                assert run(body) == (9 * int(gain), 0)
+        finally:
+            server.shutdown()
+    assert f"used the network ({tmp_path}/gains)" in run.said
+
+
+SLOW_ITEMS = """
+import os, pathlib, sys, time
+import treefold
+
+def fn(shot):
+    time.sleep(1)
+    while shot == 7 and not os.path.exists("go"):
+        time.sleep(0.01)
+    return shot + 1.0
+
+def watch(progress):
+    pathlib.Path(f"saved {progress.items_saved}").touch()
+
+power = int(sys.argv[1])
+with treefold.Cluster.local(nodes=1, workers=1) as cluster:
+    options = {"checkpoint": "saved", "progress": watch, "same_inputs": True}
+    print(cluster.map_reduce(fn, lambda a, b: abs(a) + b**power, range(8), **options))
+"""
+
+
+@pytest.mark.parametrize("power", [1, 2])
+def test_a_restart_tries_op_on_the_saved_items_too(start_script, tmp_path, power):
+    (tmp_path / "job.py").write_text(SLOW_ITEMS)
+    first = start_script(power)
+    wait_until(lambda: [*tmp_path.glob("saved [1-7]")])
+    first.send_signal(signal.SIGKILL)
+    first.communicate()
+    (tmp_path / "go").touch()
+    printed, said = start_script(power).communicate()
+    assert "resuming with" in said
+    assert "NotAssociative" in said if power == 2 else printed == "36.0\n"
