@@ -46,6 +46,12 @@ PROGRAMS = {
             return np.array(u.data)
         fn = lambda i: [run(ready), run(Operator(step)), str(u.dx.evaluate)]
     """,
+    "an evaluated derivative": """
+        stencil = f.dx.evaluate + f.dx.dy.evaluate
+        def fn(i):
+            Operator(Eq(out := Function(name="out", grid=grid), stencil))()
+            return [np.array(out.data)]
+    """,
     "an operator on a set of subdomains": """
         class Patches(SubDomainSet):
             name = "patches"

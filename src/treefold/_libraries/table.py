@@ -14,7 +14,13 @@ from treefold._libraries.cachetools import reduce_cached_method
 from treefold._libraries.cffi import redeclare, reopen_cffi_function, reopen_cffi_library
 from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array, view_of_cupy_array
 from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
-from treefold._libraries.devito import adapt_devito, clear_devitos_caches, essence_of_operator, reduce_devito_function
+from treefold._libraries.devito import (
+    adapt_devito,
+    clear_devitos_caches,
+    essence_of_operator,
+    reduce_devito_function,
+    reduce_evaluated_derivative,
+)
 from treefold._libraries.expressions import adapt_numexpr, adapt_pandas
 from treefold._libraries.extensions import accessors, hdf5_filters
 from treefold._libraries.file_events import adapt_dumb_dbm, adapt_h5py, adapt_ndbm, adapt_netcdf, adapt_segyio
@@ -289,7 +295,7 @@ TABLE = {
         "DEVITO_(LANGUAGE|OPT|SAFE_MATH|LOGGING)$",
     )._replace(
         reducers={"Data": lambda data: (np.asarray, (data.view(np.ndarray),))},
-        base_reducers={"DiscreteFunction": reduce_devito_function},
+        base_reducers={"DiscreteFunction": reduce_devito_function, "EvalDerivative": reduce_evaluated_derivative},
         essences={"Operator": essence_of_operator},
         lazy={
             "DiscreteFunction": lazy.devito_data,
