@@ -19,7 +19,7 @@ from treefold._python.references import total_references
 from treefold._system import spared_locks
 from treefold._system.libc import flush_c_streams
 from treefold._tracing import write_guard
-from treefold._worker.checks import import_guard, rival_writers
+from treefold._worker.checks import files_read, import_guard, rival_writers
 from treefold._worker.open_files import appending
 from treefold._worker.open_files.descriptors import is_new
 from treefold._worker.open_files.fed_programs import watch_pipe
@@ -52,6 +52,8 @@ class _TrackedOpen:
             _written.add(opened)
             if type(file) is int and next(callers())[0] == "subprocess":
                 watch_pipe(opened)
+        else:
+            files_read.note(file, opened.fileno())
         return opened
 
 

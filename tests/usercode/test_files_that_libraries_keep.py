@@ -1,0 +1,23 @@
+"""What a library has read in a worker serves a later call only while the file is unchanged."""
+
+import os
+import struct
+import zoneinfo
+
+import treefold
+
+
+def test_a_worker_is_replaced_only_when_such_a_file_has_changed(tmp_path, monkeypatch):
+    def write(seconds):
+        (tmp_path / "Ship").write_bytes(struct.pack(">4s16x6llbb4s", b"TZif", 0, 0, 0, 0, 1, 4, seconds, 0, 0, b"SEA"))
+
+    def fn(_):
+        return zoneinfo.ZoneInfo("Ship").utcoffset(None).seconds, os.getpid()
+
+    monkeypatch.setenv("PYTHONTZPATH", str(tmp_path))
+    with treefold.Cluster.local(1, 1) as cluster:
+        write(60)
+        _, worker = cluster.map_reduce(fn, max, [0])
+        assert cluster.map_reduce(fn, max, [0]) == (60, worker)
+        write(120)
+        assert cluster.map_reduce(fn, max, [0])[0] == 120
