@@ -109,6 +109,9 @@ def test_a_server_behind_a_unix_socket_counts_as_the_network(run, tmp_path, monk
 SLOW_ITEMS = """
 import os, pathlib, sys, time
 import treefold
+from treefold._core.job import sections
+
+sections.LEAST_ITEMS = 2  # as it is for far longer items
 
 def fn(shot):
     time.sleep(1)
