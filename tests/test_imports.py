@@ -20,7 +20,7 @@ MAY_IMPORT = {
     "_evidence": {"_pack", "_tracing", *PYTHON},
     "_native": set(),
     "_libraries": set(),
-    "_report": {"_core", "_pack"},
+    "_report": {"_core", "_pack", "_python"},
     "_python": {"_libraries"},
     "_values": VALUES,
     "_partials": VALUES,

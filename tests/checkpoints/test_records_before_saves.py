@@ -57,6 +57,6 @@ def test_nor_while_the_handler_has_yet_to_take_its_record(run, monkeypatch):
             has_tried.set()
 
     monkeypatch.setattr(Saver, "_save", save_and_tell)
-    monkeypatch.setattr(printing, "_STUCK_S", 0)
+    monkeypatch.setattr(printing, "STUCK_S", 0)
     run(lambda _: has_tried.wait())
     assert saved[0] == []

@@ -186,6 +186,104 @@ def test_a_failed_print_spares_a_job_that_printed_nothing(cluster, tmp_path):
         assert quiet.result() == 7
 
 
+@pytest.mark.parametrize("then", ["works", "waits", "polls"])
+def test_it_waits_longer_unless_the_script_waits_for_the_job(cluster, tmp_path, monkeypatch, then):
+    def print_when_told(_):
+        while not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        print("worker", flush=True)
+        (tmp_path / "printed").touch()
+
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_LINE_S", 0.01)
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_BUSY_LINE_S", 1000)
+    with contextlib.redirect_stdout(io.StringIO()) as rows:
+        job = cluster.submit(print_when_told, max, [0])
+        print("script", end=",")
+        (tmp_path / "go").touch()
+        while not (tmp_path / "printed").exists() or (then == "polls" and not job.done()):
+            time.sleep(0.01)
+        job.result() if then == "waits" else time.sleep(0.5)
+        print("end")
+        job.result()
+    assert rows.getvalue() == ("script,end\nworker\n" if then == "works" else "script,worker\nend\n")
+
+
+def test_no_call_waits_for_a_line_of_dots(cluster, monkeypatch):
+    def print_later(shot):
+        time.sleep(0.2 * shot)
+        return print_a_row(shot)
+
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_LINE_S", 1000)
+    with contextlib.redirect_stdout(io.StringIO()) as rows:
+        for _ in cluster.imap(print_later, range(3), timeout=60):
+            print(end=".")
+        job = cluster.submit(print_later, max, [3], timeout=60)
+        print(end=".")
+        job.result()
+    assert sorted(rows.getvalue().replace("\n", "")) == [*"....0123"]
+
+
+class Tee:
+    def __init__(self, *files):
+        self.files = files
+
+    def write(self, text):
+        for file in self.files:
+            file.write(text)
+
+
+@pytest.mark.parametrize("way", ["tee", "bound before", "unbuffered"])
+def test_the_scripts_rows_and_the_items_stay_whole(cluster, tmp_path, way):
+    with open(tmp_path / "rows", "w", buffering=1 if way == "unbuffered" else -1) as file:
+        write = file.write
+        with contextlib.redirect_stdout(Tee(file) if way == "tee" else file):
+            for shot in cluster.imap(lambda shot: time.sleep(0.001) or print_a_row(shot), range(3000)):
+                for trace in range(40):
+                    write(f"{shot},{trace}\n") if way == "bound before" else print(shot, trace, sep=",")
+    expected = [f"{shot}{rest}" for shot in range(3000) for rest in ("", *(f",{trace}" for trace in range(40)))]
+    assert sorted((tmp_path / "rows").read_text().splitlines()) == sorted(expected)
+
+
+def test_rows_go_where_they_went_when_the_call_began(cluster, tmp_path):
+    def print_when_told(shot):
+        while not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        return print_a_row(shot)
+
+    with contextlib.redirect_stdout(io.StringIO()) as rows:
+        job = cluster.submit(print_when_told, max, [7])
+        with contextlib.redirect_stdout(io.StringIO()):
+            (tmp_path / "go").touch()
+            job.result()
+    assert rows.getvalue() == "7\n"
+
+
+def test_fn_may_hold_the_write_of_a_stream(tmp_path):
+    script = """
+        import sys, treefold
+        with treefold.Cluster.local(1, 1) as cluster:
+            for row in ("a\\n", "b\\n"):
+                cluster.map_reduce(lambda row, log=sys.stdout.write: log(row), max, [row])
+    """
+    assert subprocess.check_output([sys.executable, "-c", textwrap.dedent(script)], cwd=tmp_path) == b"a\nb\n"
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_fork_goes_ahead_under_a_lock_that_the_stream_needs(cluster):
+    class Locked(io.StringIO):
+        def write(self, text):
+            is_writing.set()
+            assert lock.acquire(timeout=60)
+
+    lock, is_writing = threading.Lock(), threading.Event()
+    with contextlib.redirect_stdout(Locked()):
+        with lock:
+            job = cluster.submit(print_a_row, max, [7])
+            assert is_writing.wait(100)
+            os.waitpid(os.fork() or os._exit(0), 0)
+        assert job.result() == 7
+
+
 @pytest.mark.filterwarnings("ignore:.*fork")
 def test_a_fork_inherits_no_lock_of_a_stream(cluster):
     class Locked(io.StringIO):

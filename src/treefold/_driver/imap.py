@@ -13,6 +13,7 @@ from .._call.packed_job import PackedJob
 from .._options import CallOptions, for_imap
 from .._python.frames import without_our_frames
 from .._python.listing import in_a_list
+from .._report.whole_lines import take_turns
 from .call import Call, LastReport, last_blocking
 from .job import Job
 from .links import Link
@@ -90,6 +91,8 @@ def _values(
         purpose = Yielding(reading(cluster, call, items, given), yielder)
         cluster._start(call, fn, operator.add, items, given, updates, purpose=purpose)
         yield None
+        job._streams.take_the_current()  # as for `map`, whose items run only from here on
+        take_turns()
         yield from yielder.values()
     except BaseException as error:
         without_our_frames(error)

@@ -15,6 +15,8 @@ from .._report.lines import describe
 from .._report.model import Progress
 from .._report.notebook import bar_html, text_html
 from .._report.report import Report
+from .._report.streams import Streams
+from .._report.whole_lines import note_a_poll, note_a_wait
 from .._storage.out import Out
 from .._system.waiting import Latch
 from .outcome import Outcome
@@ -79,6 +81,8 @@ class Job(Outcome[Result]):
         """What its end leads to, and the process must live to see."""
         self.id = self.name = ""
         """As in `treefold status`."""
+        self._streams = Streams()
+        self._streams.take_the_current()
         self._progress: Progress | None = None
         self._out: Out | None = None
         """That of a submitted job, which is closed before the job is seen to have ended."""
@@ -129,6 +133,15 @@ class Job(Outcome[Result]):
                 return
         close_out()
         put()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        if timeout is None and not self.done():
+            note_a_wait()
+        return super().exception(timeout)
+
+    def done(self) -> bool:
+        note_a_poll()
+        return super().done()
 
     def running(self) -> bool:
         return not self.done()

@@ -7,23 +7,23 @@ import logging
 import math
 import os
 import queue
-import select
 import sys
 import threading
 import time
 import traceback
 from collections import deque
 from collections.abc import Callable
-from typing import Any
 
 from .._errors import JobError, JobTimeout
 from .._report.output import ANY_JOB, OutputPrinter
+from .._report.streams import Streams
 from .._report.transcript import Line, Transcript
+from .._report.whole_lines import STUCK_S, has_a_slow_reader
 from .._system.waiting import Latch, seconds_until
 from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output, size_of
 
-BRIEF_S, _STUCK_S, DEADLOCK_S = 1.0, 3.0, 120.0
+BRIEF_S, DEADLOCK_S = 1.0, 120.0
 MOST_WAITING_BYTES = 16 << 20
 IMPATIENT = (KeyboardInterrupt, JobTimeout)
 """After these, the caller waits only briefly for a reader."""
@@ -51,6 +51,9 @@ class Printing:
                 self._printer.log(node, output.record)
 
         self._take(size_of(output), show_it)
+
+    def direct(self, job: str, streams: Streams) -> None:
+        self._printer.streams[job] = streams
 
     def keep(self, call: str, transcript: Transcript) -> None:
         self._printer.keep(call, transcript)
@@ -86,7 +89,7 @@ class Printing:
     def warn(self, text: str) -> None:
         self._put(functools.partial(logging.getLogger("treefold").warning, "treefold: %s", text))
 
-    def flush(self, timeout: float | None = BRIEF_S, *, stuck_s: float = _STUCK_S) -> bool:
+    def flush(self, timeout: float | None = BRIEF_S, *, stuck_s: float = STUCK_S) -> bool:
         """Wait until what has come so far is out, and say whether it is. One line may take up to `stuck_s`."""
         if not self._has_printed or self._thread is threading.current_thread():
             return True
@@ -137,8 +140,8 @@ class Printing:
 
     def _is_stuck(self, stuck_s: float) -> bool:
         """A stream or a log handler may want a lock that the waiting thread holds. A slow reader is not that."""
-        since, streams = self._busy_since, (1, 2, sys.stdout, sys.stderr)
-        return since is not None and time.monotonic() - since > stuck_s and not any(map(_is_full, streams))
+        since = self._busy_since
+        return since is not None and time.monotonic() - since > stuck_s and not has_a_slow_reader()
 
     def close(self) -> None:
         """What has come is still shown."""
@@ -178,10 +181,3 @@ def _holds_a_handlers_lock() -> bool:
     """Records cannot be handled before this thread's call returns. They stay queued until it lets go."""
     locks = [getattr(each(), "lock", None) for each in vars(logging)["_handlerList"].copy()]
     return any(getattr(each, "_is_owned", bool)() for each in locks)
-
-
-def _is_full(stream: Any) -> bool:
-    try:
-        return not select.select([], [stream], [], 0)[1]
-    except (AttributeError, OSError, TypeError, ValueError):  # It has no descriptor.
-        return False

@@ -72,6 +72,7 @@ class Run:
         taker: Taker | None = None,
     ) -> None:
         self.job, self.coordinator, self.tally, self.id = job, coordinator, tally, coordinator.admit.job
+        printing.direct(self.id, job._streams)
         self.packed: PackedJob | None = packed
         self._readers, self._deadline = packed.readers, packed.deadline
         self._blocks, self._requirements = blocks, packed.requirements

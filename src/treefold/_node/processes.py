@@ -346,5 +346,5 @@ class WorkerProcess:
             self._pass_on(stream, lines)
 
     def _pass_on(self, stream: int, text: bytes) -> None:
-        jobs = (self.task.job, *self.open_files, *self.unloading) if self.task else ()
+        jobs = (self.task.job, *self.open_files, *self.unloading) if self.task else tuple(self.loaded)[::-1]
         self.client.outbox.add(Output(stream, text, jobs=jobs))

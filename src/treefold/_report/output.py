@@ -19,6 +19,7 @@ from treefold._report import log_contexts, loguru_files, workers_warnings
 from treefold._report.log_handlers import is_the_processes_own, is_watched, loggers_from, target_of
 from treefold._report.log_records import Assembler, SentRecord
 from treefold._report.progress import bars_hidden
+from treefold._report.streams import Streams
 from treefold._report.transcript import Line, Passage, Transcript, serials
 from treefold._report.whole_lines import between_lines, writing
 from treefold._report.written_files import before_writing, ends_in_a_file
@@ -60,6 +61,7 @@ class OutputPrinter:
         self.errors: dict[str, BaseException] = {}
         """By call, the first that a handler or a filter has raised."""
         self._transcripts: dict[str, weakref.ref[Transcript]] = {}
+        self.streams = weakref.WeakValueDictionary[str, Streams]()
         self._serials = serials()
 
     def keep(self, call: str, transcript: Transcript) -> None:
@@ -70,23 +72,27 @@ class OutputPrinter:
         passage = Passage(is_a_repeat=True, has_been_here=has_been_here)
         if not line.stream:
             self._log(line.node, call, SentRecord.parse(line.data), passage)
-        elif not passage.has_reached(file := _standard(line.stream)):
+        elif not passage.has_reached(file := self._file_for(call, line.stream)):
             before_writing(file if ends_in_a_file(file) else None)
             self._write(line.node, line.stream, line.data.decode(errors="surrogatepass"), (call,))
+
+    def _file_for(self, job: str, stream: int) -> Any:
+        return self.streams.get(job, Streams())[stream]
 
     def _open_transcripts(self) -> dict[str, Transcript]:
         return {call: it for call, each in self._transcripts.copy().items() if (it := each()) and it.is_open}
 
     def write(self, node: str, stream: int, text: str, jobs: tuple[str, ...] = ()) -> None:
+        jobs = jobs or (ANY_JOB,)
         if transcripts := self._open_transcripts():
-            (passage := Passage()).enters(_standard(stream))
+            (passage := Passage()).enters(self._file_for(jobs[0], stream))
             line = Line(node, stream, text.encode(errors="surrogatepass"), next(self._serials))
             for each in transcripts.values() if passage.is_to_be_kept else ():
                 each.lines.append(line)
-        self._write(node, stream, text, jobs or (ANY_JOB,))
+        self._write(node, stream, text, jobs)
 
     def _write(self, node: str, stream: int, text: str, jobs: tuple[str, ...]) -> None:
-        file = _standard(stream)
+        file = self._file_for(jobs[0], stream)
         if file is not None and not is_watched(file):
             (at_stake := self._unflushed.setdefault(id(file), (file, set()))[1]).update(jobs)
             with self._noting_failure(at_stake), bars_hidden(), between_lines(file):  # It may lead to the console too.
@@ -95,7 +101,7 @@ class OutputPrinter:
         text = text.encode(errors="surrogateescape").decode(errors="replace")
         with self._lock:
             for line in text.removesuffix("\n").split("\n"):
-                self._fold(node, (stream, line), functools.partial(_print_line, stream, line.removesuffix("\r")))
+                self._fold(node, (stream, line), functools.partial(_print_line, file, line.removesuffix("\r")))
 
     def log(self, node: str, datagram: bytes) -> None:
         if not (whole := self._assembler.add(datagram)):
@@ -186,10 +192,6 @@ class OutputPrinter:
             shown.emit(origin, f" [{shown.repeats:,} more times]" if shown.repeats > 1 else "")
 
 
-def _standard(stream: int) -> Any:
-    return sys.stdout if stream == 1 else sys.stderr
-
-
 def _stream_of(handler: logging.Handler) -> Any:
     if isinstance(handler, BaseRotatingHandler | logging.NullHandler):  # Those are meant to drop records.
         return None
@@ -208,8 +210,8 @@ def _write_as_it_is(file: Any, text: str) -> None:
     file.flush()
 
 
-def _print_line(stream: int, line: str, origin: str, suffix: str) -> None:
-    if (file := _standard(stream)) is None:
+def _print_line(file: Any, line: str, origin: str, suffix: str) -> None:
+    if file is None:
         return
     encoding = getattr(file, "encoding", None) or "utf-8"
     # A terminal that has gone keeps no rows, and must not fail the job.

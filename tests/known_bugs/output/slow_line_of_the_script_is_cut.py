@@ -1,4 +1,4 @@
-"""A worker's line never lands inside one of the script's, even if that stays open for 7 s.
+"""A worker's line never lands inside one of the script's, even if that stays open for 105 s.
 
 --control ends the line at once.
 """
@@ -13,7 +13,7 @@ import treefold
 with treefold.Cluster.local(1, 1) as cluster, contextlib.redirect_stdout(io.StringIO()) as rows:
     job = cluster.submit(lambda _: time.sleep(1) or print("worker"), max, [0])
     print("script", end=",")
-    time.sleep(0 if "--control" in sys.argv else 7)
+    time.sleep(0 if "--control" in sys.argv else 105)
     print("end")
     job.result()
 got, expected = sorted(rows.getvalue().split()), ["script,end", "worker"]
