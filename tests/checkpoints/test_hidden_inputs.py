@@ -133,7 +133,7 @@ with treefold.Cluster.local(nodes=1, workers=1) as cluster:
 def test_a_restart_tries_op_on_the_saved_items_too(start_script, tmp_path, power):
     (tmp_path / "job.py").write_text(SLOW_ITEMS)
     first = start_script(power)
-    wait_until(lambda: [*tmp_path.glob("saved [1-7]")])
+    wait_until((tmp_path / "saved 6").exists)
     first.send_signal(signal.SIGKILL)
     first.communicate()
     (tmp_path / "go").touch()
