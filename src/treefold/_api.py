@@ -33,7 +33,7 @@ def map_reduce(
     cluster: Cluster | str | Iterable[str] | None = None,
     **options: Unpack[CallOptions],
 ) -> Result:
-    """`functools.reduce(op, map(fn, items))` in parallel, with the bits of `serial_map_reduce` on any cluster.
+    """`functools.reduce(op, map(fn, items))` in parallel, with the bits of `serial_map_reduce` on its nodes.
 
     `fn` and `op` must give the same bits for the same arguments, and `fn` may run again although it counts once.
 
@@ -84,7 +84,7 @@ def persist(
 ) -> Persisted[Result]:
     """`fn(item)` for each item, left on the nodes. The `Persisted` that it gives serves as the items of later calls.
 
-    A value that is lost is computed again from the inputs as they are now, so `fn` must give the same bits each time.
+    A value that is lost is computed again from the inputs of this call, so `fn` must give the same bits each time.
 
     cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
     """
@@ -140,7 +140,7 @@ def _accumulate(
 
 
 def last_report() -> Report | None:
-    """The report of this thread's last `map_reduce` or `accumulate`: where its time went, and what to change."""
+    """The report of this thread's last call, other than `submit`: where its time went, and what to change."""
     return last_blocking.get()
 
 

@@ -41,7 +41,7 @@ class InputTooLarge(JobError):
 
 
 class OutOfMemory(JobError):
-    """One item or one merge needs more memory than any node has beside the inputs."""
+    """An item, a merge or `memory_per_item` is too large for every node, or the result for the caller."""
 
 
 class WorkerCrashed(JobError):

@@ -43,7 +43,7 @@ class CallOptions(TypedDict, total=False):
     memory_per_item: Annotated[
         int | str | None, None, 'what one item needs, in bytes or as in "30GB". A node runs no more at once than fit.'
     ]
-    rebalance: Annotated[bool, True, "False moves no item just to fill idle cores, so a node sends one partial."]
+    rebalance: Annotated[bool, True, "False moves no item just to fill idle cores, so nodes send fewer partials."]
     costs: Annotated[
         Iterable[float] | None, None, "a hint of each item's cost, in any unit. By default, what the last call showed."
     ]
@@ -57,7 +57,7 @@ class CallOptions(TypedDict, total=False):
         type[Exception] | tuple[type[Exception], ...], (), "more types of exception to retry, as `OSError` is."
     ]
     on_error: Annotated[
-        OnError | None, None, "`on_error(item, exception)` gives the value of an item that raises or crashes anywhere."
+        OnError | None, None, "`on_error(item, exception)` gives the value of an item at which `fn` raises or crashes."
     ]
     # Nothing checks what this lists, so a value that depends on it would follow the schedule.
     # Turn it on for work arrays that fn overwrites. See journal/switches.md.

@@ -23,7 +23,8 @@ class Window(NDArrayOperatorsMixin):
     """An array of `shape` that holds `data` at `offset` and zeros elsewhere.
 
     Adding windows costs time and memory in proportion to their data, and gives the bits of the dense sum. Any other
-    arithmetic, and `np.asarray`, gives a dense array. `data` is copied, and -0.0 becomes +0.0.
+    arithmetic, and `np.asarray`, gives a dense array, or raises if it is in place. Later changes to `data` do not
+    show in it, and -0.0 becomes +0.0.
     """
 
     __slots__ = ("_boxes", "_has_nan", "dtype", "shape")
