@@ -24,6 +24,12 @@ CHANGED = {
     + "items = [{0: trace} for trace in traces]\nitems[7] = items[3]\nfn = lambda item: gain(item[0])",
     "frame of two distant items": FRAMES + "def fn(frame):\n    frame['depth'] += 10\n    return frame.depth.sum()",
     "list in the cells of two frames": FRAMES + CELLS + "fn = lambda frame: frame.picks[0].append(1) or 0",
+    "list in two of argparse's namespaces": """
+        import argparse
+        lists = [[] for _ in range(20_000)]
+        lists[15_001] = lists[7]
+        fn, items = lambda shot: shot.picks.append(1) or 0, [argparse.Namespace(picks=each) for each in lists]
+    """,
     "list of two partials": """
         lists = [[] for _ in range(20_000)]
         lists[15_001] = lists[7]

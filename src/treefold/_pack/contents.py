@@ -3,6 +3,7 @@
 It serves the tables that workers keep, long collections that `fn` captures, and the containers inside items.
 """
 
+import argparse
 import collections
 import functools
 import itertools
@@ -26,7 +27,7 @@ from treefold._values.arrays import Array
 WITH_ATTRIBUTES = (collections.OrderedDict, collections.Counter)
 _ORDERED: tuple[Any, ...] = (list, collections.deque)
 _UNKEYED = (*_ORDERED, set, bytearray)
-_WRAPPERS = (collections.UserDict, collections.UserList, collections.ChainMap)
+_WRAPPERS = (collections.UserDict, collections.UserList, collections.ChainMap, argparse.Namespace)
 _FORM = operator.attrgetter("shape", "strides", "dtype", "flags.writeable")
 _flatten = itertools.chain.from_iterable
 

@@ -1,4 +1,4 @@
-"""Two nodes have other builds of a package that a child Python imports in a function. --control: the same build."""
+"""Two nodes have other builds of a package that a child Python imports under `if`. --control: the same build."""
 
 import collections
 import contextlib
@@ -16,7 +16,7 @@ import treefold
 
 def fn(_):
     time.sleep(0.2)
-    child = "def main(): import wavelib; print(wavelib.V)\nmain()"
+    child = "if True: import wavelib; print(wavelib.V)"
     return collections.Counter([subprocess.check_output([sys.executable, "-c", child])])
 
 

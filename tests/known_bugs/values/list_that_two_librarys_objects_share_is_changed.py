@@ -1,8 +1,8 @@
 """`fn` changes a list that two distant items hold inside a library's objects. With --control each has its own."""
 
-import argparse
 import functools
 import operator
+import optparse
 import sys
 
 import treefold
@@ -18,7 +18,7 @@ def add_pick(shot):
 def program(run):
     lists = [[] for _ in range(20_000)]
     lists[15_001] = [] if CONTROL else lists[7]
-    return run(add_pick, operator.add, [argparse.Namespace(picks=each) for each in lists])
+    return run(add_pick, operator.add, [optparse.Values({"picks": each}) for each in lists])
 
 
 try:
