@@ -1,4 +1,4 @@
-"""A killed script that is run again ends with the files of an uninterrupted run, or is refused."""
+"""A killed script that is run again ends with the files of an uninterrupted run."""
 
 import signal
 
@@ -167,12 +167,26 @@ RESTARTS = {
     ),
     "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", 32),
 }
-HARMLESS = {"a log", "a shared log", "a log that the script adds to", "a finished call's ignored log"}
-HARMLESS |= {"an item that the script tries first", "verified items"}
+RESUMED_CALLS = {
+    "a log": 1,
+    "a shared log": 1,
+    "a log that the script adds to": 1,
+    "a log that the script adds to and reads": 1,
+    "a finished call's ignored log": 2,
+    "an item that the script tries first": 1,
+    "verified items": 1,
+}
 
 
-@pytest.mark.parametrize("how", RESTARTS)
-def test_a_restart_is_right_or_refused(start_script, tmp_path, how):
+class Refused(Exception):
+    pass
+
+
+is_refused = pytest.mark.xfail(raises=Refused, strict=True, reason="the script has changed its saved items' outputs")
+
+
+@pytest.mark.parametrize("how", [pytest.param(it, marks=[is_refused] * (it not in RESUMED_CALLS)) for it in RESTARTS])
+def test_a_restart_ends_unaided(start_script, tmp_path, how):
     steps, expected = RESTARTS[how]
     if "h5py" in steps:
         pytest.importorskip("h5py")
@@ -180,5 +194,6 @@ def test_a_restart_is_right_or_refused(start_script, tmp_path, how):
     (first := start_script(DIES="1")).communicate()
     assert first.returncode == -signal.SIGKILL
     printed, said = start_script().communicate()
-    is_refused = not printed and "InputChanged: the checkpoint is kept" in said
-    assert printed == f"{expected}\n" or (is_refused and how not in HARMLESS), said
+    if not printed and "InputChanged: the checkpoint is kept" in said:
+        raise Refused(said)
+    assert (printed, said.count("resuming with")) == (f"{expected}\n", RESUMED_CALLS.get(how)), said

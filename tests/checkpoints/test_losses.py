@@ -54,8 +54,8 @@ class Gated:
 def assert_mapped(report, count):
     """A busy machine can make a node silent, and only then may its items be mapped twice."""
     mapped = sum(node.items_mapped for node in report.nodes)
-    states = {each for node in report.nodes for each in (node.outcome, *(it.kind for it in node.timeline))}
-    assert mapped >= count if states & {"silent", "lost"} else mapped == count
+    absent = [node for node in report.nodes if {node.outcome, *(it.kind for it in node.timeline)} & {"silent", "lost"}]
+    assert count <= mapped <= count + sum(node.items_mapped for node in absent)
 
 
 @pytest.fixture

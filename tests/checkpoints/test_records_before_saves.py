@@ -3,6 +3,7 @@
 import logging
 import operator
 import threading
+import time
 
 import pytest
 
@@ -21,9 +22,9 @@ def shoot(shot):
 def run(cluster, tmp_path):
     """A script that is killed after its call. It gives the number of items that had been saved."""
 
-    def run(emit):
+    def run(emit, since=0.0):
         logging.getLogger("picks").addHandler(handler := logging.Handler())
-        handler.emit = lambda record: emit(*record.args)
+        handler.emit = lambda record: record.created >= since and emit(*record.args)
         try:
             assert cluster.map_reduce(shoot, operator.add, range(4), checkpoint=tmp_path / "saved") == 6
         finally:
@@ -43,8 +44,8 @@ def test_a_record_comes_in_the_run_that_maps_its_item_and_in_one_that_resumes_it
 def test_an_item_is_not_saved_if_the_handler_fails(run):
     with pytest.raises(treefold.JobError, match="a log handler or filter failed"):
         run(lambda shot: shot / 0)
-    rows = set()  # A worker of the failed call may still send one.
-    assert (run(rows.add), rows) == (0, {0, 1, 2, 3})
+    rows = []  # A worker of the failed call may still send one.
+    assert (run(rows.append, since=time.time()), sorted(rows)) == (0, [0, 1, 2, 3])
 
 
 def test_nor_while_the_handler_has_yet_to_take_its_record(run, monkeypatch):

@@ -1,7 +1,6 @@
 """How often an item is tried, and that its attempts take turns."""
 
 import contextlib
-import math
 import operator
 import os
 import signal
@@ -14,7 +13,6 @@ import psutil
 import pytest
 
 import treefold
-from treefold._core.job import health
 
 BAD = 777
 
@@ -119,10 +117,7 @@ def start_of(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
 
 
-def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is_not(log, monkeypatch):
-    # The promise holds while both nodes answer, and a busy machine may stop one for longer than the usual patience.
-    monkeypatch.setattr(health, "patience_under", lambda lag_s: math.inf)
-
+def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is_not(log):
     def fn(item):
         earlier = log.calls(item)
         log.note(item)
