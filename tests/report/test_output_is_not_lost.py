@@ -1,10 +1,12 @@
 """A job succeeds only with all that its items have printed and appended, in whole records."""
 
+import bz2
 import contextlib
 import ctypes
 import errno
 import fcntl
 import functools
+import gc
 import gzip
 import io
 import operator
@@ -15,6 +17,8 @@ import textwrap
 import threading
 import time
 
+import numpy as np
+import psutil
 import pytest
 
 import treefold
@@ -112,6 +116,73 @@ def test_what_an_item_appends_stays_together(cluster, tmp_path, mode):
 
     cluster.map_reduce(append, max, [7])
     assert (tmp_path / "picks").read_text().split() == ["other"] + ["7"] * 20_000
+
+
+def header_and_tofile(file, trace):
+    file.write(b"head")
+    trace.tofile(file)
+
+
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+@pytest.mark.parametrize("write", [np.save, header_and_tofile])
+def test_so_does_an_array(cluster, tmp_path, mode, write):
+    def append(trace):
+        with open(tmp_path / "traces", mode) as file:
+            write(file, trace)
+            subprocess.run(f"echo other >>{tmp_path}/traces", shell=True, check=True)
+            trace.tofile(file)
+            file.flush()
+            return os.fstat(file.fileno()).st_size
+
+    with open(tmp_path / "plain", "wb") as plain:
+        write(plain, trace := np.arange(3000))
+    expected = b"other\n" + (tmp_path / "plain").read_bytes() + trace.tobytes()
+    assert cluster.map_reduce(append, max, [trace]) == len(expected)
+    assert (tmp_path / "traces").read_bytes() == expected
+
+
+def test_and_a_stream_of_bz2(cluster, tmp_path):
+    def append(noise):
+        with bz2.open(tmp_path / "rows", "ab") as file:
+            file.write(noise)
+            with open(tmp_path / "rows", "ab", buffering=0) as other:
+                other.write(bz2.compress(b"other"))
+
+    cluster.map_reduce(append, max, [noise := os.urandom(2_000_000)])
+    assert bz2.decompress((tmp_path / "rows").read_bytes()) == b"other" + noise
+
+
+def test_an_appended_file_acts_as_pythons_own(cluster, tmp_path):
+    def use(path):
+        with open(path, "a+", encoding="utf-16", newline="\r\n") as file:
+            seen = [file.write("one\n"), file.tell(), file.seek(0), [*file], file.write("two\n"), file.mode]
+        with open(path, "a+b") as file:
+            seen += [
+                file.write(np.ones((2, 2), "M8[s]")),
+                file.tell(),
+                file.truncate(30),
+                file.seek(-9, 2),
+                file.read(2),
+            ]
+            seen += [file.write(b"end"), file.seek(0), file.read()]
+        (cycle := [open(path, "a")]).append(cycle)  # noqa: SIM115
+        cycle[0].write("dropped")
+        del cycle
+        gc.collect()
+        return seen, path.read_bytes()
+
+    assert cluster.map_reduce(use, max, [tmp_path / "workers"]) == use(tmp_path / "plain")
+
+
+def test_many_appended_files_take_little_address_space(cluster, tmp_path):
+    def sort_into_files(count):
+        before = psutil.Process().memory_info().vms
+        with contextlib.ExitStack() as stack:
+            for gather in range(count):
+                stack.enter_context(open(tmp_path / str(gather), "a")).write("trace\n")
+            return psutil.Process().memory_info().vms - before
+
+    assert cluster.map_reduce(sort_into_files, max, [200]) < 500_000_000
 
 
 def test_a_very_long_append_is_cut_between_rows(cluster, tmp_path):

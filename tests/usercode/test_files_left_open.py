@@ -32,6 +32,7 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
+from tests.usercode.test_rival_writers import meet
 from treefold._core.job.sections import SAVES
 from treefold._driver.receiver import Receiver
 from treefold._launch.local import LocalNodes
@@ -509,6 +510,15 @@ def test_a_program_that_ends_in_mid_job_is_the_users_affair_only_if_they_know(on
 
     with pytest.raises(treefold.JobError, match="status 3") if end == "unseen" else contextlib.nullcontext():
         assert one_worker.map_reduce(feed, max, range(2), scratch=[program]) == 3
+
+
+def test_two_workers_programs_may_not_write_one_file(folder, tmp_path):
+    @functools.cache
+    def packer():
+        return subprocess.Popen(f"gzip >{folder}/rows.gz", shell=True, stdin=subprocess.PIPE, text=True).stdin
+
+    with treefold.Cluster.local(1, 2) as cluster, pytest.raises(treefold.ImpureFunction, match=r"rows\.gz"):
+        cluster.map_reduce(lambda item: meet(tmp_path) or packer().write(f"{item}\n"), max, range(4))
 
 
 def test_a_job_fails_if_such_a_program_has_to_be_ended_at_work(warm, folder):

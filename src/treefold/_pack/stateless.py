@@ -22,6 +22,7 @@ import numpy as np
 from treefold._libraries import jax
 from treefold._libraries.row import OpenFile
 from treefold._pack.pickling import DeferredCall, by_name, receive
+from treefold._python.appended_files import Appended
 from treefold._python.objects import compares_by_identity, referents, walk
 from treefold._python.reductions import set_attributes
 
@@ -214,7 +215,7 @@ _RECIPES: dict[type, Callable[[Any], Any]] = {
     random.SystemRandom: lambda _: (random.SystemRandom, ()),
     np.ufunc: _python_ufunc,
     _CSV_WRITER: _csv_writer,
-} | dict.fromkeys((io.TextIOWrapper, io.BufferedWriter, io.FileIO), _log)
+} | dict.fromkeys((io.TextIOWrapper, io.BufferedWriter, Appended, io.FileIO), _log)
 _FOR_SUBCLASSES: dict[type, Callable[[Any], Any]] = {
     property: _descriptor(property, "fget", "fset", "fdel"),
     classmethod: _descriptor(classmethod, "__func__"),

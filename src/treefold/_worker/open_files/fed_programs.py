@@ -23,6 +23,7 @@ from treefold._python.frames import callers
 from treefold._system.descriptors import is_open_as, open_paths
 
 _UNFED_S = 1.0  # Nothing shows that such a one has any output, and it may be a server that will never end.
+_STARTING_S = 1.0
 _fed: weakref.WeakSet[Any] = weakref.WeakSet()
 _watched: weakref.WeakSet[Any] = weakref.WeakSet()
 _signalled: set[int] = set()
@@ -74,7 +75,7 @@ class Pipeline:
         """`fd` leads to the first of the `processes`. Any of them may have a `Popen`."""
         self._fd, self._pipe, self._processes = fd, os.fstat(fd), processes
         self._popens = [popens[each] for each in processes if each in popens]  # They keep the answers' pipes open.
-        self._all = processes
+        self._all, self._fed_at, self._has_rested = processes, 0.0, False
         self._dropped = [each for each in self._popens if each in vars(subprocess)["_active"]]
         """`subprocess` collects their status, and shows it to nobody."""
         self._input = getattr(popens.get(processes[0]), "stdin", None)
@@ -92,6 +93,17 @@ class Pipeline:
     def may_have_output(self) -> bool:
         """Only the writes to a `Popen`'s own pipe are seen."""
         return (not self._input or _raw_of(self._input) in _fed) and not self._is_ignored
+
+    def files(self) -> dict[str, bool]:
+        """Those that it has open for its output. With each: whether it writes at a position of its own."""
+        if not (self.is_open() and self.may_have_output()):
+            return {}
+        self._fed_at = self._fed_at or time.monotonic()
+        while time.monotonic() < self._fed_at + _STARTING_S and not self._has_rested:  # A shell has yet to open them.
+            self._has_rested = not any(map(_is_at_work, self._processes))
+            time.sleep(0.002)
+        family = (each for process in self._processes for each in (process, *descendants_of(process)))
+        return {path: how for each in family for path, how in _outputs_of(each)}
 
     def close(self) -> bool:
         """False if the worker has to end, since other descriptors led to the pipe, as its `stdout` may."""
@@ -192,6 +204,18 @@ def is_running(process: int) -> bool:
     return False
 
 
+def _outputs_of(process: int) -> Iterator[tuple[str, bool]]:
+    """Programs also open for updating what they only read, or share under locks."""
+    with contextlib.suppress(OSError):
+        for fd in {*os.listdir(f"/proc/{process}/fd")} - {"2"}:
+            with contextlib.suppress(OSError):
+                status, path = os.stat(f"/proc/{process}/fd/{fd}"), _link(process, int(fd))
+                if stat.S_ISREG(status.st_mode) and status.st_nlink and (fd == "1" or status.st_size):
+                    flags = int(Path(f"/proc/{process}/fdinfo/{fd}").read_bytes().split()[3], 8)
+                    if flags & os.O_ACCMODE == os.O_WRONLY:
+                        yield path, not flags & os.O_APPEND
+
+
 def _uncollected_status(process: int) -> int:
     ends_at = time.monotonic() + CLOSING_S / 2
     with contextlib.suppress(ChildProcessError):
@@ -239,6 +263,6 @@ def descendants_of(process: int) -> list[int]:
 
 
 def _is_at_work(process: int) -> bool:
-    """Whether it, or a program that it has started, computes or waits for a disk."""
+    """Whether it, or a program that it has started, computes or waits for a disk or a tracer."""
     states = (text for each in (process, *descendants_of(process)) for text in _of_threads(each, "stat"))
-    return any(text.rpartition(b")")[2].split()[:1] in ([b"R"], [b"D"]) for text in states)
+    return any(text.rpartition(b")")[2].split()[:1] in ([b"R"], [b"D"], [b"t"]) for text in states)

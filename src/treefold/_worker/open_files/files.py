@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from treefold._errors import JobError
+from treefold._python.appended_files import holding_back
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._python.references import total_references
@@ -20,7 +21,6 @@ from treefold._system import spared_locks
 from treefold._system.libc import flush_c_streams
 from treefold._tracing import write_guard
 from treefold._worker.checks import files_read, import_guard, rival_writers
-from treefold._worker.open_files import appending
 from treefold._worker.open_files.descriptors import is_new
 from treefold._worker.open_files.fed_programs import watch_pipe
 
@@ -35,9 +35,6 @@ class _TrackedOpen:
     """An object, because a function would become a method if a class kept it."""
 
     def __call__(self, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
-        if is_held_back := "a" in mode and (arguments[0] if arguments else options.get("buffering", -1)) == -1:
-            arguments = appending.BUFFER_BYTES, *arguments[1:]
-            options.pop("buffering", None)
         if mode.strip("rbt") and (guard := import_guard.under_way()):
             opened = import_guard.open_file(guard, _open, file, mode, *arguments, **options)
         else:
@@ -46,8 +43,9 @@ class _TrackedOpen:
             opened = _open(file, mode, *arguments, **options)
             if "r" in mode and "+" in mode:
                 rival_writers.after_opening_to_update(file, opened.fileno())
-        if is_held_back:
-            appending.cut_only_between_lines(opened)
+        given = dict(zip(("buffering", "encoding", "errors", "newline"), arguments, strict=False)) | options
+        if "a" in mode and given.get("buffering", -1) == -1:
+            opened = holding_back(opened, given.get("newline"))
         if opened.writable():
             _written.add(opened)
             if type(file) is int and next(callers())[0] == "subprocess":
@@ -69,6 +67,8 @@ def count_holders() -> int:
 
 def install() -> None:
     builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
+    if "bz2" in sys.modules:  # It has kept the plain one.
+        vars(sys.modules["bz2"])["_builtin_open"] = builtins.open
     write_guard.flushers.append(flush_all)
     spared_locks.close_only_when_told()
     make = vars(tempfile)["_mkstemp_inner"]

@@ -13,10 +13,11 @@ from treefold._libraries.writers import descriptor_of_a_tar_stream, is_buffering
 from treefold._pack.left_behind import reopener_for
 from treefold._pack.packages import is_library_module
 from treefold._python import collector, finalizers
+from treefold._python.appended_files import Appended, AppendedAndRead
 from treefold._worker.open_files import files
 from treefold._worker.open_files.descriptors import Handle
 
-FLUSHED = (io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
+FLUSHED = (io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper, Appended, AppendedAndRead)
 """These need no closing."""
 _MOST_TOLD_APART = 8  # Each takes a look at the whole heap.
 

@@ -60,9 +60,11 @@ class LeftOpen:
         return self.lost or next(iter(self._unfinished_files() + fed), "")
 
     def unfinished_files(self) -> dict[str, bool]:
-        """With each path: whether an archive or a compressor is known to write it."""
+        """With each path: whether it is known to take one writer at a time, as an archive or a compressor's does."""
         paths = self._unfinished_files()
-        return {held.path: bool(held.layers) for held in self._buffered.values() if held.path in paths}
+        fed = {path: how for each in self._pipelines for path, how in each.files().items()}
+        fed = {path: how for path, how in fed.items() if not self._ignored.matches(path)}
+        return fed | {held.path: bool(held.layers) for held in self._buffered.values() if held.path in paths}
 
     def unused_files(self) -> set[str]:
         """Those that hold only what a compressor begins with."""
