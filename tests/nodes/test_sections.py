@@ -11,6 +11,7 @@ import pytest
 import treefold
 from tests.nodes.test_leaving import COUNT, KINDS, check_result, site, wait_until  # noqa: F401
 from treefold._call.dense_sections import DenseSection
+from treefold._call.parts import Parts
 from treefold._core.job.goals import Agenda, Goal
 from treefold._core.job.policy import Policy
 from treefold._core.job.sections import Cadence
@@ -169,3 +170,23 @@ def test_large_sections_are_added_in_place(cluster, use_agenda, monkeypatch, cou
     assert (misfit, image.tobytes()) == (expected[0], expected[1].tobytes())
     assert image.flags.writeable
     assert sums
+
+
+def test_sections_that_wait_for_their_siblings_leave_the_callers_memory(cluster, use_agenda, monkeypatch, tmp_path):
+    def shot(i):
+        while i == 15 and not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        return np.full(300_000, i)
+
+    def note(parts, merge):
+        if parts.done == [(0, 8)]:
+            (tmp_path / "go").touch()
+        return merge_siblings(parts, merge)
+
+    merge_siblings, plus, on_disk = Parts.merge_siblings, DenseSection.plus, []
+    monkeypatch.setattr(Parts, "merge_siblings", note)
+    monkeypatch.setattr(DenseSection, "plus", lambda *pair: on_disk.append(pair[0]._is_set_aside) or plus(*pair))
+    monkeypatch.setattr("treefold._call.dense_sections.is_in_memory", lambda _: False)
+    use_agenda([Goal((0, 8)), Goal((8, 16))])
+    assert np.array_equal(cluster.map_reduce(shot, np.add, range(16)), np.full(300_000, 120))
+    assert on_disk == [True]

@@ -28,6 +28,9 @@ class Held:
     def let_go(self) -> None:
         """Nobody is looking any more."""
 
+    def set_aside(self) -> None:
+        """It may have to wait long, so it should leave memory if it can."""
+
 
 Holder = TypeVar("Holder", bound=Held)
 Merge = Callable[[dict[Span, Held], Span], list[Any]]
@@ -79,6 +82,10 @@ class Parts(Generic[Holder]):
                 self._total = {first: self._parts[first]}
             elif merged := merge(operands, first):
                 self._total = {first: self._hold(merged.pop())}
+
+    def set_aside(self) -> None:
+        for held in self._parts.values() if self.done != [(0, self._count)] else ():
+            held.set_aside()
 
     def start_again(self, processor: str) -> None:
         self.close()

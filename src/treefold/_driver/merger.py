@@ -68,9 +68,9 @@ class Taker:
 
 
 class Merger(Taker):
-    def __init__(self, packed: PackedJob, parts: Parts[Any]) -> None:
+    def __init__(self, packed: PackedJob, parts: Parts[Any], *, uses_disk: bool = False) -> None:
         super().__init__()
-        self._packed, self._parts = packed, parts
+        self._packed, self._parts, self._uses_disk = packed, parts, uses_disk
         self._news: list[News] = []
         """What has been taken from the inbox, and is yet to be dealt with."""
         self._added = 0
@@ -121,6 +121,8 @@ class Merger(Taker):
         began, error = time.monotonic(), next((each for each in self._news if isinstance(each, BaseException)), None)
         self._added += self._add_news(job)
         self._merge(functools.partial(self._packed.sections.merge, self._parts.processor) if merges else None)
+        if merges and self._uses_disk:
+            self._parts.set_aside()
         job.note_taken(self._added, time.monotonic() - began)
         if error:
             raise error

@@ -95,7 +95,8 @@ class Receiving:
         """From now on, if the job has had none so far."""
         if self.sections:
             return self.sections
-        chosen = taker or Merger(packed, Parts(packed.count, hold, keeps_the_edge=False))
+        is_cut_by_losses = not self._coordinator.admit.streamed  # Its sections then come in any order.
+        chosen = taker or Merger(packed, Parts(packed.count, hold, keeps_the_edge=False), uses_disk=is_cut_by_losses)
         job, is_submitted = self._run.job, packed.is_submitted
 
         def last_step(value: Any) -> Any:
