@@ -46,7 +46,9 @@ def check_the_verdict(world: Cluster, run: Run) -> None:
     earlier, attempts.fatal = attempts.fatal, run.coordinator.in_order.failure
     failure = attempts.fatal.failure
     error = UserError() if failure.is_final else OSError() if failure.kind == "raised" else errors.WorkerCrashed()
-    if not _is_justified(world, run, errors.JobError() if attempts.fatal.is_unsettled else error):
+    error = errors.OutOfMemory() if failure.kind == "too large" else error
+    error = errors.JobError() if attempts.fatal.is_unsettled else error
+    if not _is_justified(world, run, error):
         raise Violation(f"needless error: {run.id} ends at {failure.span} with {error!r}")
     attempts.fatal = earlier
 

@@ -415,7 +415,7 @@ class FailedAttempt(Struct, frozen=True, array_like=True):
     task: int
     span: Span
     work: WorkKind
-    kind: Literal["crashed", "raised", "stalled"]
+    kind: Literal["crashed", "raised", "stalled", "too large"]
     text: str
     exception: bytes = b""
     is_outside_fn: bool = False

@@ -118,8 +118,17 @@ class Attempts:
                 if failure.is_final:
                     self._is_due = True
                     self.final.append(Attempt(member, failure, now, is_first=True))
+                elif failure.kind == "too large":
+                    self._enter_too_large(member, failure, now)
                 else:
                     self._enter(member, failure, now)
+
+    def _enter_too_large(self, member: Member, failure: FailedAttempt, now: float) -> None:
+        """It counts against neither the node nor the item's retries."""
+        work = self._items.setdefault(failure.span, WorkRecord(failure.span))
+        work.attempts.append(Attempt(member, failure, now, is_first=False))
+        self._is_due, work.runner = True, None
+        self._roster.take(member, [failure.span])
 
     def _enter(self, member: Member, failure: FailedAttempt, now: float, stalled_s: float = 0.0) -> Attempt:
         self._is_due, record, span = True, self._records[member], failure.span
@@ -205,7 +214,9 @@ class Attempts:
         self._seek_second_opinions(now)
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
         for work in [*islice((w for w in self._items.values() if not ranges.contains(in_hand, w.span)), MOST_JUDGED)]:
-            if not self.fatal and self._is_worth_retrying(work, now) and not self._awaits_a_success(work):
+            if misfit := next((each for each in work.attempts if each.failure.kind == "too large"), None):
+                self._find_room(work, misfit)
+            elif not self.fatal and self._is_worth_retrying(work, now) and not self._awaits_a_success(work):
                 self._retry(work, now)
         for work in list(self._undecided_merges):
             if self._settles_merge(work, now):
@@ -215,6 +226,17 @@ class Attempts:
         is_open = any(record.recent or record.proof_of_sickness(m) for m, record in self._records.items() if m.live)
         is_open |= self._second_opinions.are_due  # Orders have to be changed once more when they are over.
         self._is_due = bool(self._items or self._suspects.waiting or self._undecided_merges or is_open)
+
+    def _find_room(self, work: WorkRecord, misfit: Attempt) -> None:
+        nodes = (*self._census.present, *self._census.missed)
+        larger = [member for member in nodes if member.memory > misfit.member.memory and not work.tries_on(member)]
+        if runner := max((member for member in larger if member.live), key=lambda each: each.memory, default=None):
+            work.runner = runner
+            self._roster.give(runner, work.span)
+        elif larger:
+            self._roster.needs_more_nodes = True
+        else:
+            self.final.append(misfit)
 
     def _seek_second_opinions(self, now: float) -> None:
         self._second_opinions.decide(now, can_probe=bool(self._sound))
@@ -245,7 +267,7 @@ class Attempts:
             self._roster.has_loose_items = True
             is_a_stand_in = winner.heard.status and self.stand_ins.has(winner.heard.status.maker, span)
             has_failed_on_a_working_node = any(each.member.heard.work.returned for each in work.failures)
-            for attempt in () if is_a_stand_in else work.attempts:
+            for attempt in () if is_a_stand_in else (a for a in work.attempts if a.failure.kind != "too large"):
                 if attempt.member is winner and not attempt.stalled_s:  # as when an outage has ended
                     self._records[winner].void_spells.add(attempt.spell)
                 # If it took as long the next time, the item was merely slow.

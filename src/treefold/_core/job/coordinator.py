@@ -545,7 +545,10 @@ class Coordinator:
         ]
         reasons = "; ".join(f"{member.address}: {member.reason}" for member in small[:3])
         others = f" (other nodes sat the job out for lack of memory: {reasons})" * bool(small)
-        if attempt.member.is_failing and any(member.heard.work.returned for member in small):
+        if attempt.failure.kind == "too large":
+            why = f"{attempt.member.address}: {attempt.failure.text}"
+            self._fail(Fail(errors.OutOfMemory(f"no node can run the job. {why}")))
+        elif attempt.member.is_failing and any(member.heard.work.returned for member in small):
             failing = f"{attempt.member.address} keeps failing: {attempt.summary}"
             self._fail(Fail(errors.OutOfMemory(f"no node can run the job. {reasons}; {failing}")))
         elif attempt.is_unsettled:

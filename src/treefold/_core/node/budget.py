@@ -228,8 +228,8 @@ class MemoryBudget:
         most_bytes = self.used_bytes() + len(self._workers.busy) * MOST_STOPPING_BYTES
         return not self._has_paused and most_bytes <= self._usable
 
-    def stop_overflow(self, now: float) -> tuple[NodeJob, str] | None:
-        """Stop tasks until the rest fit. Returns a job that can never fit here, and why."""
+    def stop_overflow(self, now: float) -> tuple[WorkerState, str] | None:
+        """Stop tasks until the rest fit. Returns a worker whose task can never fit here, and why."""
         if self.is_far_from_full():
             return None
         self._interpreters.reclaim(self.used_bytes() + self._stopping_bytes() - self._usable)
@@ -239,7 +239,7 @@ class MemoryBudget:
         self._pause_growth(now)
         return hopeless or self._stop_growth()
 
-    def _stop_the_largest(self) -> tuple[NodeJob, str] | None:
+    def _stop_the_largest(self) -> tuple[WorkerState, str] | None:
         self.reclaim(self._overflow())
         running = [worker for worker in self._workers.busy.values() if not worker.ending]
         # A task that keeps to its estimate is not made to pay for one that does not.
@@ -262,7 +262,7 @@ class MemoryBudget:
             self._workers.pause(worker, worker.paused_at <= now < worker.paused_at + LONGEST_PAUSE_S)
         self._has_paused = any(worker.paused_at < inf for worker in alive)
 
-    def _stop_growth(self) -> tuple[NodeJob, str] | None:
+    def _stop_growth(self) -> tuple[WorkerState, str] | None:
         """For those that have waited long enough, and would outgrow the headroom."""
         running = [worker for worker in self._workers.busy.values() if not worker.ending]
         running.sort(key=_growth)
@@ -271,21 +271,20 @@ class MemoryBudget:
                 return hopeless
         return None
 
-    def _stop(self, culprit: WorkerState, others: list[WorkerState]) -> tuple[NodeJob, str] | None:
+    def _stop(self, culprit: WorkerState, others: list[WorkerState]) -> tuple[WorkerState, str] | None:
         self._workers.end(culprit, patience_s=0)
         job, grown = culprit.job, culprit.private_bytes - culprit.bytes_before_task
         assert job is not None and culprit.task is not None
         job.folding.work.memory_stops += 1
         if culprit.task.is_divisible and not others:  # Its halves come next, and it says little of what they need.
-            job.need.grown_bytes = job.need.proved_bytes
-            job.worker_bytes = job.need.expected_bytes(job.admit)
+            job.forget_what_was_not_proved()
             return None
         had_it_all = not (others or culprit.bytes_before_task) and self._leaving_bytes() == culprit.private_bytes
         # A round may have begun since the task did, and its memory cannot be spilled.
         had_it_all &= not any(each.admitted and each.folding.shelf.is_in_striped_round for each in self._jobs.values())
         is_too_large = sum(job.admit.buffer_sizes) + grown > self._usable and not culprit.task.is_divisible
         if culprit.is_frugal and (is_too_large or (had_it_all and culprit.promised_bytes >= self._usable)):
-            return job, self.explain(job, culprit.task, grown + self._shared_bytes(job, culprit.task))
+            return culprit, self.explain(job, culprit.task, grown + self._shared_bytes(job, culprit.task))
         if had_it_all or is_too_large:  # All else is spilled before its last try.
             job.stopped, job.worker_bytes, job.need.is_frugal = culprit.task.span, self._usable, True
         elif all(other.job is not job for other in others):  # else those will show what it needs

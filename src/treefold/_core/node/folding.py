@@ -212,7 +212,7 @@ class Folding:
         self,
         task: Task,
         item: int | None,
-        kind: Literal["crashed", "raised"],
+        kind: Literal["crashed", "raised", "too large"],
         text: str,
         exception: bytes = b"",
         *,

@@ -157,6 +157,11 @@ class NodeJob:
         beside_inputs = least_bytes(self.admit) - sum(self.admit.buffer_sizes)
         return max(beside_inputs, self.bytes_for("merge")) + 2 * self.folding.work.partial_bytes
 
+    def forget_what_was_not_proved(self) -> None:
+        """Its tasks are then expected to need only the memory that finished ones did."""
+        self.need.grown_bytes = self.need.proved_bytes
+        self.worker_bytes = self.need.expected_bytes(self.admit)
+
     @property
     def is_of_use_here(self) -> bool:
         """Not if it has nothing to run, nor while it keeps failing and only tries again now and then."""

@@ -51,7 +51,7 @@ from .lent_disk import LentDisk
 from .needs import KnownNeeds
 from .reports import Reports
 from .store import FREE_SHARE, Store
-from .workers import WorkerTable
+from .workers import WorkerState, WorkerTable
 
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
 ANSWERS_SHARE = 1 / 64
@@ -262,13 +262,30 @@ class Scheduler:
             if task.is_divisible:
                 self.workers.end(worker)  # its halves may fit
             else:
-                self.job_failed(task.job, Failure("memory", self.budget.explain(job, task, 2 * nbytes)))
+                self._cannot_fit(worker, self.budget.explain(job, task, 2 * nbytes))
             return None
         has_waited, worker.unplaced_bytes = worker.unplaced_bytes, 0
         if not has_waited and self._lacks_room(task.id, nbytes):
             worker.unplaced_bytes = nbytes
             return None
         return self._place(task.id, nbytes)
+
+    def _cannot_fit(self, worker: WorkerState, why: str) -> None:
+        """An `imap` owes its caller the earlier values, so a node on which any item has fitted stays in the job."""
+        job, task = worker.job, worker.task
+        assert job and task
+        step = job.folding.running.get(task.id)
+        if (
+            job.admit.in_order
+            and job.folding.work.returned
+            and step
+            and step.kind == "map"
+            and not (step.is_probe or step.opinion or task.is_divisible)
+        ):
+            worker.why_too_large = why
+            self.workers.end(worker)
+        else:
+            self.job_failed(job.id, Failure("memory", why))
 
     def is_foreseen(self, worker_id: WorkerId, nbytes: int) -> bool:
         """Whether a worker and its result take what was expected, so that placing that calls for no decision."""
@@ -371,7 +388,11 @@ class Scheduler:
         job, task = worker.job, worker.task
         self.workers.rest(worker, now)
         if job and task and job.admitted:
-            if worker.ending or (self.departure and self.departure.explains_a_crash(task, now)):
+            if worker.why_too_large:
+                job.progress_at = now
+                job.forget_what_was_not_proved()
+                job.folding.failed(task, task.span[0], "too large", worker.why_too_large)
+            elif worker.ending or (self.departure and self.departure.explains_a_crash(task, now)):
                 job.folding.interrupted(task)
             else:
                 job.progress_at = job.failed_at = now
@@ -389,7 +410,7 @@ class Scheduler:
         for job in self.jobs.values():
             job.folding.sizing.lightness.note_time(now)
         if hopeless := self.budget.stop_overflow(now):
-            self.job_failed(hopeless[0].id, Failure("memory", hopeless[1]))
+            self._cannot_fit(*hopeless)
         self._dispatch.place_results(now)
         if lost := {driver for driver, at in self._lost_at.items() if at <= now}:
             self.workers.end_all(lambda worker: worker.driver in lost)

@@ -59,6 +59,8 @@ class WorkerState:
     """When its task will have overrun."""
     is_to_stop: bool = False
     ending: bool = False
+    why_too_large: str = ""
+    """It is ending because its item cannot fit on this node."""
     patience_s: float = inf
     """How long it may take to end, if finished items' output is in its buffers."""
     is_asking: bool = False
