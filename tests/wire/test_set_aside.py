@@ -105,3 +105,18 @@ def test_a_disk_that_hangs_is_waited_for_once(aside, disk, monkeypatch):
     assert evict(aside, disk)
     disk.hangs = True
     assert aside.read(KEYS[0]) is None and KEYS[1] not in aside
+
+
+def test_a_write_that_lacks_memory_does_not_end_the_writing(aside, disk, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(set_aside, "_append", lambda *_: bytes(1 << 60))
+        assert evict(aside, disk) == []
+    assert evict(aside, disk) == KEYS[:3]
+
+
+def test_a_bug_in_a_write_is_logged(aside, disk, monkeypatch, caplog):
+    monkeypatch.setattr(set_aside, "_append", lambda *_: 1 / 0)
+    aside.evicted(KEYS[0], Segment(BLOCKS[KEYS[0]]), ())
+    aside.trim(SIZE)
+    disk.catch_up()
+    assert "ZeroDivisionError" in caplog.text

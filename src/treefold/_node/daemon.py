@@ -23,7 +23,7 @@ from .._system.gpus import GPU, gpu_models, visible_gpus
 from .._system.interpreter import installation
 from .._system.machine import raise_descriptor_limit
 from .._system.signals import BATCH_WARNINGS
-from .._system.threads import Threads
+from .._system.threads import Threads, unawaited
 from .._wire.addresses import (
     DEFAULT_PORT,
     is_loopback,
@@ -266,7 +266,7 @@ class _Node:
 
     def _driver_dialled(self, connection: Connection, hello: Hello) -> None:
         if hello.role == "control":
-            asyncio.run_coroutine_threadsafe(self._take_control(connection, hello), self._loop)
+            unawaited(asyncio.run_coroutine_threadsafe(self._take_control(connection, hello), self._loop))
         elif hello.role == "forward" and self._head:
             forward(connection, hello.target, {*self._membership.addresses()} - {self._membership.address}, self._loop)
         elif client := self._runtime.clients.get(hello.driver):
@@ -346,9 +346,9 @@ class _Node:
             elif isinstance(message, AskOverview):
                 control.send(Overview(self._overview(message.job)))
             elif isinstance(message, AskStamp | AskStates):
-                self._stampers.submit(look_at_files, message)
+                unawaited(self._stampers.submit(look_at_files, message))
             elif isinstance(message, AskVersions):
-                self._stampers.submit(send_versions, message)
+                unawaited(self._stampers.submit(send_versions, message))
             elif isinstance(message, Drain):
                 if not (message.only_if_idle and any(map(has_work, runtime.overview()["jobs"]))):
                     runtime.leave(is_terminated=False)

@@ -6,6 +6,7 @@ import socket
 from collections.abc import Container
 
 from .._core.timings import DIAL_S
+from .._system.threads import unawaited
 from .._wire.channel import Channel
 from .._wire.handshake import Connection, connect
 from .._wire.protocol import Forwarded
@@ -25,7 +26,7 @@ def forward(caller: Connection, target: str, members: Container[str], loop: asyn
             Channel(caller).send(Forwarded(str(error), isinstance(error, ConnectionRefusedError)))
         else:
             Channel(caller).send(Forwarded())
-            asyncio.run_coroutine_threadsafe(_join(caller.socket, node), loop)
+            unawaited(asyncio.run_coroutine_threadsafe(_join(caller.socket, node), loop))
             undo.pop_all()
 
 

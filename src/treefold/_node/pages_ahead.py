@@ -90,6 +90,7 @@ class PagesAhead:
             with self._changed:
                 self._changed.wait_for(lambda: self._allowed, UNUSED_S)
                 self._allowed = max(self._allowed - 1, 0)
-            with contextlib.suppress(IndexError):  # the other thread took the last
+            # The other thread may have taken the last. Whoever writes to a stretch makes it again if this fails.
+            with contextlib.suppress(IndexError, OSError, MemoryError):
                 self._due.popleft().make()
             self._turns.release()

@@ -18,6 +18,7 @@ from .._core.messages import DriverId
 from .._core.node.ledger import CACHE_SHARE
 from .._system.disk_files import temporary_file
 from .._system.file_stamps import is_in_memory
+from .._system.threads import unawaited
 from .arena import Segment
 
 LEAST_BYTES = 256 << 10
@@ -93,7 +94,7 @@ class SetAside:
                 nbytes -= self._unwritten.popitem()[0][1]
             if nbytes and not self._is_writing:
                 self._is_writing = True
-                self._disk.submit(self._write_next)
+                unawaited(self._disk.submit(self._write_next))
         return nbytes
 
     def __contains__(self, key: BlockKey) -> bool:
@@ -126,10 +127,10 @@ class SetAside:
             with self._lock:
                 inputs.offsets[key] = offset
                 self._unwritten.pop(key, None)
-        except OSError:
+        except (OSError, MemoryError):
             with self._lock:
                 self._unwritten.clear()
-        self._disk.submit(self._write_next)
+        unawaited(self._disk.submit(self._write_next))
 
 
 def _append(inputs: _Inputs, data: memoryview, taken: int) -> int:

@@ -15,7 +15,7 @@ from .._core.stand_ins import StandIns
 from .._core.tree import Span
 from .._partials.fused import SLICE_BYTES, FusedValue, stored_flat
 from .._system.libc import prefault
-from .._system.threads import Threads
+from .._system.threads import Threads, unawaited
 from .._wire.channel import Channel
 from .._wire.pool import Scope
 from .arena import Segment, Storage, check_on_disk
@@ -92,7 +92,7 @@ class Values:
 
     def add(self, task: Task, storage: Storage) -> None:
         operands = {operand: self.segments[operand] for operand in task.operands}
-        self._adders.submit(self._owners.work_for, task.job, self._add, task, operands, storage)
+        unawaited(self._adders.submit(self._owners.work_for, task.job, self._add, task, operands, storage))
 
     def spill(self, command: Spill, clients: dict[str, Client]) -> None:
         """`clients` are by the values' owners."""
@@ -103,7 +103,7 @@ class Values:
             self._owners.post(None, lambda: self._settle(spill))
             return
         self._spills += 1
-        self._chores.submit(self._bring_back if command.is_reversed else self._spill, spill)
+        unawaited(self._chores.submit(self._bring_back if command.is_reversed else self._spill, spill))
         self._await_headway(spill)
 
     @contextlib.contextmanager

@@ -6,6 +6,7 @@ it refuses all work once the main thread has ended.
 
 import contextlib
 import functools
+import logging
 import queue
 import threading
 from collections.abc import Callable
@@ -60,6 +61,16 @@ class Threads(Executor):
             self._queue.put(None)
         with self._lock:
             self._threads -= 1
+
+
+def unawaited(future: Future[Any]) -> None:
+    """Nobody asks for its result, so its exception is logged. One caller's question must not stop a shared node."""
+
+    def report(done: Future[Any]) -> None:
+        if not done.cancelled() and (error := done.exception()):
+            logging.getLogger("treefold.node").error("background work has failed", exc_info=error)
+
+    future.add_done_callback(report)
 
 
 def _settle(future: Future[_Result], work: Callable[[], _Result]) -> None:
