@@ -27,6 +27,7 @@ from .storing import Storer
 from .stripes import Batch, pull_stripes
 from .transfers import await_piece
 from .values import op, tree
+from .waits import Waits
 from .workers import MAY_PASS
 
 HASH_RATE = 2e9
@@ -68,6 +69,7 @@ class Run:
             deadline=deadline,
             link_rate=driver.link_rate or (driver.world.scenario.link_rate if spec.aperture else None),
         )
+        self._waits = Waits(driver.world, self.coordinator)
         self._scope, self._merges = Scope(driver), Scope(driver)
         self._pulls: dict[PullRun, Scope] = {}
         self.storer = Storer(driver, self.coordinator)
@@ -193,6 +195,7 @@ class Run:
         )
         end = (in_order := self.coordinator.in_order) and in_order.end
         commands = self.coordinator.decide(self._clock.now)
+        self._waits.check()
         if in_order and in_order.end != end:
             self._world.item_failed(self)
         self._decide_in(self.coordinator.due_in_s)

@@ -10,6 +10,7 @@ from simulator.scenario import Fault
 from simulator.values import Violation
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
+from treefold._core.job.attempts import Attempts
 from treefold._core.job.second_opinions import SecondOpinions
 from treefold._core.node.folding import Folding
 
@@ -134,3 +135,16 @@ def test_a_third_opinion_does_not_wait_for_a_busy_node(monkeypatch):
     dead = dict.fromkeys((item for item in range(96) if item % 32), "raises")
     world, _ = play(healthy_job(3, 1, 96, 0.1, "even"), on_error=dead, partial_bytes=8)
     assert world.ended["job0"].bad_items == {*dead}
+
+
+def test_a_verdict_names_its_wait_and_the_simulator_sees_one_that_does_not(monkeypatch):
+    def play_a_long_wait():
+        away = Fault("pause", "map", 20.0, 200, (1,), 0)
+        return play(healthy_job(2, 1, 100, 1.0, "even"), away, on_error={60: "errs"}, partial_bytes=8)
+
+    monkeypatch.setattr("treefold._core.job.census.ABSENCE_S", 300)
+    world, _ = play_a_long_wait()
+    assert world.ended["job0"].bad_items == {60}
+    monkeypatch.setattr(Attempts, "awaits_a_node", False)
+    with pytest.raises(Violation, match="without an owner"):
+        play_a_long_wait()

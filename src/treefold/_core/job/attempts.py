@@ -80,6 +80,10 @@ class Attempts:
         return self._is_searching and bool(self._items)
 
     @property
+    def awaits_a_node(self) -> bool:
+        return self._is_due and self._census.is_waiting
+
+    @property
     def are_all_nodes_sick(self) -> bool:
         """Each live one has only failed since its last success, and some at an item that is sound."""
         recent = [self._records[member].recent if member in self._records else [] for member in self._roster.live]

@@ -19,12 +19,15 @@ class Census:
         """Those of them that are neither failing nor stuck."""
         self.missed: list[Member] = []
         """The silent nodes that a verdict waits for."""
+        self.is_waiting = False
+        """Whether any verdict does wait for a node."""
         self._restarting: set[str] = set()
         """The addresses of nodes that have lately gone, where none is present yet."""
         self.spare_patience_s = BLIND_OVERDUE_S
         """How long a try that an item is not owed waits for a core."""
 
     def take(self, now: float) -> None:
+        self.is_waiting = False
         self.present = [member for member in self.roster.members.values() if _is_present(member, now)]
         self.available = [member for member in self.present if not (member.is_failing or member.is_stuck)]
         # A node that has succeeded where others failed is waited for, however long it is silent.
@@ -73,10 +76,12 @@ class Census:
             if are_suspect or (m in self.available and (may_wait or m.quiet_since < due_at + ABSENCE_S))
         )
         if any(not work.tries_on(member) for member in awaited):
+            self.is_waiting = True
             return True
         is_busy = any(member.cause is Cause.WAITING and member not in failed_on for member in self.available)
         is_awaited = is_busy and self.lacks_agreement(work) and len(failed_on) <= self.retries + 1
         self.roster.needs_more_nodes |= is_awaited
+        self.is_waiting |= is_awaited
         return is_awaited
 
     def lacks_agreement(self, work: WorkRecord) -> bool:
@@ -89,7 +94,9 @@ class Census:
     def awaits_a_restart(self, work: WorkRecord, since: float, now: float) -> bool:
         """A node that has not tried it gets one minute, unless two with a clean record agree on the item."""
         is_in_time = now < since + NO_NODES_S  # however often it restarts
-        return is_in_time and self.may_be_tried_after_a_restart(work) and self.lacks_agreement(work)
+        is_awaited = is_in_time and self.may_be_tried_after_a_restart(work) and self.lacks_agreement(work)
+        self.is_waiting |= is_awaited
+        return is_awaited
 
 
 def _is_present(member: Member, now: float) -> bool:

@@ -409,6 +409,12 @@ class Coordinator:
 
     def waiting_for(self) -> str:
         """Why nothing is happening, or "" if something is."""
+        if (
+            self.attempts.awaits_a_node
+            and self._roster.live
+            and not any(member.heard.running for member in self._roster.live)
+        ):
+            return "another node to try an item that has failed"
         if any(not member.is_failing for member in self._roster.live) or self.needs_no_node:
             return ""
         if self._roster.holding and not self._roster.live:
