@@ -390,6 +390,8 @@ class Run:
         self.coordinator.lags(DRIVER, self._links.lag.seconds)
         self.coordinator.expects_nodes = self._links.has_head()
         self.coordinator.silent_addresses = self._links.silent_addresses()
+        if self.coordinator.admit.has_on_error:
+            self.coordinator.cannot_reach(self._links.unanswered())
         self._links.warn_of_silence(self.coordinator.hope)
         if self._crew and self._crews.falls_short(self.coordinator.members.values(), now):
             self._call_in_the_others()
