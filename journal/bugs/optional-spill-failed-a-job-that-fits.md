@@ -7,5 +7,6 @@
 - **A second fix:** An `fn` that needed over half of the free disk still failed. Now an item whose error has the system's words for a full disk or quota makes the node bring such partials back, and runs again uncounted (`_core/node/lent_disk`).
   That had been rejected, since a worker may be reading the copy. So only those that no task reads come back, by the path of a spill, which keeps tasks off them meanwhile.
   A smaller share of the disk would only have moved the limit, and without these spills the peak is passed, or the maps wait for the slow items.
-- **Not mended:** An error in other words, such as a child program's exit status, counts as any other. A disk that goes bad after it has taken a partial still costs the node that job.
+- **A third fix:** A child program's exit status does not name the disk, so any error now brings the partials back. A job with a bad item then keeps them in memory.
+- **Not mended:** Set-aside inputs, a tenth of the free disk, make way only for the system's words. A disk that goes bad after it has taken a partial still costs the node that job.
 - **Test:** `tests/nodes/test_faulty_disks.py`: the two that begin `test_a_job_with_memory_to_spare`, and the one that ends `gets_it_back`. Also `tests/core/test_lent_disk.py`.

@@ -137,13 +137,14 @@ def test_a_job_with_memory_to_spare_leaves_half_of_the_disk_to_fn(tmp_path):
 
 
 @pytest.mark.parametrize("options", [{}, {"on_error": lambda *_: np.zeros(MB)}], ids=["plain", "on_error"])
-def test_an_item_that_finds_the_disk_full_of_waiting_partials_gets_it_back(options, tmp_path):
+@pytest.mark.parametrize("error", [(OSError, errno.ENOSPC, os.strerror(errno.ENOSPC)), (RuntimeError, "status 1")])
+def test_an_item_that_finds_the_disk_full_of_waiting_partials_gets_it_back(options, error, tmp_path):
     def shot(item):
         (tmp_path / f"{item} {os.getpid()}").touch()
         for descriptor in Path("/proc/self/fd").iterdir():
             with contextlib.suppress(FileNotFoundError):
                 if os.readlink(descriptor).startswith(f"{disk}/") and 512 * descriptor.stat().st_blocks > MB:
-                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+                    raise error[0](*error[1:])
         return np.full(MB, item + 1.0)
 
     (disk := tmp_path / "disk").mkdir()

@@ -353,9 +353,9 @@ class Tasks:
         has_failed, departure = isinstance(message, Raised) or message.stand_ins, self._scheduler.departure
         if has_failed and task.kind == "map" and departure and departure.explains_a_crash(task, time.monotonic()):
             self._scheduler.retire(process.id)  # The signal may have ended a program of fn's, so it does not count.
-        if has_failed and _tells_of_a_full_disk(message):
+        if has_failed:  # Any error may come of a full disk, as a child program's exit status does.
             self._scheduler.found_a_full_disk(process.id)
-            if self._values.free_the_disk(process.began_at):
+            if _tells_of_a_full_disk(message) and self._values.free_the_disk(process.began_at):
                 self._scheduler.retire(process.id)  # It runs again, and this does not count.
         if isinstance(message, Raised):
             if message.other_files:
