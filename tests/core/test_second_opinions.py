@@ -7,6 +7,7 @@ import pytest
 from simulator.driver import Driver
 from simulator.scale import healthy_job
 from simulator.scenario import Fault
+from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
@@ -148,3 +149,8 @@ def test_a_verdict_names_its_wait_and_the_simulator_sees_one_that_does_not(monke
     monkeypatch.setattr(Attempts, "awaits_a_node", False)
     with pytest.raises(Violation, match="without an owner"):
         play_a_long_wait()
+
+
+@pytest.mark.parametrize("seed", [275006073, 75006088, 275000009])
+def test_a_survivor_is_proved_sound_by_an_item_that_is_held_back_or_still_to_come(seed):
+    assert not try_seed(seed)

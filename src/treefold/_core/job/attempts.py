@@ -226,6 +226,8 @@ class Attempts:
             if self._settles_merge(work, now):
                 del self._undecided_merges[work]
         to_probe_with = ranges.subtract(self._sound, self._roster.goals.delivered) or self._sound
+        if not to_probe_with and (to_probe_with := self._second_opinions.sound_items()):
+            in_hand = self._second_opinions.in_hand()
         self._plan_retries(ranges.subtract(to_probe_with, in_hand), now)
         is_open = any(record.recent or record.proof_of_sickness(m) for m, record in self._records.items() if m.live)
         is_open |= self._second_opinions.are_due  # Orders have to be changed once more when they are over.
@@ -243,7 +245,7 @@ class Attempts:
             self.final.append(misfit)
 
     def _seek_second_opinions(self, now: float) -> None:
-        self._second_opinions.decide(now, can_probe=bool(self._sound))
+        self._second_opinions.decide(now, can_probe=bool(self._sound or self._second_opinions.sound_items()))
         self.fatal = self.fatal or self._second_opinions.unsettled
         for member, serial in self._second_opinions.unproven.items():
             record = self._records[member]

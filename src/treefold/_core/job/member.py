@@ -138,9 +138,14 @@ class Member:
         """Now or before it next hears from the driver."""
         wanted = ranges.union(self.ordered.wanted, *(orders.wanted for orders, _ in self.ordered.in_force))
         plans = (self.ordered.retry_plan, *(orders.retry_plan for orders, _ in self.ordered.in_force))
-        probes = (each.probe.item for each in plans if each.probe)
         asked = (items.span for each in plans for items in each.asked.values())
-        return ranges.union(ranges.subtract(wanted, self.heard.done), self.heard.mapping, probes, asked)
+        return ranges.union(ranges.subtract(wanted, self.heard.done), self.heard.mapping, self.may_be_probing, asked)
+
+    @property
+    def may_be_probing(self) -> list[Span]:
+        """Its probes, and the maps that it runs. Unlike `may_be_mapping`, not the partials that it holds back."""
+        plans = (self.ordered.retry_plan, *(orders.retry_plan for orders, _ in self.ordered.in_force))
+        return [each.probe.item for each in plans if each.probe] + [it.span for it in self.heard.running if it.is_map]
 
     def is_blocked(self, overdue_s: float) -> bool:
         """It has had work for so long and runs none of it, as when other jobs have all its cores or memory."""

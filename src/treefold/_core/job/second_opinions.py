@@ -136,7 +136,7 @@ class SecondOpinions:
             elif witness and (not _can_try(witness) or self._is_too_busy(case, witness, now)):
                 case.witness = None
             unasked += [case] * (not (case.witness or case.is_upheld))
-        in_hand = self._in_hand() if unasked else []
+        in_hand = self.in_hand() if unasked else []
         self._load = Counter(case.witness for case in self._all())
         for case in unasked:
             if not ranges.intersect([case.work.span], in_hand) and self._go_on(case, now):
@@ -151,14 +151,21 @@ class SecondOpinions:
             elif case.witness:
                 plans[case.witness].asked[case.number] = case.items
 
+    def sound_items(self) -> Ranges:
+        """In partials that are held back. A job may have no others to probe with."""
+        return ranges.union(*(ranges.intersect([case.work.span], case.holder.heard.sound) for case in self._all()))
+
     def _all(self) -> list[_Case]:
         return [case for cases in self._cases.values() for case in cases.values()]
 
-    def _in_hand(self) -> Ranges:
+    def in_hand(self) -> Ranges:
         """The items for which some node may be calling `fn`."""
         held = {member: ranges.union(c.work.span for c in cases.values()) for member, cases in self._cases.items()}
-        members = (member for member in self._roster.members.values() if member.answers)
-        return ranges.union(*(ranges.subtract(member.may_be_mapping, held.get(member, [])) for member in members))
+        members = [member for member in self._roster.members.values() if member.answers]
+        probes = (span for member in members for span in member.may_be_probing)
+        return ranges.union(
+            probes, *(ranges.subtract(member.may_be_mapping, held.get(member, [])) for member in members)
+        )
 
     def _go_on(self, case: _Case, now: float) -> bool:
         """Ask a witness, wait for one, or do without. True if one is asked."""
