@@ -1,12 +1,13 @@
 """Checks after each decision that a job is at work, says what it waits for, or has not been idle for long."""
 
 from treefold._core.job.coordinator import Coordinator
-from treefold._core.timings import ABSENCE_S, BLOCKED_S, NO_NODES_S, OUTAGE_S
+from treefold._core.timings import MOST_PATIENCE_S, NO_PROGRESS_S, STILL_S
 
 from .common import Common
 from .values import Violation
 
-LONGEST_LEASE_S = max(BLOCKED_S, NO_NODES_S, OUTAGE_S) + ABSENCE_S
+LONGEST_LEASE_S = NO_PROGRESS_S + MOST_PATIENCE_S + STILL_S
+"""That of transfers which keep failing, with their last try."""
 
 
 class Waits:
@@ -21,7 +22,7 @@ class Waits:
         if now >= self._checked_at + 1:
             self._idle_s, self._checked_at = 0 if self._has_an_owner() else self._idle_s + 1, now
         if self._idle_s > LONGEST_LEASE_S:
-            raise Violation(f"a wait without an owner: {self._coordinator.admit.job} is idle at {now:.0f} s")
+            raise Violation(f"hang: a wait without an owner: {self._coordinator.admit.job} is idle at {now:.0f} s")
 
     def _has_an_owner(self) -> bool:
         """A named wait, the loop of an `imap`, a transfer, or any job's task on a node that owes this one work."""

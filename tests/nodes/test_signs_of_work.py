@@ -1,22 +1,29 @@
 """What shows a node that a worker has not hung."""
 
+import operator
 import os
-import signal
-import subprocess
+import re
+import time
+from pathlib import Path
 
-from tests.memory.gauge import wait_until
-from treefold._node.footprint import activity, signs_of_work
-from treefold._supervision.orphans import unmark
+import pytest
+
+import treefold
 
 
-def test_a_workers_orphans_count_and_its_tracer_does_not():
-    with subprocess.Popen(["sleep", "600"]) as worker, subprocess.Popen("yes", stdout=subprocess.DEVNULL) as other:
-        try:
-            worker.send_signal(signal.SIGSTOP)
-            os.waitpid(worker.pid, os.WUNTRACED)
-            wait_until(lambda: signs_of_work(worker.pid, [other.pid]) > activity(worker.pid))
-            unmark(other.pid)
-            assert signs_of_work(worker.pid, [other.pid]) == activity(worker.pid)
-        finally:
-            worker.kill()
-            other.kill()
+def test_the_tracer_of_an_idle_item_is_idle_too(tmp_path):
+    def wakes_of_the_tracer(_):
+        if not (tracer := int(re.search(r"TracerPid:\s+(\d+)", Path("/proc/self/status").read_text())[1])):
+            return None
+        with open(f"/proc/{tracer}/status", "rb") as status:
+            counts = []
+            while len(counts) < 10 and len(counts) == len({*counts}):
+                time.sleep(1.5)
+                counts.append(re.search(rb"\nvoluntary_ctxt_switches:\s+(\d+)", os.pread(status.fileno(), 9999, 0))[1])
+        return counts
+
+    with treefold.Cluster.local(nodes=1, workers=1) as cluster:
+        counts = cluster.map_reduce(wakes_of_the_tracer, operator.add, [0], checkpoint=tmp_path / "saved")
+    if counts is None:
+        pytest.skip("workers cannot be traced here")
+    assert counts[-1] == counts[-2]

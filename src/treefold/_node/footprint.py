@@ -130,11 +130,6 @@ def _pages(pid: int) -> tuple[int, int]:
     return private, anonymous - private
 
 
-def signs_of_work(worker: int, orphans: Iterable[int]) -> int:
-    """Its tracer does not count, since that wakes now and then even while the worker hangs."""
-    return sum(map(activity, [worker, *(pid for pid in orphans if worker_of(pid) != UNMARKED)]))
-
-
 def activity(pid: int) -> int:
     """A number that changes when it, or any process that it has started, uses the processor, reads or writes."""
     ticks = _stat(pid)[11:15]

@@ -39,7 +39,7 @@ from .._supervision.protocol import (
 from .._system.threads import Threads
 from .arena import Segment, check_on_disk, parts_of
 from .disk import FULL_DISK, NoRoom
-from .footprint import signs_of_work
+from .footprint import activity
 from .job_transfers import JobTransfers
 from .launcher import Launcher
 from .outbox import UNREAD_S
@@ -198,7 +198,7 @@ class Tasks:
             scheduler.unread = {it.client.id for it in self._jobs.values() if it.client.outbox.held_up_s > UNREAD_S}
             for process in self._processes.values():
                 if process.task:  # its clock runs even if its worker is never forked
-                    signs = signs_of_work(process.pid, process.orphans) if process.pid else 0
+                    signs = sum(map(activity, [process.pid, *process.orphans])) if process.pid else 0
                     scheduler.workers.all[process.id].is_held_up = process.client.outbox.held_up_s > 0
                     scheduler.sampled(process.id, process.item(), signs, time.monotonic())
 
