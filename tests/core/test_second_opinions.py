@@ -140,10 +140,10 @@ def test_a_third_opinion_does_not_wait_for_a_busy_node(monkeypatch):
 
 def test_a_verdict_names_its_wait_and_the_simulator_sees_one_that_does_not(monkeypatch):
     def play_a_long_wait():
-        away = Fault("pause", "map", 20.0, 200, (1,), 0)
+        away = Fault("pause", "map", 20.0, 400, (1,), 0)
         return play(healthy_job(2, 1, 100, 1.0, "even"), away, on_error={60: "errs"}, partial_bytes=8)
 
-    monkeypatch.setattr("treefold._core.job.census.ABSENCE_S", 300)
+    monkeypatch.setattr("treefold._core.job.census.ABSENCE_S", 500)
     world, _ = play_a_long_wait()
     assert world.ended["job0"].bad_items == {60}
     monkeypatch.setattr(Attempts, "awaits_a_node", False)

@@ -143,9 +143,8 @@ class Member:
 
     @property
     def may_be_probing(self) -> list[Span]:
-        """Its probes, and the maps that it runs. Unlike `may_be_mapping`, not the partials that it holds back."""
         plans = (self.ordered.retry_plan, *(orders.retry_plan for orders, _ in self.ordered.in_force))
-        return [each.probe.item for each in plans if each.probe] + [it.span for it in self.heard.running if it.is_map]
+        return [each.probe.item for each in plans if each.probe]
 
     def is_blocked(self, overdue_s: float) -> bool:
         """It has had work for so long and runs none of it, as when other jobs have all its cores or memory."""

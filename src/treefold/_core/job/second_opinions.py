@@ -162,10 +162,11 @@ class SecondOpinions:
         """The items for which some node may be calling `fn`."""
         held = {member: ranges.union(c.work.span for c in cases.values()) for member, cases in self._cases.items()}
         members = [member for member in self._roster.members.values() if member.answers]
-        probes = (span for member in members for span in member.may_be_probing)
-        return ranges.union(
-            probes, *(ranges.subtract(member.may_be_mapping, held.get(member, [])) for member in members)
-        )
+        probes = [span for member in members for span in member.may_be_probing]
+        for member in members:  # A probe that was withdrawn may still be running.
+            running = ranges.union(task.span for task in member.heard.running if task.is_map)
+            probes += ranges.intersect(running, member.heard.mapping) if member in held else []
+        return ranges.union(probes, *(ranges.subtract(each.may_be_mapping, held.get(each, [])) for each in members))
 
     def _go_on(self, case: _Case, now: float) -> bool:
         """Ask a witness, wait for one, or do without. True if one is asked."""
