@@ -11,3 +11,5 @@
 **Test.** `test_survivors_that_recover_map_their_failed_items_again`, `test_a_node_that_the_caller_has_never_reached_is_missed_as_a_witness`, `test_the_map_runs_further_ahead_to_prove_the_survivors_sound`.
 
 **Cost.** While a node is missing, each task with a bad item is mapped twice.
+
+**A second round.** With the check restored, seeds 200000050 and 275006073 failed: their only sound items lay in held-back partials. Those now serve as probes. Seed 75006088 is open: its probe never ends, for a cause not found.

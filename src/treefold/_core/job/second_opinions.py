@@ -27,6 +27,7 @@ from .records import Attempt, WorkRecord
 from .standing import Cause
 
 LEAST_RELAPSES = 2
+MOST_EXPIRED_PROBES = 3
 
 
 @dataclass(eq=False)
@@ -244,7 +245,8 @@ class SecondOpinions:
     def _may_yet_return(self, member: Member) -> bool:
         """It has begun items of its own or will, or has yet to fail a probe."""
         is_held = member.ordered.retry_plan.only_retried or len(self._cases.get(member, ())) >= MOST_IN_A_SEARCH
-        has_failed_a_probe = any(attempt.is_sound for attempt in self._census.records[member].recent)
+        record = self._census.records[member]
+        has_failed_a_probe = record.expired_probes > MOST_EXPIRED_PROBES or any(each.is_sound for each in record.recent)
         return (
             bool(member.heard.runs_a_map or (member.unstarted and not is_held) or self._can_probe)
             and not has_failed_a_probe
