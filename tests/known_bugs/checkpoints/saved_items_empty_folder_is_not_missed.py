@@ -13,7 +13,9 @@ BODY = """
 """
 with runs.folder() as place:
     runs.program(place, BODY)
+    (place / "done").mkdir()
     assert runs.run(place, "killed", FILLS=runs.CONTROL).saved
     shutil.rmtree(place / "done")
+    (place / "done").mkdir()
     again, count = runs.run(place, "whole", FILLS=runs.CONTROL), len([*place.glob("done/*")])
 runs.verdict([f"no error, and {count} of 64 folders"] * (count < 64 and not again.error), "they were missed")
