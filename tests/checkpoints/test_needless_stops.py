@@ -5,13 +5,42 @@ import os
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import pytest
 
 import treefold
+from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa: F401
 from treefold._checkpoint import contents
 from treefold._checkpoint.folder import CheckpointFolder
 from treefold._evidence.states import BYTES, PENDING, Use
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize(
+    ("command", "resumes"),
+    [('cp model "$TMPDIR/copy"', True), ("if [ model -nt / ]; then echo; fi; cat model", False)],
+)
+def test_a_programs_look_at_a_file_that_it_then_reads_is_no_use_of_its_times(call, command, resumes):
+    def fn(shot):
+        return len(subprocess.check_output(command, shell=True))
+
+    for run in range(2):
+        Path("model").write_text("the same")
+        os.utime("model", (run, run))
+        assert call(fn)[1] == (run and resumes)
+        restart()
+
+
+PLOTS = """
+import operator, treefold, matplotlib.font_manager
+def shoot(shot):
+    import matplotlib.font_manager
+    return shot
+treefold.map_reduce(shoot, operator.add, range(4), checkpoint="saved")
+print(treefold.last_report().items_resumed)
+"""
 
 
 def run_by_itself(folder, script, **variables):
@@ -19,6 +48,15 @@ def run_by_itself(folder, script, **variables):
     kept = {name: value for name, value in os.environ.items() if not name.startswith(("XDG_", "MPL"))}
     command = [sys.executable, "-m", "treefold", "run", "--workers", "1", "job.py"]
     return subprocess.run(command, cwd=folder, env=kept | variables, capture_output=True, text=True)
+
+
+def test_a_new_machines_list_of_fonts_is_no_change(tmp_path):
+    pytest.importorskip("matplotlib")
+    for resumed in "04":
+        (home := tmp_path / "home").mkdir()
+        done = run_by_itself(tmp_path, PLOTS, HOME=str(home), PYTHONHASHSEED=resumed)
+        assert done.stdout.split() == [resumed], done.stderr
+        home.rename(tmp_path / f"gone{resumed}")
 
 
 def test_another_node_digests_a_file_whose_mount_hangs_on_the_first(monkeypatch):

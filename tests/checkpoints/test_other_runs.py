@@ -1,11 +1,13 @@
 """A worker of an earlier run may wake during the restart, and another task of a job array may share the folder."""
 
 import contextlib
+import os
 import time
 
 import psutil
 import pytest
 
+import treefold
 from tests.checkpoints.test_what_resumed_items_left import Task, call, data_files, restart  # noqa: F401
 from tests.memory.gauge import wait_until
 from treefold._launch.local import LocalNodes
@@ -71,3 +73,17 @@ def test_to_overwrite_an_earlier_jobs_output_costs_no_save(tmp_path):
         with task.open() as file:
             file.write(job.encode())
     assert not data_files().obstacle(task.save())
+
+
+def test_a_named_pipe_that_another_process_feeds_counts_as_a_server(call):  # noqa: F811
+    def fn(shot):
+        with open("feed", "rb", buffering=0) as feed:
+            return feed.read(1)[0]
+
+    os.mkfifo("feed")
+    with open("feed", "r+b", buffering=0) as feed:
+        feed.write(bytes(range(100)))
+        call(fn)
+        restart()
+        with pytest.raises(treefold.InputChanged, match=r"/feed.*same_inputs=True"):
+            call(fn)

@@ -284,7 +284,7 @@ class Entry:
 
     def has(self, name: str) -> bool:
         with self._opened() as folder:
-            return name in self._sound and os.access(name, os.F_OK, dir_fd=folder)
+            return name in self._sound and exists(name, folder)
 
     def distrust(self, name: str) -> None:
         """If the same value is stored again, it is written again."""

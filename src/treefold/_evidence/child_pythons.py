@@ -5,6 +5,7 @@ import re
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from treefold._evidence.paths import exists
 from treefold._evidence.states import state_of
 
 _CALLS_BEFORE_LISTING = 4  # A `stat` by each of the two path hooks and by the finder, and the `open`.
@@ -70,7 +71,7 @@ class ChildPythons:
     def end_task(self) -> None:
         for child in self._children.values():
             self._doubt_no_more(child)
-        self._children = {each: child for each, child in self._children.items() if os.path.exists(f"/proc/{each}")}
+        self._children = {each: child for each, child in self._children.items() if exists(f"/proc/{each}")}
 
     def _doubt_no_more(self, child: _Child) -> None:
         if child.doubted:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path, PurePath
 from typing import NamedTuple
 
+from treefold._evidence.paths import exists, is_file, is_folder, is_link
 from treefold._evidence.signatures import Signatures
 from treefold._evidence.states import (
     ADDED,
@@ -135,7 +136,7 @@ class MadeFiles:
         """Before a truncation, or an open with these flags."""
         if (real := os.path.realpath(path)) not in self._files:
             return Cut([])
-        is_there = os.path.isfile(real)
+        is_there = is_file(real)
         if not flags:
             is_cut = real not in self._signatures.cut  # What a rival has torn since then would stay torn.
         elif is_there:
@@ -172,7 +173,7 @@ class MadeFiles:
         for real, is_emptied in self._changed.items():
             if not (file := self._files.get(real)):
                 continue
-            if not os.path.lexists(real):
+            if not exists(real, follow=False):
                 if real in self._signatures.cut:  # The task has not removed it.
                     events.append(Event(LEFT, real, CONTESTED))
                 # Another task may have left it.
@@ -193,7 +194,7 @@ class MadeFiles:
                 events.append(Event(LEFT, real, CONTESTED))
             is_changed = state != file.state or is_emptied
             file.is_streamed = (file.is_streamed or (is_emptied and real in still_open)) and not still_open.get(real)
-            if os.path.islink(real):
+            if is_link(real):
                 events.append(Event(LEFT, real, state_of(MADE, real)))
             elif is_changed and is_of_a_file(state):
                 events += _left(real, file, state)
@@ -264,7 +265,7 @@ class MadeFiles:
 
     def _may_be_a_cache(self, real: str, file: _File) -> bool:
         """Other items may yet add to a log or a folder, after the last save."""
-        if not file.is_read and (file.is_added_to or (os.path.isdir(real) and not os.path.islink(real))):
+        if not file.is_read and (file.is_added_to or (is_folder(real) and not is_link(real))):
             return False
         above = filter(None, (self._files.get(str(each)) for each in PurePath(real).parents))
         return file.first_use != "emptied" or any(
@@ -323,7 +324,7 @@ def _times_above(path: str) -> str:
 
 def _link_to(real: str, path: str) -> Event:
     """One stands for all the files of a folder."""
-    if os.path.islink(path):
+    if is_link(path):
         return Event(OUTPUTS_LINK, path, real)
     return Event(OUTPUTS_LINK, os.path.dirname(path), os.path.dirname(real))
 

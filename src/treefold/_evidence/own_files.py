@@ -1,8 +1,11 @@
 """In a tracer: the files and links that a worker has made, which a later run would make again."""
 
+import contextlib
 import os
 import re
+from collections.abc import Iterator
 
+from treefold._evidence.paths import is_file, is_folder, is_link
 from treefold._evidence.states import entry_of, look_at
 
 _MOST_LINKS = 40
@@ -40,7 +43,7 @@ class OwnFiles:
     def end_task(self) -> None:
         self._has_worked |= bool(self._asked_after or self.of_the_task)
         for real in self._touched:
-            if os.path.isfile(real):
+            if is_file(real):
                 self._lasting[real] = look_at(real)[0]
             else:
                 self._lasting.pop(real, None)
@@ -50,15 +53,14 @@ class OwnFiles:
     def beneath(self, old: str, new: str) -> tuple[set[str], list[str]]:
         """The names that its links and files will have once that is renamed."""
         old, new = entry_of(old.rstrip("/")), entry_of(new.rstrip("/"))
-        is_a_folder = os.path.isdir(old) and not os.path.islink(old)
+        is_a_folder = is_folder(old) and not is_link(old)
 
         def renamed(paths: set[str]) -> list[str]:
             return [new + each.removeprefix(old) for each in paths if f"{each}/".startswith(f"{old}/")]
 
         files = self.of_the_task
         if is_a_folder and old.startswith(self._temporary):  # No call is noted there.
-            paths = (f"{folder}/{name}" for folder, _, names in os.walk(old) for name in names)
-            files = {each for each in paths if not os.path.islink(each)}
+            files = {*_files_beneath(old)}
         return {*renamed(self.links)}, renamed(files) if is_a_folder else []
 
     def behind_links(self, path: str) -> str:
@@ -68,7 +70,7 @@ class OwnFiles:
         done, rest, followed = "", path.split("/")[::-1], 0
         while rest and followed < _MOST_LINKS:
             name = rest.pop()
-            if name == ".." and os.path.isdir(done) and not os.path.islink(done) and not done.endswith("/.."):
+            if name == ".." and is_folder(done) and not is_link(done) and not done.endswith("/.."):
                 done = done.rpartition("/")[0]
             elif target := self._target_of(f"{done}/{name}") if name not in ("", ".") else "":
                 done, followed = "" if target.startswith("/") else done, followed + 1
@@ -83,3 +85,12 @@ class OwnFiles:
         except OSError:
             return ""
         return target if (real := entry_of(path)) in self.links or real.startswith(self._temporary) else ""
+
+
+def _files_beneath(folder: str) -> Iterator[str]:
+    with contextlib.suppress(FileNotFoundError, PermissionError), os.scandir(folder) as entries:
+        for each in entries:
+            if each.is_dir(follow_symlinks=False):
+                yield from _files_beneath(each.path)
+            elif not each.is_symlink():
+                yield each.path

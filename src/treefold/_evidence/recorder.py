@@ -10,6 +10,7 @@ import struct
 import sys
 import sysconfig
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import Path, PurePath
@@ -18,6 +19,7 @@ from treefold._evidence.child_pythons import ChildPythons
 from treefold._evidence.made_files import MadeFiles, takes_what_is_there
 from treefold._evidence.obstacles import Obstacles
 from treefold._evidence.own_files import OwnFiles
+from treefold._evidence.paths import exists, is_a_pipe, is_file, is_folder, is_link
 from treefold._evidence.states import (
     ATTRIBUTES,
     BLANK,
@@ -45,12 +47,13 @@ from treefold._evidence.states import (
     is_blank,
     is_of_a_file,
     look_at,
+    rights_to,
     state_of,
 )
 from treefold._evidence.temporary_paths import leading_to
 from treefold._evidence.whereabouts import is_a_machines_file, is_a_machines_socket, is_a_sessions_variable
+from treefold._libraries.cache_folders import is_made_on_first_use
 from treefold._pack.packages import is_user_spec, top_of
-from treefold._system.durable_files import is_file
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import is_in_memory, with_any_ctime
 from treefold._tracing.late_cut import LateCut
@@ -121,6 +124,10 @@ class Recorder:
         """The real paths that this task has looked for in vain."""
         self._folders: dict[int, set[str]] = {}
         """Those that this task has looked at, by their inodes."""
+        self._daters, self._dates = defaultdict[str, set[int]](set), dict[str, Event]()
+        """By path, the threads of this task's programs that have looked at a file and not read it, and the look."""
+        self._pipes = defaultdict[str, set[str]](set)
+        """How the worker has used each named pipe."""
         self._devices: dict[int, bool] = {}
         self._inotify: int | None = None
         self._updating: dict[int, Event] = {}
@@ -171,10 +178,10 @@ class Recorder:
             folder = os.path.dirname(path.rstrip("/"))
             if removes and error == errno.ENOTEMPTY:  # The last to use a work folder may yet remove it.
                 self._write(Event("wrote", path, real=os.path.realpath(path)))
-            elif error in (errno.ENOENT, errno.ENOTDIR) and not os.path.isdir(folder):
+            elif error in (errno.ENOENT, errno.ENOTDIR) and not is_folder(folder):
                 self._note("looked", folder)
             elif error in (errno.EACCES, errno.EPERM, errno.EROFS):
-                for each in filter(os.path.exists, (path, folder)):
+                for each in filter(exists, (path, folder)):
                     self._write(Event(DENIED, each, state_of(DENIED, each)))
 
     def executed(self, thread: int) -> None:
@@ -235,10 +242,13 @@ class Recorder:
                 self._made.opening(path)
             is_source = path.endswith(".py") and how in ("looked", "read")
             if is_source or how == "looked":
-                if os.path.exists(f"/proc/{self._worker}/task/{thread}"):
+                if exists(f"/proc/{self._worker}/task/{thread}"):
                     how = "source" if is_source else how
                 elif how == "looked":
-                    how = "dated"  # As `make` does, it may go by the time of a file that it reads.
+                    how = "dated"  # As `make` does, it may go by the time of a file that another reads.
+                    self._daters[path].add(thread)
+            elif how == "read" and path in self._daters:  # As `cp` does, a reader looks first.
+                self._daters[path].discard(thread)
             self._note(how, path, may_create, flags)
             if call in ("creat", "truncate") or flags & (os.O_CREAT | os.O_TRUNC):
                 self._cutting(call, path, os.O_TRUNC if call == "creat" else flags)
@@ -253,7 +263,7 @@ class Recorder:
 
     def _removed(self, path: str) -> None:
         """What a link leads to stays as it is."""
-        if not os.path.islink(path):
+        if not is_link(path):
             self._tell_if_filled(os.path.realpath(path))
             self._note("emptied", path)
         else:
@@ -261,7 +271,7 @@ class Recorder:
             self._effects.append(functools.partial(self._own.links.discard, entry_of(path)))
 
     def _linked(self, path: str) -> None:
-        if not os.path.lexists(path):
+        if not exists(path, follow=False):
             self._note_link("wrote", path, MISSING)
             self._effects.append(functools.partial(self._own.links.add, entry_of(path)))
 
@@ -302,6 +312,13 @@ class Recorder:
             self._take_reads()
             self._pythons.end_task()
             self._note_pythons_listings()
+            for path in filter(self._daters.get, self._dates):
+                self._write(self._dates[path])
+            for real, hows in self._pipes.items():
+                if "read" in hows and hows.isdisjoint(("wrote", "emptied", "updating")):  # Another process feeds it.
+                    self._write(Event(REMOTE, real, SPECIAL))
+            self._daters.clear()
+            self._dates.clear()
             self._seen.clear()
             self._not_found.clear()
             self._folders.clear()
@@ -327,7 +344,7 @@ class Recorder:
             self._write(Event("wrote", sign))
 
     def _note(self, how: str, path: str, may_create: bool = False, flags: int = 0, listing: str = "") -> None:
-        path = self._own.behind_links(path)
+        named, path = path, self._own.behind_links(path)
         key, keeps = (how, path, may_create, flags & os.O_APPEND), takes_what_is_there(flags)
         if key in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(how, path)):
             return
@@ -339,6 +356,8 @@ class Recorder:
             if os.path.dirname(real).startswith(self._temporary) and (may_create or how == "emptied"):
                 self._made_temporary.add(real)
             return
+        if state.startswith(SPECIAL) and is_a_pipe(real):
+            self._pipes[real].add(how)
         if state.startswith(SPECIAL) or self._is_covered(how, real):
             is_a_link = real.startswith("/") and real != (plain := os.path.normpath(path))
             if is_a_link and how not in ("emptied", "wrote") and not self._is_covered(how, plain):
@@ -371,13 +390,15 @@ class Recorder:
         if not self._own.is_news(how, real, state, is_sure=not keeps):
             return
         needs = {"read": os.R_OK, "updating": os.R_OK | os.W_OK}.get(how)
-        if needs and is_of_a_file(state) and not os.access(path, needs):
+        if needs and is_of_a_file(state) and needs & ~rights_to(path):
             self._write(Event(DENIED, path, state_of(DENIED, path)))
         if how == "linked":
             how = "read"
             for kind, content in contents_before_a_link(path, with_any_ctime(state)) if is_of_a_file(state) else ():
                 self._write(Event(kind, path, content, real))
         event = Event(how, path, (listing or state_of(how, path)) if how in LISTINGS else state, real)
+        if how == "dated" and is_of_a_file(state) and named == path:
+            self._dates[path], event = event, event._replace(how="looked")
         if how == "updating" and is_of_a_file(state):
             if may_create or _is_fresh(real):
                 self._write(event._replace(how="wrote"))
@@ -405,7 +426,7 @@ class Recorder:
 
     def _note_new_folders_above(self, output: str) -> None:
         """Another worker may have made one between our look and the task's own, so that the task did not."""
-        for folder in filter(os.path.isdir, self._not_found.intersection(map(str, PurePath(output).parents))):
+        for folder in filter(is_folder, self._not_found.intersection(map(str, PurePath(output).parents))):
             self._not_found.remove(folder)
             self._write(Event("wrote", folder, real=folder))
 
@@ -418,13 +439,15 @@ class Recorder:
         """By another fact: a library's version, or the source of a cached module. It logs which library."""
         if _NO_DATA.search(path) or (path in self._above and how not in LISTINGS) or is_beside_a_database(path, "-shm"):
             return True
+        if how not in LISTINGS and is_made_on_first_use(path):
+            return True
         if not (found := _IN_A_SITE.match(path)):
             is_the_systems = f"{path}/".startswith(self._system)
             if is_the_systems and how == "read" and self._may_be_an_input(path):
                 self._note_once(INSTALLED, path)
             return is_the_systems
         site, name, is_deeper = found.groups()
-        is_there = bool(is_deeper) or os.path.lexists(path)
+        is_there = bool(is_deeper) or exists(path, follow=False)
         is_a_librarys = is_there and site in self._sites and not _is_the_users(site, top := top_of(name))
         if is_a_librarys and (PACKAGE, top) not in self._seen:
             self._seen.add((PACKAGE, top))

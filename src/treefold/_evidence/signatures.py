@@ -13,6 +13,7 @@ import os
 import zlib
 from collections.abc import Callable
 
+from treefold._evidence.paths import is_folder
 from treefold._system.file_stamps import boot_id, opened
 
 _ATTRIBUTE = "user.treefold"
@@ -58,7 +59,7 @@ class Signatures:
 
     def moving(self, old: str, new: str) -> Callable[[], None]:
         """Of a file or a folder, which is whole and may replace a rival's. It gives what follows a success."""
-        paths = {it for it in self.cut if it.startswith(f"{old}/")} if os.path.isdir(old) else self.cut.keys() & {old}
+        paths = {it for it in self.cut if it.startswith(f"{old}/")} if is_folder(old) else self.cut.keys() & {old}
         for path in paths:
             if self.rivals(path) is None:
                 _remove(path, _ATTRIBUTE)

@@ -16,6 +16,7 @@ from collections.abc import Iterable
 from concurrent.futures import Future
 from typing import NamedTuple, Protocol, Self
 
+from treefold._evidence.paths import exists, is_file, is_link
 from treefold._evidence.whereabouts import is_a_sessions_variable
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import digest_at, digest_of_part, opened, times_of, with_any_ctime
@@ -215,7 +216,7 @@ def look_at(path: str) -> tuple[str, str]:
     except OSError as error:
         state = MISSING if isinstance(error, FileNotFoundError | NotADirectoryError) else OUT_OF_REACH
         real = os.path.realpath(path)
-        if not os.path.islink(path):
+        if not is_link(path):
             return state, real
     return state if real == os.path.normpath(path) else f"{state} -> {real}", real
 
@@ -226,7 +227,7 @@ def real_path_of(use: Use) -> str:
 
 def is_beside_a_database(path: str, suffix: str) -> bool:
     """Even a reader of an SQLite file makes and fills an index of its log, "-shm"."""
-    return path.endswith(suffix) and os.path.isfile(path.removesuffix(suffix))
+    return path.endswith(suffix) and is_file(path.removesuffix(suffix))
 
 
 def is_blank(state: str) -> bool:
@@ -250,15 +251,16 @@ def content_of(kind: str, name: str, times: str) -> str:
     with contextlib.suppress(OSError, ValueError):
         if kind == PARTS:
             return PARTS * _holds(name, times)
-        rights = _rights_to(name)
+        rights = rights_to(name)
         if kind == BYTES:
             return (digest := digest_at(name, is_same)) and f"{size_in(times)} {digest} {rights}"
         return f"{with_any_ctime(times)} {rights}" if is_same(os.stat(name)) else ""
     return ""
 
 
-def _rights_to(path: str) -> int:
-    return sum(each for each in (os.R_OK, os.W_OK, os.X_OK) if os.access(path, each))
+def rights_to(path: str) -> int:
+    """An error of the disk gives none, which is a change."""
+    return sum(each for each in (os.R_OK, os.W_OK, os.X_OK) if os.access(path, each))  # noqa: TID251
 
 
 @functools.lru_cache(1024)
@@ -310,10 +312,10 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
         return _state_of_plug_ins(name, python.path if python else sys.path)
     with contextlib.suppress(OSError, ValueError):
         if how in ("link", OUTPUTS_LINK):
-            is_cleared = os.path.realpath(name) == os.path.normpath(name) and not os.path.exists(os.path.dirname(name))
+            is_cleared = os.path.realpath(name) == os.path.normpath(name) and not exists(os.path.dirname(name))
             return MISSING if how == OUTPUTS_LINK and is_cleared else os.path.realpath(name)
         if how == DENIED:
-            return f"rights {_rights_to(name)}"
+            return f"rights {rights_to(name)}"
         if how == FOLDERS_TIME:
             return f"time {os.stat(name).st_mtime_ns}"
         if how == ATTRIBUTES:
@@ -364,7 +366,7 @@ def _state_of_plug_ins(group: str, path: list[str]) -> str:
 
 
 def _is_a_module(path: str) -> bool:
-    return path.endswith((".py", ".pyc", ".so")) or os.path.exists(f"{path}/__init__.py")
+    return path.endswith((".py", ".pyc", ".so")) or exists(f"{path}/__init__.py")
 
 
 def _digest(data: bytes) -> str:

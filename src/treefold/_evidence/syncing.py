@@ -1,5 +1,6 @@
 """What a save vouches for must outlast a power cut, as the save does. A file's size and times can without its data."""
 
+import contextlib
 import os
 from collections.abc import Iterable
 from pathlib import PurePath
@@ -34,7 +35,8 @@ class Syncer:
     def _sync_the_way_to(self, folder: str) -> None:
         sync_folder(folder)
         if (key := (folder, (status := os.stat(folder)).st_ino)) not in self._reachable:
-            for above in PurePath(folder).parents:  # This user has made no name in one that is not theirs to write.
-                if (its := status_of(above)) and its.st_dev == status.st_dev and os.access(above, os.R_OK | os.W_OK):
-                    sync_folder(above)
+            for above in PurePath(folder).parents:
+                if (its := status_of(above)) and its.st_dev == status.st_dev:
+                    with contextlib.suppress(PermissionError):  # This user has made no name there.
+                        sync_folder(above)
             self._reachable.add(key)

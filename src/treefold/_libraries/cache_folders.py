@@ -1,6 +1,7 @@
 """Where libraries keep what they have compiled or fetched, and can make again."""
 
 import os
+import re
 from collections.abc import Iterable, Iterator
 
 VARIABLES = (
@@ -10,6 +11,14 @@ VARIABLES = (
 _AT_HOME = (".cache", ".cupy", ".nv", ".triton", ".astropy")
 _IN_TEMP_FOLDERS = ("devito-jitcache-uid", "devito-codepy-uid", "torchinductor_")
 _LOCKS = ("/dev/shm/sem.", "/dev/shm/__KMP_REGISTERED_LIB_")
+_OF_A_FIRST_USE = re.compile(
+    r"/\.(cache|config)(/matplotlib)?$|/\.cache/fontconfig(/|$)|/fontlist-v[\w.]+\.json(\.matplotlib-lock)?$"
+)
+
+
+def is_made_on_first_use(path: str) -> bool:
+    """Whether it is a list of the installed fonts, or a folder made for one. Other caches may hold fetched data."""
+    return bool(_OF_A_FIRST_USE.search(path))
 
 
 def cache_starts(folders: dict[str, str], temp_folders: Iterable[str]) -> Iterator[str]:
