@@ -12,4 +12,4 @@
 
 **Cost.** While a node is missing, each task with a bad item is mapped twice.
 
-**A second round.** With the check restored, seeds 200000050 and 275006073 failed: their only sound items lay in held-back partials. Those now serve as probes. Seed 75006088 is open: its probe never ends, for a cause not found.
+**A second round.** With the check restored, seeds 200000050 and 275006073 failed: their only sound items lay in held-back partials. Those now serve as probes. Seed 75006088 then hung: such a probe put its case's items in hand, so the case was passed over and the probe withdrawn.

@@ -151,6 +151,6 @@ def test_a_verdict_names_its_wait_and_the_simulator_sees_one_that_does_not(monke
         play_a_long_wait()
 
 
-@pytest.mark.parametrize("seed", [275006073, 275000009])
+@pytest.mark.parametrize("seed", [275006073, 75006088, 275000009])
 def test_a_survivor_is_proved_sound_by_an_item_that_is_held_back_or_still_to_come(seed):
     assert not try_seed(seed)

@@ -51,6 +51,7 @@ class _Case:
     too_busy: set[Member] = field(default_factory=set)
     unproven_since: float = inf
     """Since when nothing has been under way that could show those that failed to be sound."""
+    awaits_proof: bool = False
     is_tainted: bool = False
     """Its holder has since failed at a sound item, so a success there shows only that it has recovered."""
     is_agreed: bool = False
@@ -140,7 +141,12 @@ class SecondOpinions:
         in_hand = self.in_hand() if unasked else []
         self._load = Counter(case.witness for case in self._all())
         for case in unasked:
-            if not ranges.intersect([case.work.span], in_hand) and self._go_on(case, now):
+            is_probed = any(
+                ranges.contains([case.work.span], span) for a in case.work.attempts for span in a.member.may_be_probing
+            )
+            if is_probed and case.awaits_proof and self._lacks_a_witness(case):  # That probe has to stand.
+                self._uphold(case, now)
+            elif not ranges.intersect([case.work.span], in_hand) and self._go_on(case, now):
                 in_hand = ranges.union(in_hand, [case.work.span])
 
     def add_to(self, plans: dict[Member, RetryPlan]) -> None:
@@ -195,7 +201,7 @@ class SecondOpinions:
 
     def _ask(self, case: _Case, witness: Member, now: float) -> None:
         case.witness, case.number, case.asked_at = witness, next(self._numbers), now
-        case.unproven_since = inf
+        case.unproven_since, case.awaits_proof = inf, False
         self._load[witness] += 1
 
     def _uphold(self, case: _Case, now: float) -> bool:
@@ -211,6 +217,7 @@ class SecondOpinions:
         elif proven or not lacks_a_witness:
             case.is_upheld = True
         else:
+            case.awaits_proof = True
             for member in (member for member in failed if member.live):
                 after = max(failed[member], self._last_doubted.get(member, 0))
                 self.unproven[member] = max(self.unproven.get(member, 0), after)
