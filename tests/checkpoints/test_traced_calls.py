@@ -85,6 +85,25 @@ def test_an_ignored_signal_cuts_no_receiving_short(cluster, tmp_path, pair, meth
 
 
 @x86_only
+@pytest.mark.parametrize("files", [[], [1]])
+def test_a_sigcont_cuts_short_no_message_that_may_bring_files(cluster, tmp_path, files):
+    def fn(_):
+        def send():
+            part = next(parts, b"")
+            return socket.send_fds(sink, [part], files) if part == DATA[810:900] else sink.send(part)
+
+        (source, sink), parts = socket.socketpair(), (DATA[at : at + 90] for at in range(0, 900, 90))
+        with source, sink, beside(send, signal.SIGCONT):
+            buffers = bytearray(200), bytearray(700)
+            nbytes, ancillary, *_ = source.recvmsg_into(buffers, 64, socket.MSG_WAITALL)
+        for *_, numbers in ancillary:
+            os.close(memoryview(numbers).cast("i")[0])
+        return {(nbytes, b"".join(buffers), len(ancillary))}
+
+    assert cluster.map_reduce(fn, operator.or_, range(2), checkpoint=tmp_path) == {(900, DATA[:900], len(files))}
+
+
+@x86_only
 @pytest.mark.parametrize("is_handled", [False, True])
 def test_only_a_handled_signal_ends_a_wait_before_its_time(cluster, tmp_path, is_handled):
     def fn(_):

@@ -14,22 +14,28 @@ import struct
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from treefold._tracing.system_calls import WAIT_FOR_ALL, bytes_at, path_of, ptrace
+from treefold._tracing.system_calls import WAIT_FOR_ALL, bytes_at, path_of, ptrace, put_bytes
 
 _RESULT, _CALL, _PLACE, _ARGUMENTS = 10, 15, 16, (14, 13, 12, 7, 9, 8)  # Only x86-64 keeps the first argument.
 _READ, _WRITE, _CLOSE, _READV, _WRITEV, _SENDFILE = 0, 1, 3, 19, 20, 40
 _SENDTO, _RECVFROM, _SENDMSG, _RECVMSG, _GETRANDOM, _PWRITEV2 = 44, 45, 46, 47, 318, 328
-_PEEK, _STREAM = 0x2, b"0001"
+_PEEK, _ANCILLARY_WAS_CUT, _STREAM = 0x2, 0x8, b"0001"
 _GET_MASK, _SET_MASK, _INSTRUCTION_BYTES = 0x420A, 0x420B, 2
 _IGNORED_BY_DEFAULT = sum(1 << each - 1 for each in (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH))
 STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
 _ENDLESS = ("/dev/zero", "/dev/full", "/dev/random", "/dev/urandom")
+_HEADER = struct.Struct("16x4Qi")
+"""Of a `msghdr`: its buffers, their number, its place for ancillary data, the length of that, and its flags."""
+_ANCILLARY_LENGTH = slice(40, 48)
 
 
 class _Call(NamedTuple):
     number: int
     arguments: list[int]
     nbytes: int
+    lent: tuple[tuple[int, bytes], ...] = ()
+    """What memory must hold as it begins."""
+    given_back: tuple[tuple[int, bytes], ...] = ()
 
 
 class _Interrupted:
@@ -46,6 +52,12 @@ class Interruptions:
         self.going_on: dict[int, _Interrupted] = {}
         self._ended: dict[int, bytes] = {}
         """The registers with which a call has ended short all the same."""
+        self._headers: dict[int, bytes] = {}
+
+    def keep_header(self, thread: int, address: int) -> None:
+        """As a `recvmsg` begins. The kernel will overwrite how much room there is for ancillary data."""
+        with contextlib.suppress(OSError):
+            self._headers[thread] = bytes_at(thread, address, _HEADER.size)
 
     def woken(self, thread: int, number: int, registers: Any) -> None:
         if earlier := self.going_on.pop(thread, None):
@@ -56,7 +68,9 @@ class Interruptions:
         if self._ended.get(thread) == bytes(registers) and not goes_on_anyway:
             return
         with contextlib.suppress(OSError, struct.error):
-            if (calls := [*_calls_to_go(thread, registers)]) and (idle := _idle_signals(thread)) >> number - 1 & 1:
+            calls = [*_calls_to_go(thread, registers)]
+            calls += _rest_of_a_message(thread, registers, self._headers.get(thread))
+            if calls and (idle := _idle_signals(thread)) >> number - 1 & 1:
                 self.going_on[thread] = _Interrupted([*registers], calls, idle)
                 _send_back(registers, calls[0])
 
@@ -65,21 +79,27 @@ class Interruptions:
         state = self.going_on[thread]
         if state.mask is None:
             state.mask = _block(thread, state.idle_signals)
+            for place in state.calls[0].lent:
+                put_bytes(thread, *place)
             return
         _set_mask(thread, state.mask)
         state.mask, call, result = None, state.calls.pop(0), ctypes.c_long(registers[_RESULT]).value
+        for place in call.given_back[: 1 if result >= 0 else None]:  # A success has written the second.
+            put_bytes(thread, *place)
         state.registers[_RESULT] = state.registers[_RESULT] + max(result, 0) if call.nbytes else registers[_RESULT]
         registers[:] = state.registers
         if state.calls and result == call.nbytes:
             _send_back(registers, state.calls[0])
         else:
-            self.forget(thread)
+            del self.going_on[thread]
+            self._ended.pop(thread, None)
             if call.nbytes and result != call.nbytes:
                 self._ended[thread] = bytes(registers)
 
     def forget(self, thread: int) -> None:
         self.going_on.pop(thread, None)
         self._ended.pop(thread, None)
+        self._headers.pop(thread, None)
 
 
 def shield(thread: int) -> Callable[[int], None]:
@@ -132,6 +152,24 @@ def _calls_to_go(thread: int, registers: Any) -> Iterator[_Call]:
             if done < nbytes:
                 yield _Call(plain_call, [arguments[0], address + done, nbytes - done, flags, 0, 0], nbytes - done)
             done = max(done - nbytes, 0)
+
+
+def _rest_of_a_message(thread: int, registers: Any, header: bytes | None) -> Iterator[_Call]:
+    """For a `recvmsg` that may yet get ancillary data. It is made again, with what is left of its buffers."""
+    descriptor, address, flags = arguments = [registers[each] for each in _ARGUMENTS[:3]]
+    done = ctypes.c_long(registers[_RESULT]).value
+    if not header or registers[_CALL] != _RECVMSG or done <= 0 or not _waits_for_all(thread, descriptor, flags):
+        return
+    table, count, control, received, marks = _HEADER.unpack(now := bytes_at(thread, address, _HEADER.size))
+    buffers, rest, left = bytes_at(thread, table, 16 * count), b"", 0
+    for start, nbytes in struct.iter_unpack("QQ", buffers):
+        filled = min(done, nbytes)
+        rest += struct.pack("QQ", start + filled, nbytes - filled)
+        done, left = done - filled, left + nbytes - filled
+    if left and control and not (received or marks & _ANCILLARY_WAS_CUT):
+        length_at = address + _ANCILLARY_LENGTH.start
+        lent = (table, rest), (length_at, header[_ANCILLARY_LENGTH])
+        yield _Call(_RECVMSG, arguments, left, lent, ((table, buffers), (length_at, now[_ANCILLARY_LENGTH])))
 
 
 def _transfer(thread: int, number: int, arguments: list[int]) -> tuple[int, int, list[tuple[int, int]]] | None:

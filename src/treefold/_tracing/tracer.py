@@ -349,6 +349,8 @@ class SystemCallTracer:
             self._answer(thread, *arguments[1:3])
         elif event == _FILTERED and call in SHIELDED:
             self._awaited[thread] = [shield(thread)]
+            if call == "recvmsg":
+                self._interruptions.keep_header(thread, arguments[1])
         elif event == _FILTERED:
             for observer in self._observers if thread not in self._refused else ():
                 if on_return := observer.called(thread, call, arguments):
