@@ -15,6 +15,7 @@ class CallsBuilds:
         self._providers = {top: [*builds] for top, builds in core.items()}
         """The distributions of each top-level module. One that workers do without has none."""
         self._callers = {*core}
+        self._programs: dict[str, bytes] = {}
 
     def adopt(self, builds: dict[str, str]) -> None:
         """Those that have made a checkpoint's values."""
@@ -37,6 +38,9 @@ class CallsBuilds:
                     ours = dict.fromkeys(theirs, "missing")
                 found.append(differences(ours, theirs, "here" if top in self._callers else "where the job began"))
         return ", ".join(dict.fromkeys(filter(None, found)))
+
+    def first_program(self, name: str, digest: bytes, binds: bool) -> bytes:
+        return self._programs.setdefault(name, digest) if binds else self._programs.get(name, digest)
 
     def _first(self, top: str, builds: dict[str, str]) -> dict[str, str]:
         self._builds = builds | self._builds

@@ -13,6 +13,7 @@ from treefold._python.contexts import around_users_code
 from treefold._system.machine import ALWAYS_COMPARED, Installs, build_in, canonical, installs, is_same_build
 from treefold._worker.checks import child_imports
 from treefold._worker.checks.looks import OtherFiles
+from treefold._worker.checks.program_builds import ProgramBuilds
 
 known_modules = set(sys.stdlib_module_names)
 """Those that every worker has."""
@@ -97,7 +98,7 @@ class BuildCheck:
     """One job's. It covers what earlier jobs have loaded, since nothing shows whether this one uses that."""
 
     def __init__(self, named: Builds, ask: Callable[..., tuple[Any, Any]]) -> None:
-        self._ask, self._pid = ask, os.getpid()
+        self._ask, self._pid, self._programs = ask, os.getpid(), ProgramBuilds(ask)
         self._agreed, self._named = dict(named), {*named}
         self._counts, self._difference = (0, 0), ""
         """Of the modules that it had loaded at the last check, and of those that it had done without."""
@@ -125,6 +126,7 @@ class BuildCheck:
         """Only a loaded job can tell what the caller's folders have."""
         if os.getpid() == self._pid:
             self._difference = self._difference or ", ".join(_mixed.values()) or self._what_has_come()
+            self._difference = self._programs.difference() or self._difference
             _note_what_was_done_without()
             self._note_childrens_imports()
             self.check(_done_without, has_failed=has_failed)

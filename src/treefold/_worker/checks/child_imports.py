@@ -1,22 +1,27 @@
-"""Tells what a Python that `fn` starts is sure to import, so that nodes can compare their builds of that too."""
+"""Notes the commands that `fn` starts, and what a Python among them imports, so that nodes can compare those."""
 
 import ast
 import contextlib
 import functools
 import os
+import posix
 import re
+import shlex
 import shutil
 import subprocess
 import sys
 import warnings
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from treefold._pack.packages import top_of
+from treefold._worker.checks import program_builds
 
 _MAY_CHANGE_ITS_PATH = re.compile(rb"\bsys\.path\b|\bfrom sys import .*\bpath\b|\b(import .*|from )\bsite\b")
 """Such a script may import another copy than the worker sees."""
 
+_BAD_COMMANDS = (OSError, LookupError, TypeError, ValueError, AttributeError)
 _commands: set[tuple[str, ...]] = set()
 """Since the last look: the folder that each searches first, and "-c", "-m" or "" with its argument."""
 
@@ -24,16 +29,45 @@ _commands: set[tuple[str, ...]] = set()
 def install() -> None:
     """Not by an audit hook, which would slow all code."""
     popen: Any = subprocess.Popen
-    execute = popen._execute_child
+    execute, system = popen._execute_child, os.system
 
     @functools.wraps(execute)
     def note_and_execute(process: Any, command: Any, program: Any, *rest: Any, **options: Any) -> Any:
-        with contextlib.suppress(OSError, LookupError, TypeError, ValueError, AttributeError):
-            folder, variables = rest[3:5]
-            _note(program or command[0], command, folder, variables)
+        with contextlib.suppress(*_BAD_COMMANDS):
+            folder, variables, _, _, is_for_a_shell = rest[3:8]
+            words = [*map(os.fsdecode, command if isinstance(command, list | tuple) else [command])]
+            words = _words_in(words[0]) if is_for_a_shell else [os.fsdecode(program or words[0]), *words[1:]]
+            _note(words, folder, variables)
         return execute(process, command, program, *rest, **options)
 
-    popen._execute_child = note_and_execute
+    @functools.wraps(system)
+    def note_and_run(command: Any) -> int:
+        with contextlib.suppress(*_BAD_COMMANDS):
+            _note(_words_in(os.fsdecode(command)), None, None)
+        return system(command)
+
+    popen._execute_child, os.system = note_and_execute, _Unbound(note_and_run)
+    vars(posix)["system"] = os.system
+
+
+class _Unbound:
+    """A function would become a method if a class kept it."""
+
+    def __init__(self, function: Any) -> None:
+        self._function = function
+        functools.update_wrapper(self, function)
+
+    def __reduce__(self) -> str:
+        return str(self._function.__name__)
+
+    def __call__(self, command: Any) -> Any:
+        return self._function(command)
+
+
+def _words_in(line: str) -> list[str]:
+    lexer = shlex.shlex(line, posix=True, punctuation_chars=True)
+    lexer.whitespace_split = True
+    return [*lexer]
 
 
 def take() -> set[str]:
@@ -45,14 +79,14 @@ def take() -> set[str]:
     return found
 
 
-def _note(program: Any, command: Any, folder: Any, variables: Any) -> None:
+def _note(command: list[str], folder: Any, variables: Any) -> None:
     """Another Python, or another search path, has other packages than the worker can see."""
-    if os.path.basename(program := os.fsdecode(program)).startswith("python"):
+    folder, path = os.path.abspath(os.fsdecode(folder or ".")), os.pathsep.join(os.get_exec_path(variables))
+    program_builds.note(command, folder, path)
+    if os.path.basename(program := command[0]).startswith("python"):
         is_inherited = variables is None or variables.get("PYTHONPATH") == os.environ.get("PYTHONPATH")
-        path = os.pathsep.join(os.get_exec_path(variables))
         if is_inherited and os.path.dirname(shutil.which(program, path=path) or "") == os.path.dirname(sys.executable):
-            first, second, *_ = *(os.fsdecode(word) for word in command[1:4] if word not in ("-u", "-B")), ""
-            folder = os.path.abspath(os.fsdecode(folder or "."))
+            first, second, *_ = *(word for word in command[1:4] if word not in ("-u", "-B")), ""
             if first in ("-c", "-m"):
                 _commands.add((folder, first, second))
             elif first.endswith(".py"):
@@ -60,15 +94,22 @@ def _note(program: Any, command: Any, folder: Any, variables: Any) -> None:
 
 
 def _imports_of(folder: str, option: str, argument: str) -> set[str]:
-    """Only those at the top level, since one in a block may never run."""
     names = [argument] if option == "-m" else []
     if not names:
         text = os.fsencode(argument) if option else Path(argument).read_bytes()
         if _MAY_CHANGE_ITS_PATH.search(text):
             return set()
         with warnings.catch_warnings(action="ignore"):
-            statements = ast.parse(text).body
+            statements = [*_unconditional(ast.parse(text))]
         names += (alias.name for each in statements if isinstance(each, ast.Import) for alias in each.names)
         names += (each.module or "" for each in statements if isinstance(each, ast.ImportFrom) and not each.level)
     tops = {*map(top_of, names)} - sys.stdlib_module_names
     return {top for top in tops if not (Path(folder, top).exists() or Path(folder, f"{top}.py").exists())}
+
+
+def _unconditional(block: ast.AST) -> Iterator[ast.AST]:
+    """Its statements and those of its functions, but for what an `if` may pass over."""
+    for each in ast.iter_child_nodes(block):
+        if isinstance(each, ast.stmt) and not (isinstance(each, ast.If) and "__name__" not in ast.dump(each.test)):
+            yield each
+            yield from _unconditional(each)
