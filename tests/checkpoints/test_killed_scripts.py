@@ -167,7 +167,14 @@ RESTARTS = {
     ),
     "verified items": ("call(functools.partial(write, 1), verify=2); result = total()", 32),
 }
+MAY_RESUME = "outputs behind a link in a run folder that the script clears"
+"""A link is an output of its worker's first task, which the first save need not have."""
+RESTARTS["a finished call's " + MAY_RESUME] = (
+    RESTARTS[MAY_RESUME][0].replace("setup=link)", "False, setup=link); call(abs)"),
+    32,
+)
 RESUMED_CALLS = {
+    MAY_RESUME: 1,
     "a log": 1,
     "a shared log": 1,
     "a log that the script adds to": 1,
@@ -183,9 +190,10 @@ class Refused(Exception):
 
 
 is_refused = pytest.mark.xfail(raises=Refused, strict=True, reason="the script has changed its saved items' outputs")
+MARKS = dict.fromkeys(RESTARTS.keys() - RESUMED_CALLS, is_refused) | {MAY_RESUME: is_refused(strict=False)}
 
 
-@pytest.mark.parametrize("how", [pytest.param(it, marks=[is_refused] * (it not in RESUMED_CALLS)) for it in RESTARTS])
+@pytest.mark.parametrize("how", [pytest.param(it, marks=MARKS.get(it, ())) for it in RESTARTS])
 def test_a_restart_ends_unaided(start_script, tmp_path, how):
     steps, expected = RESTARTS[how]
     if "h5py" in steps:
