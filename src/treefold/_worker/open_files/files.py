@@ -68,7 +68,7 @@ def count_holders() -> int:
 def install() -> None:
     builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
     if "bz2" in sys.modules:  # It has kept the plain one.
-        vars(sys.modules["bz2"])["_builtin_open"] = builtins.open
+        vars(sys.modules["bz2"])["_builtin_open"] = _open_for_bz2
     write_guard.flushers.append(flush_all)
     spared_locks.close_only_when_told()
     make = vars(tempfile)["_mkstemp_inner"]
@@ -79,6 +79,10 @@ def install() -> None:
         return fd, path
 
     vars(tempfile)["_mkstemp_inner"] = make_and_note
+
+
+def _open_for_bz2(file: Any, mode: str) -> Any:
+    return (builtins.open if "a" in mode else _open)(file, mode)
 
 
 def is_from_mkstemp(fd: int, status: os.stat_result) -> bool:
