@@ -336,6 +336,15 @@ def test_a_job_goes_on_beside_a_node_that_comes_back_with_another_protocol(site,
         wait_until(lambda: "of treefold's protocol" in caplog.text)
 
 
+def test_a_node_with_the_last_releases_protocol_is_not_used(site, caplog):
+    """Editable installs have no builds to tell them apart."""
+    older = "import treefold._wire.protocol as p; p.VERSION = 8; from treefold._cli import main; main()"
+    addresses = [site.start(), site.start("127.0.0.1:0", [sys.executable, "-c", older])]
+    with treefold.Cluster(addresses, key=site.key) as cluster:
+        assert cluster.map_reduce(abs, operator.add, range(4), timeout=30) == 6
+        wait_until(lambda: "of treefold's protocol" in caplog.text)
+
+
 def test_a_node_is_drained_by_any_of_its_names(site):
     address = site.start()
     names = (address.replace("127.0.0.1", name) for name in ("localhost", "LOCALHOST"))

@@ -38,6 +38,45 @@ def test_a_new_process_finds_a_library_in_a_folder_that_was_missing_for_the_last
     assert site.caller(environment, LD_LIBRARY_PATH=path)(SOLVE) == {2}
 
 
+def test_a_folder_of_the_nodes_own_library_path_counts_if_it_was_made_after_the_node_began(site, tmp_path):
+    site.node(LD_LIBRARY_PATH=(path := f"{tmp_path}/new:{solver(tmp_path / 'old', 1)}"))
+    assert site.caller(SAME_PYTHON, LD_LIBRARY_PATH=path)(SOLVE) == {1}
+    solver(tmp_path / "new", 2)
+    assert site.caller(SAME_PYTHON, LD_LIBRARY_PATH=path)(SOLVE) == {2}
+
+
+def test_an_empty_entry_of_the_library_path_means_the_working_folder(site, tmp_path):
+    os.rename(f"{solver(tmp_path / 'new', 2)}/libsolver.so", tmp_path / "libsolver.so")
+    site.node()
+    assert site.caller(SAME_PYTHON, LD_LIBRARY_PATH=f":{solver(tmp_path / 'old', 1)}")(SOLVE) == {2}
+
+
+def test_a_library_path_changes_no_other_variable_in_the_nodes_python(site, tmp_path):
+    site.node(PATH="/usr/bin", PYTHONPATH=f"{tmp_path}/tools", CONDA_PREFIX="/conda")
+    caller = site.caller(SAME_PYTHON, LD_LIBRARY_PATH=solver(tmp_path / "new", 2))
+    (tmp_path / "show").write_text("echo $PATH $PYTHONPATH $CONDA_PREFIX")
+    got = caller("call(lambda _: {os.popen('sh show').read()})")
+    assert got == {f"/usr/bin {tmp_path}/tools /conda\n"}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_a_library_in_a_folder_that_is_closed_to_the_node_is_not_passed_over(site, tmp_path):
+    path = f"{solver(tmp_path / 'ana/lib', 2)}:{solver(tmp_path / 'old', 1)}"
+    os.chown(tmp_path / "ana", 54321, 54321), os.chmod(tmp_path / "ana", 0o700)
+    site.node("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    caller = site.caller(SAME_PYTHON, LD_LIBRARY_PATH=path)
+    assert caller("call(abs, max)") == 3
+    for _ in range(3):  # A worker keeps what it has loaded.
+        assert "Workers run under the node's account" in caller(SOLVE)
+
+
+def test_a_node_whose_python_does_not_start_with_the_callers_library_path_sits_out(site, tmp_path):
+    site.node(LD_LIBRARY_PATH=solver(tmp_path / "old", 1))
+    caller = site.caller(SAME_PYTHON, LD_LIBRARY_PATH=solver(tmp_path / "new", 2))
+    (tmp_path / "new/libc.so.6").touch()
+    assert "with this process's $LD_LIBRARY_PATH" in caller(SOLVE)
+
+
 @pytest.mark.parametrize(
     ("expression", "expected"),
     [

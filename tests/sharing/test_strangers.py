@@ -3,6 +3,8 @@
 import os
 import shutil
 import subprocess
+import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -54,3 +56,122 @@ def test_workers_run_only_the_code_of_the_accounts_that_the_caller_has_there(sit
     got = site.caller(environment)(WAYS[way].replace("LIBS", repr(str(libs))).replace("ANA", repr(str(ana))))
 
     assert ((nodes_disk / "ran").exists(), got == {1}) == (owner == "caller",) * 2, got
+
+
+SAME_PYTHON = SimpleNamespace(python=sys.executable)
+SOLVE = "call(lambda _: {os.environ['PATH'] and os.popen('solver').read().strip()})"
+
+
+def having(own, at):
+    return "unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$1"; shift; exec "$@"', own, at
+
+
+def solver(folder, answer):
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "solver").write_text(f"#!/bin/sh\necho {answer}\n")
+    (folder / "solver").chmod(0o755)
+    return folder
+
+
+def open_folder(path):
+    path.mkdir()
+    path.chmod(0o1777)
+    return path
+
+
+@pytest.mark.parametrize("callers", ["has no library", "has a library", "is the same folder"])
+def test_a_library_is_loaded_from_a_folder_that_is_open_to_all_only_if_the_caller_sees_it(site, tmp_path, callers):
+    install(nodes_disk := open_folder(tmp_path / "nodes"), mark := tmp_path / "ran")
+    os.chown(nodes_disk / "libone.so", 54321, 54321)
+    site.node(*having(nodes_disk, scratch := open_folder(tmp_path / "scratch")))
+    if callers == "has a library":
+        (scratch / "libone.so").touch()
+    caller = site.caller(SAME_PYTHON, LD_LIBRARY_PATH=str(nodes_disk if callers == "is the same folder" else scratch))
+
+    got = caller("call(lambda _: {__import__('ctypes').CDLL('libone.so').one()})")
+
+    assert {"has no library": "OSError", "has a library": "any account may write"}.get(callers, "{1}") in str(got)
+    assert mark.exists() == (callers == "is the same folder")
+
+
+def test_a_folder_of_the_path_that_a_stranger_makes_during_the_job_is_not_searched(site, tmp_path):
+    ana, usual = solver(tmp_path / "scratch/ana", "right"), solver(tmp_path / "usr", "right")
+    os.chown(strangers := solver(tmp_path / "strangers", "wrong"), 54321, 54321)
+    site.node(*having(open_folder(tmp_path / "nodes"), ana.parent))
+    caller = site.caller(SAME_PYTHON, PATH=f"{ana}:{usual}:/usr/bin")
+    caller("os.chdir('usr')")  # The files beneath its working folder would be compared.
+    assert caller(SOLVE.replace("'solver'", f"'cp -aT {strangers} {ana}; solver'")) == {"right"}
+
+
+@pytest.mark.parametrize("is_the_nodes_own", [True, False])
+def test_a_third_accounts_program_is_never_passed_over_for_the_next_on_the_path(site, tmp_path, is_the_nodes_own):
+    opt, nodes_opt = solver(tmp_path / "opt", "right"), solver(tmp_path / "nodes", "right")
+    os.chown(nodes_opt, 54321, 54321)
+    path = f"{opt}:{solver(tmp_path / 'usr', 'wrong')}:{os.environ['PATH']}"
+    site.node(*having(nodes_opt, opt), **({"PATH": path} if is_the_nodes_own else {}))
+    got = site.caller(SAME_PYTHON, PATH=path)(SOLVE)
+    assert got == {"right"} if is_the_nodes_own else "belongs to another account there, 54321" in got
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_a_number_that_only_the_node_has_a_name_for_counts_on_a_shared_disk(site, tmp_path, is_shared):
+    ana, copy = solver(tmp_path / "ana", "right"), solver(tmp_path / "copy", "wrong")
+    subprocess.run(["chown", "-R", "54320", ana, copy], check=True)
+    (passwd := tmp_path / "passwd").write_text("root:x:0:0::/root:/bin/sh\nben:x:54320:54320::/:/bin/sh\n")
+    site.node(*having(passwd, "/etc/passwd"), *having(ana if is_shared else copy, ana))
+    got = site.caller(SAME_PYTHON, PATH=f"{ana}:/usr/bin")(SOLVE)
+    assert got == {"right"} if is_shared else "belongs to another account there, ben" in got
+
+
+FORKS = """
+import multiprocessing
+
+def beside():
+    import colleagues
+    return colleagues.__file__
+
+def library():
+    import wavelib
+    return wavelib.BUILD
+
+def unnamed():
+    try:
+        return __import__("DEMANNU_".lower()[::-1]).__name__
+    except ImportError:
+        return "done without"
+
+def fork(inner):
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        return {pool.apply(inner)}
+"""
+
+
+@pytest.mark.parametrize(
+    ("inner", "expected"),
+    [("beside", "{{'{}/colleagues.py'}}"), ("library", "{{1}}"), ("unnamed", "use it once before the fork")],
+)
+def test_a_fork_takes_no_module_for_missing_or_a_strangers_because_it_cannot_ask(site, tmp_path, inner, expected):
+    (tmp_path / "forks.py").write_text(FORKS)
+    (tmp_path / "colleagues.py").touch(), (tmp_path / "_unnamed.py").touch()
+    libs = Environment(tmp_path / "libs", wavelib=1).site
+    os.chown(tmp_path / "colleagues.py", 54321, 54321)
+    subprocess.run(["chown", "-R", "54322", *libs.glob("wavelib*")], check=True)
+    site.node()
+    caller = site.caller(SAME_PYTHON)
+    caller(f"sys.path.append({str(libs)!r}) or exec('import forks')")
+    assert expected.format(tmp_path) in str(caller(f"call(lambda _: forks.fork(forks.{inner}))"))
+
+
+def test_the_sites_list_of_accounts_is_no_input_of_a_checkpoint(site, tmp_path):
+    (accounts := tmp_path / "accounts").write_text("ana")
+    (nss := tmp_path / "nss").mkdir(), (ana := tmp_path / "ana").mkdir(), (copy := tmp_path / "copy").mkdir()
+    source = f'int open(const char*, int), close(int); int _nss_site_getpwuid_r() {{ close(open("{accounts}", 0)); '
+    command = ["cc", "-shared", "-fPIC", "-xc", "-o", nss / "libnss_site.so.2", "-"]
+    subprocess.run(command, input=source + "return 0; }", text=True, check=True)
+    (nss / "conf").write_text("passwd: site files\nhosts: files\n")
+    subprocess.run(["chown", "54320", ana, copy], check=True)
+    site.node(*having(nss / "conf", "/etc/nsswitch.conf"), *having(copy, ana), LD_LIBRARY_PATH=str(nss))
+    call = f"os.chdir('ana') or call(abs, max, checkpoint='{tmp_path}/saves'), treefold.last_report().items_resumed"
+    assert site.caller(SAME_PYTHON)(call) == (3, 0)
+    accounts.write_text("ana ben")
+    assert site.caller(SAME_PYTHON)(call) == (3, 4)

@@ -16,7 +16,7 @@ from treefold._pack.fills import first_called_at
 from treefold._pack.held_classes import held_by_libraries
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.manifest import Imports
-from treefold._pack.modules import catalogue
+from treefold._pack.modules import catalogue, importable
 from treefold._pack.packages import Builds, is_library_module, is_user_module
 from treefold._pack.packet import Packet, payload_for, to_message
 from treefold._pack.pickling import DeferredCall
@@ -27,7 +27,7 @@ from treefold._partials.plain_data import PlainData
 from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
 from treefold._system import appending
-from treefold._system.accounts import owners_of
+from treefold._system.accounts import has_code, owners_of
 from treefold._system.file_changes import Writer
 
 _first_imports: dict[bytes, tuple[tuple[str, bytes], ...]] = {}
@@ -71,6 +71,10 @@ class Answers:
                 return to_message(lambda _: find(path, how))
             case ("owners", path):
                 return to_message(lambda _: owners_of(path))
+            case ("has_code", variable, path):
+                return to_message(lambda _: has_code(variable, path))
+            case ("importable", folders, paths):
+                return to_message(lambda _: importable(folders, paths))
             case ("wrote", number, places):
                 return to_message(lambda _: inputs.pages.note_writes(number, places))
             case ("changed", span, places):

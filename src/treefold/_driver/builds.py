@@ -24,11 +24,12 @@ _owners_of = functools.lru_cache(maxsize=1)(owners_of)  # Every call asks every 
 
 
 def python_to_ask_for(node: Welcome) -> Interpreter | None:
-    """This process's, unless the node runs in the same."""
+    """This process's, unless the node runs in the same. Only the node can tell what a library path leads to there."""
     if node.python:
         is_shared = node.python.is_shared
     else:
-        is_shared = node.installation.startswith(installation()) and are_same_builds(core_versions(), node.versions)
+        is_same = node.installation == installation() and are_same_builds(core_versions(), node.versions)
+        is_shared = is_same and not this_interpreter().folders["LD_LIBRARY_PATH"]
     return None if is_shared else this_interpreter()
 
 
@@ -45,6 +46,8 @@ def ask_for_builds(link: Link, folders: list[str]) -> None:
 
 def mismatches(node: Welcome, requirements: dict[str, str]) -> str:
     """Those that are known, and what to do about them."""
+    if node.python and node.python.unfit:
+        return node.python.unfit
     if not (found := differences(core_versions() | requirements, node.versions)) or is_undecided(node):
         return ""
     if not are_same_builds({"treefold": core_versions()["treefold"]}, node.versions):

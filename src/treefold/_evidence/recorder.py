@@ -62,6 +62,8 @@ from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, p
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
 TASK_ENDED, IMPORT_LISTS, VARIABLE, GROUP = "task ended", "import lists", "variable ", "group "
+LOOK_AWAY, LOOK_AGAIN = "look away", "look again"
+"""Around what a thread does for treefold itself."""
 TASK_OF = "task of "
 """Before the id of a job."""
 ATTRIBUTES_OF, TIME_OF = "attributes of ", "time of "
@@ -105,6 +107,7 @@ class Recorder:
         """These differ from one cluster to the next, so only what is read or run there counts."""
         self._above = {str(each) for folder in (*self._system, *temporary) for each in PurePath(folder).parents}
         self._seen: set[tuple[object, ...]] = set()
+        self._unwatched: set[int] = set()
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
         self._pythons, self._obstacles = ChildPythons(), Obstacles()
@@ -135,7 +138,10 @@ class Recorder:
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
         self._effects, self._targets, self._late_cut, self._first_change = [], [], None, ""
-        if call in _HOW:
+        if thread in self._unwatched:
+            if call in _HOW and path_in(thread, arguments[: width_of_a_path(call)]) == SIGNS + LOOK_AGAIN:
+                self._unwatched.remove(thread)
+        elif call in _HOW:
             if self._importing and (left := self._importing.pop(thread, 0)) > 1:
                 self._importing[thread] = left - 1
             self._named(thread, call, arguments)
@@ -295,6 +301,8 @@ class Recorder:
     def _heed(self, thread: int, sign: str) -> None:
         if sign == IMPORT_LISTS:
             self._importing[thread] = 2
+        elif sign == LOOK_AWAY:
+            self._unwatched.add(thread)
         elif sign == TIMED:
             self._write(Event(TIMED, "", SPECIAL))
         elif sign.startswith(ATTRIBUTES_OF):

@@ -1,5 +1,6 @@
 """Which Python a caller's workers run in: the caller's own if this machine has it, and otherwise the node's."""
 
+import contextlib
 import json
 import math
 import os
@@ -15,8 +16,8 @@ from dataclasses import dataclass, field
 from .._core.timings import START_PYTHON_S
 from .._libraries.arithmetic import processor
 from .._partials.fingerprints import fingerprints
-from .._system.accounts import Accounts, account_name
-from .._system.interpreter import Interpreter
+from .._system.accounts import Accounts, account_name, is_on_own_path
+from .._system.interpreter import Interpreter, installation, library_path
 from .._system.machine import THREAD_VARIABLES, are_same_builds, core_versions, is_same_build, versions_in
 from .._system.threads import Threads
 from .._wire.protocol import VERSION, AskVersions, Versions, WorkersPython, checksum_of
@@ -25,6 +26,8 @@ from .footprint import charged_bytes
 MOST_KNOWN, MOST_TRIALS_AT_ONCE, MOST_TURNS = 1024, 2, 8
 RETRY_TIMES = 10  # a trial that has failed stands for so many times as long as it took
 _THEN_RUN = [shutil.which("nice", path=os.defpath) or "nice", "-n0"]  # `env` takes a path with a `=` for a variable.
+_LIBRARY_PATH = "LD_LIBRARY_PATH"
+_UP_TO_THE_ROOT = "/".join([".."] * 64)
 _OF_AN_INSTALLATION = ("PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "PYTHONNOUSERSITE", "VIRTUAL_ENV", "CONDA_PREFIX")
 
 
@@ -99,35 +102,45 @@ class _Trial:
 class Pythons:
     def __init__(self) -> None:
         self.own = Python(sys.executable, {}, sys.path, core_versions(), processor())
+        self._own_libraries = _own_library_folders()
         self._chosen: dict[str, Python] = {}
-        self._trials: dict[tuple[str, str], _Trial] = {}
+        self._trials: dict[tuple[str, ...], _Trial] = {}
         self._lock, self._triers = threading.Lock(), Threads(MOST_TRIALS_AT_ONCE, "treefold-python")
 
     def __getitem__(self, key: str) -> Python:
         return self._chosen.get(key, self.own)
 
     def answer(self, question: AskVersions) -> Versions:
-        python, why = self.choose(question.python)
+        python, where = self.choose(question.python)
         versions = python.versions(question.folders, question.owners)
-        where = WorkersPython(os.fsencode(python.executable), why, is_shared=question.python is None)
         news = None if checksum_of(versions) == question.known else versions
         return Versions(news, where, python.processor, question.asked_at)
 
-    def choose(self, callers: Interpreter | None) -> tuple[Python, str]:
-        """With the reason, if it is the node's own in place of the caller's. It may take long, so not on the loop."""
+    def choose(self, callers: Interpreter | None) -> tuple[Python, WorkersPython]:
+        """With what the caller is told of it. It may take long, so not on the loop."""
         if callers is None:
-            return self.own, ""
-        found, key = self._look_for(callers), callers.key
+            return self.own, WorkersPython(os.fsencode(self.own.executable), is_shared=True)
         own_fits = are_same_builds(callers.builds, self.own.builds)
+        found = self.own if own_fits and callers.installation == installation() else self._look_for(callers)
         if isinstance(found, Python) and own_fits and not are_same_builds(callers.builds, found.builds):
             found = _Refusal("has other builds there")
         python, why = (found, "") if isinstance(found, Python) else (self.own, found.why)
-        if why and own_fits and (changes := _library_path_for(callers)):
-            python = tried if isinstance(tried := self._tried(key, sys.executable, changes), Python) else python
+        unfit = _unsafe_libraries(callers)
+        if python is self.own and own_fits:
+            if isinstance(found := self._own_with_the_libraries_of(callers), Python):
+                python = found
+            else:
+                unfit = f"with this process's ${_LIBRARY_PATH}, {sys.executable} {found.why}. Shorten that path"
         with self._lock:
             if own_fits or not why:  # A job that is under way must never get workers of another version of Python.
-                self._chosen[key] = python
-        return python, why
+                self._chosen[callers.key] = self._chosen.get(callers.key, python) if unfit else python
+        return python, WorkersPython(os.fsencode(python.executable), why, unfit=unfit)
+
+    def _own_with_the_libraries_of(self, callers: Interpreter) -> Python | _Refusal:
+        first = _folders_of(callers, _LIBRARY_PATH)
+        if first == self._own_libraries[: len(first)] == _own_library_folders()[: len(first)]:
+            return self.own
+        return self._tried(callers.key, sys.executable, _library_path_for(callers))
 
     def _look_for(self, callers: Interpreter) -> Python | _Refusal:
         executable = os.fsdecode(callers.executable)
@@ -153,7 +166,7 @@ class Pythons:
 
     def _trial(self, caller: str, python: Python, outdated: object = None) -> _Trial:
         with self._lock:
-            trial = self._trials.pop(key := (caller, python.executable), None)
+            trial = self._trials.pop(key := (caller, python.executable, *python.changes), None)
             if trial is None or trial is outdated or trial.python.changes != python.changes:
                 trial = _Trial(python, self._triers)
             self._trials[key] = trial
@@ -163,14 +176,44 @@ class Pythons:
         return trial
 
 
+def _own_library_folders() -> list[str]:
+    return [*filter(os.path.isdir, library_path())]
+
+
+def _danger_at(callers: Interpreter, variable: str, folder: str) -> str:
+    return "" if is_on_own_path(variable, folder) else Accounts(callers.owners).danger_at(folder)
+
+
 def _folders_of(callers: Interpreter, variable: str) -> list[str]:
-    """As they are now. The loader of a process never looks again at a folder that was missing once."""
-    return Accounts(callers.owners).searchable(filter(os.path.isdir, map(os.fsdecode, callers.folders[variable])))
+    """As they are now. The loader of a process never looks again at an absolute one that it has once failed to enter.
+
+    So one that is closed to the node's account is made relative. A worker's tracer then sees what it is refused there.
+    """
+    found = []
+    for folder in map(os.fsdecode, callers.folders[variable]):
+        with contextlib.suppress(OSError, ValueError):
+            try:
+                if not _danger_at(callers, variable, folder) and os.stat(f"{folder}/."):
+                    found.append(folder)
+            except PermissionError:
+                found += [_UP_TO_THE_ROOT + folder] * (variable == _LIBRARY_PATH)
+    return found
+
+
+def _unsafe_libraries(callers: Interpreter) -> str:
+    """Without such a folder, a later one might give another build."""
+    for folder in filter(os.path.isdir, map(os.fsdecode, callers.with_libraries)):
+        if danger := _danger_at(callers, _LIBRARY_PATH, folder):
+            return (
+                f"${_LIBRARY_PATH} leads to {folder!r}, which {danger}. Take it off that path, or let only your "
+                "account, the node's or root own it and write to it"
+            )
+    return ""
 
 
 def _library_path_for(callers: Interpreter) -> dict[str, str | None]:
-    first, nodes = _folders_of(callers, name := "LD_LIBRARY_PATH"), filter(None, [os.environ.get(name)])
-    return {name: ":".join([*first, *nodes])} if first else {}
+    first, nodes = _folders_of(callers, _LIBRARY_PATH), filter(None, [os.environ.get(_LIBRARY_PATH)])
+    return {_LIBRARY_PATH: ":".join([*first, *nodes])} if first else {}
 
 
 def _changes_for(callers: Interpreter) -> dict[str, str | None]:

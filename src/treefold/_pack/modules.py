@@ -18,8 +18,11 @@ from typing import NamedTuple
 
 from treefold._pack.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
 from treefold._python.mentions import all_code, mentions
+from treefold._system.accounts import owners_of
 from treefold._system.memory_maps import memory_maps
 from treefold._system.waiting import renew_after_fork
+
+_MODULES_FILE = re.compile(r"\w+(\.pyc?|.*\.so)?")
 
 
 class ModuleFile(NamedTuple):
@@ -38,6 +41,14 @@ class ModuleFile(NamedTuple):
     @property
     def is_compiled(self) -> bool:
         return (self.path or "").endswith(tuple(EXTENSION_SUFFIXES))
+
+
+class Importable(NamedTuple):
+    """What the caller would find, for a worker's fork, which cannot ask."""
+
+    libraries: set[str]
+    own_modules: set[str]
+    owners: list[str]
 
 
 class _Entry(NamedTuple):
@@ -149,6 +160,24 @@ class _Catalogue:
                 return None
             self._known[name] = known
         return known
+
+
+def importable(folders: Iterable[tuple[str, str]], paths: Iterable[str]) -> Importable:
+    """In the folders, each after the prefix of its modules' names. The owners are also those of `paths`."""
+    specs = []
+    for prefix, folder in folders:
+        with contextlib.suppress(OSError):
+            for last in {each.partition(".")[0] for each in os.listdir(folder) if _MODULES_FILE.fullmatch(each)}:
+                with contextlib.suppress(ImportError, ValueError):
+                    specs += [_find_spec(prefix + last)] if PathFinder.find_spec(last, [folder]) else []
+    own = {spec.name for spec in specs if spec and is_user_spec(spec)}
+    libraries = {spec.name: paths_of(spec) for spec in specs if spec and spec.name not in own}
+    return Importable({*libraries}, own, owners_of(*paths, *(path for each in libraries.values() for path in each)))
+
+
+def paths_of(spec: ModuleSpec) -> list[str]:
+    """Those from which its import takes code."""
+    return [*filter(None, [spec.origin, spec.cached, *(spec.submodule_search_locations or ())])]
 
 
 def _stamp(spec: ModuleSpec | None) -> object:

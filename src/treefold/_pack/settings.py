@@ -3,7 +3,6 @@
 import contextlib
 import decimal
 import functools
-import itertools
 import locale
 import os
 import pickle
@@ -31,7 +30,6 @@ from treefold._system.machine import is_the_nodes_own
 Settings = dict[str, bytes]
 """Pickles, by the module that they are for. A worker loads one only once it has imported that module."""
 
-_LEAD_TO_CODE = ("PATH", "PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "LD_LIBRARY_PATH", "LD_PRELOAD")
 NOWHERE = "/proc/self/task"
 """Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
 missing_folder: list[str] = []
@@ -230,13 +228,6 @@ def inherited_variables() -> dict[str, str | None]:
 def with_absences(variables: dict[str, str | None]) -> dict[str, str | None]:
     """In a worker: a job's variables, and None for those of the table that only the node has."""
     return dict.fromkeys(map(os.fsdecode, filter(_LIBRARY_VARIABLES.match, VARIABLES_AT_START))) | variables
-
-
-def without_strangers(variables: dict[str, str | None]) -> dict[str, str | None]:
-    """In a worker: the caller's, without the paths by which a program would find another account's code."""
-    paths = {name: value.split(":") for name, value in variables.items() if value and name in _LEAD_TO_CODE}
-    kept = {name: itertools.filterfalse(callers_accounts.stranger_at, each) for name, each in paths.items()}
-    return variables | {name: ":".join(each) for name, each in kept.items()}
 
 
 def digests_of_variables() -> dict[str, bytes]:

@@ -11,6 +11,7 @@ from typing import Any, Literal, NamedTuple
 import blake3
 
 from treefold._pack.settings import current_folder
+from treefold._system.accounts import NameService
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import mounts_beneath, opened, place_of
 
@@ -58,12 +59,10 @@ def standpoint(folder: str | None = None) -> Standpoint:
 
 @functools.cache
 def _login(umask: int) -> Login:
-    import pwd  # Other systems lack it.
-
     values = {name: VARIABLES_AT_START.get(name.encode()) for name in LOGIN_VARIABLES}
     variables, defaults = {name: None if each is None else os.fsdecode(each) for name, each in values.items()}, {}
-    with contextlib.suppress(KeyError):  # a container's user may have no name
-        defaults = {"HOME": (account := pwd.getpwuid(os.getuid())).pw_dir, "USERNAME": account.pw_name}
+    if account := NameService.name_and_home(os.getuid()):
+        defaults = {"HOME": account[1], "USERNAME": account[0]}
     return Login(variables, defaults, os.path.isdir(variables["HOME"] or defaults.get("HOME", "")), umask)
 
 

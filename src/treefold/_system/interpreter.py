@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from treefold._system.accounts import owners_of
+from treefold._system.accounts import has_code, owners_of
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.machine import core_versions, installs
 
@@ -25,6 +25,9 @@ class Interpreter(msgspec.Struct, array_like=True):
     """Of those paths and of the folders above them. On another machine, a stranger may have taken the same names."""
     parts: list[bytes] = msgspec.field(default_factory=list)
     """The folders that it imports from as it starts, whatever its variables say."""
+    installation: bytes = b""
+    with_libraries: list[bytes] = msgspec.field(default_factory=list)
+    """The folders of its `library_path` that hold any."""
 
     @property
     def key(self) -> str:
@@ -37,27 +40,37 @@ def this_interpreter() -> Interpreter:
         "PYTHONPATH": [folder for folder, _ in installs(_listed(b"PYTHONPATH"))],  # The user's own modules travel.
         "PYTHONHOME": _listed(b"PYTHONHOME"),
         "PYTHONUSERBASE": _user_base(),
-        "LD_LIBRARY_PATH": _listed(b"LD_LIBRARY_PATH"),
+        "LD_LIBRARY_PATH": library_path(),
     }
     executable, parts = sys.executable or "", _installed_in()
     owners = owners_of(executable, *parts, *(path for paths in folders.values() for path in paths))
     encoded = {name: [*map(os.fsencode, paths)] for name, paths in folders.items()}
-    return Interpreter(os.fsencode(executable), encoded, core_versions(), owners, [*map(os.fsencode, parts)])
+    needed = [os.fsencode(each) for each in library_path() if has_code("LD_LIBRARY_PATH", each)]
+    return Interpreter(
+        os.fsencode(executable), encoded, core_versions(), owners, [*map(os.fsencode, parts)], installation(), needed
+    )
 
 
 @functools.cache
 def installation() -> bytes:
-    """It is the same for `python` and `python3` of one environment, and differs between two that share a binary.
-
-    It ends with the loader's path. So a node's workers will do for a caller if the node's begins with the caller's.
-    """
+    """It is the same for `python` and `python3` of one environment, and differs between two that share a binary."""
     executable = sys.executable or ""
     python = map(os.path.realpath, [os.path.dirname(executable), executable, *_user_base()])
-    return os.fsencode("".join(f"{each}\0" for each in [*python, "", *_listed(b"LD_LIBRARY_PATH")]))
+    return os.fsencode("".join(f"{each}\0" for each in python))
+
+
+def library_path() -> list[str]:
+    """The folders that this process's loader searches first."""
+    return _listed(b"LD_LIBRARY_PATH")
 
 
 def _listed(variable: bytes) -> list[str]:
-    return [os.path.abspath(each) for each in os.fsdecode(VARIABLES_AT_START.get(variable, b"")).split(":") if each]
+    """An empty entry means the working folder, which may have been removed."""
+    value, folders = os.fsdecode(VARIABLES_AT_START.get(variable, b"")), []
+    for each in value.split(":") if value else ():
+        with contextlib.suppress(FileNotFoundError):
+            folders.append(os.path.abspath(each))
+    return folders
 
 
 def _installed_in() -> list[str]:

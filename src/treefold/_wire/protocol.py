@@ -13,7 +13,7 @@ from .._core.stand_ins import Makers
 from .._core.tree import Span
 from .._system.interpreter import Interpreter
 
-VERSION = 8
+VERSION = 9
 OUTPUT_WINDOW_BYTES = 256 << 10
 """So much of its workers' output may be on its way from a node."""
 
@@ -40,6 +40,8 @@ class WorkersPython(Message):
     why_not_callers: str = ""
     is_shared: bool = False
     """Whether the node itself runs in the caller's Python."""
+    unfit: str = ""
+    """Why they could not load the caller's libraries, so that the node has to sit out."""
 
 
 class Welcome(Message):

@@ -26,6 +26,8 @@ from treefold._evidence.recorder import (
     ATTRIBUTES_OF,
     GROUP,
     IMPORT_LISTS,
+    LOOK_AGAIN,
+    LOOK_AWAY,
     SIGNS,
     TASK_ENDED,
     TASK_OF,
@@ -58,6 +60,7 @@ from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import LIBRARIES, missing_folder
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
+from treefold._system.accounts import NameService
 from treefold._system.libc import punch_hole
 from treefold._tracing.tracing import watch_from_birth
 from treefold._worker.checks.builds import builds_of
@@ -105,6 +108,7 @@ class Uses:
         except OSError as error:
             self._refusal = error.strerror or str(error)
         else:
+            NameService.unwatched = _unwatched
             sys.addaudithook(_audit)
             sys.meta_path.append(_FailedImports())
             reads.note = _tell_of_variable
@@ -224,6 +228,15 @@ class Uses:
 
 def _sign(text: str) -> None:
     os.access(SIGNS + text, os.F_OK)
+
+
+@contextlib.contextmanager
+def _unwatched() -> Iterator[None]:
+    _sign(LOOK_AWAY)
+    try:
+        yield
+    finally:
+        _sign(LOOK_AGAIN)
 
 
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:

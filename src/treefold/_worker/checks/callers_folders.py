@@ -6,6 +6,7 @@ from importlib import machinery
 from types import ModuleType
 from typing import Any
 
+from treefold._pack.modules import paths_of
 from treefold._pack.packages import is_library_module
 from treefold._python.frames import callers_globals
 from treefold._system.accounts import callers_accounts
@@ -22,7 +23,7 @@ class CallersFolders:
 
     def __init__(self, caller_has: Callable[[str], bool]) -> None:
         self._caller_has, self._folders = caller_has, set[str]()
-        self._added: set[str] = set()
+        self.added: set[str] = set()
         """Those that are on the search path."""
 
     def add_to_search_path(self, folders: Sequence[str]) -> None:
@@ -30,10 +31,10 @@ class CallersFolders:
         if not isinstance(sys.path, _SearchPath):
             sys.path = _SearchPath(sys.path)
         # A child of `multiprocessing` and `importlib.metadata` search the path without our finder.
-        usable = {*callers_accounts.searchable(self._added | {*folders}.difference(sys.path))}
-        sys.path[:] = [each for each in sys.path if each in usable or each not in self._added]
+        usable = {*callers_accounts.searchable(self.added | {*folders}.difference(sys.path))}
+        sys.path[:] = [each for each in sys.path if each in usable or each not in self.added]
         self.add(new := [each for each in dict.fromkeys(folders) if each in usable and each not in sys.path])
-        self._added = usable
+        self.added = usable
         sys.path.extend(new)
         sys.path.callers_first = dict(zip(sys.path, folders[:1], strict=False))
 
@@ -83,5 +84,4 @@ class _Finder(machinery.FileFinder):
 
 
 def _is_a_strangers(spec: machinery.ModuleSpec) -> bool:
-    paths = filter(None, [spec.origin, spec.cached, *(spec.submodule_search_locations or ())])
-    return any(map(callers_accounts.stranger_at, paths))
+    return any(map(callers_accounts.stranger_at, paths_of(spec)))

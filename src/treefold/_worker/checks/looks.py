@@ -291,6 +291,7 @@ class Looks:
                 return ""
             found = found if is_lost else find(path, look)
         if found.kind == "no permission":
+            theirs = os.path.normpath(theirs)
             return (
                 f"fn or op has no permission to {look if look in _ACCESS.values() else 'look at'} {theirs!r} on this "
                 f"node, although the caller has. Workers run under the node's account, {account_name(os.geteuid())}. "

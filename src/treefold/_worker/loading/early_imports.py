@@ -6,7 +6,8 @@ import sys
 import warnings
 
 from treefold._pack.manifest import Imports
-from treefold._pack.settings import LIBRARIES, apply_settings, swap_variables, without_strangers
+from treefold._pack.settings import LIBRARIES, apply_settings, swap_variables
+from treefold._worker.loading.code_paths import without_strangers
 from treefold._worker.loading.fetching import Ask, add_bundles
 from treefold._worker.loading.importer import finder
 from treefold._worker.loading.process import size_thread_pools
@@ -34,7 +35,7 @@ def import_libraries(ask: Ask) -> None:
     sys.meta_path.insert(0, own := _OwnModules(job.own_modules))
     finder.settings = job.settings
     finder.fetch = lambda name: add_bundles(ask("file", name)[0], ask)
-    undo = swap_variables(without_strangers(job.variables))
+    undo = swap_variables(without_strangers(job.variables, job.settings, ask))
     apply_settings(job.settings, LIBRARIES.keys() - {"warnings"})
     warnings.simplefilter("ignore")  # The caller's imports have shown theirs, and loading the job sets the filters.
     for name in job.libraries:

@@ -10,14 +10,12 @@ from treefold._pack.identity import Space
 from treefold._pack.reach import label
 from treefold._pack.settings import digests_of_variables
 from treefold._worker.loading.environ import reads
-from treefold._worker.loading.importer import finder
+from treefold._worker.loading.importer import FORKED, finder
 from treefold._worker.loading.namespaces import ABSENT, Namespaces, is_in_an_import
 from treefold._worker.loading.process import JobVariables
 
 Ask = Callable[..., tuple[Any, list[memoryview]]]
 """Puts a question to the driver. See `Answers`."""
-
-_FORKED = "No code names it, and only the worker can fetch it, so use it once before the fork."
 
 
 class _Job(Protocol):
@@ -54,7 +52,7 @@ class Fetcher:
         job = self._job
         for each in self._names.get(space, ()) if os.getpid() != self._pid else ():
             if name in (None, each) and each not in job.namespace(space):
-                raise NotSerializable(f"a forked child used `{label(space, each)}`. {_FORKED}")
+                raise NotSerializable(f"a forked child used `{label(space, each)}`. {FORKED}")
         parts, names = self._ask_once("globals", space, name) or (0, [])
         while name and is_in_an_import() and job.part_count < parts:
             # Parts load in one order, and one that another worker has asked for may need the half-imported module.
@@ -78,17 +76,18 @@ class Fetcher:
 
     def _fetch_variable(self, name: str) -> None:
         if os.getpid() != self._pid and name in self._other_variables:
-            raise NotSerializable(f"a forked child read ${name}. {_FORKED}")
+            raise NotSerializable(f"a forked child read ${name}. {FORKED}")
         if answer := self._ask_once("variable", name):
             self._job.environment.add({name: answer[0]})
 
     def _fetch_file(self, module: str) -> None:
         if os.getpid() != self._pid and module in self._names:
-            raise NotSerializable(f"a forked child used `{module}`. {_FORKED}")
+            raise NotSerializable(f"a forked child used `{module}`. {FORKED}")
         self.add_bundles(self._ask_once("file", module) or [])
 
     def _before_fork(self) -> None:
         """A child cannot ask. So it gets what `globals()` would fetch, and the names of the globals that it lacks."""
+        finder.prepare_for_a_fork(self._ask_once)
         if not self._job.namespaces.is_loading:
             for space in list(self._job.namespaces.listed):
                 self.fetch_global(space, None)

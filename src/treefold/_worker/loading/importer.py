@@ -16,7 +16,7 @@ from typing import Any
 from treefold._errors import NotSerializable
 from treefold._libraries.row import Library, WorkerFacts
 from treefold._libraries.table import TABLE
-from treefold._pack.modules import ModuleFile
+from treefold._pack.modules import Importable, ModuleFile
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._pack.settings import LIBRARIES, NOWHERE, Settings, apply_settings
 from treefold._python.import_hooks import call_after_import, find_elsewhere
@@ -27,6 +27,8 @@ from treefold._worker.checks.callers_folders import CallersFolders
 from treefold._worker.loading import leftovers, namespaces
 from treefold._worker.logs import forward_loguru
 from treefold._worker.open_files import files
+
+FORKED = "No code names it, and only the worker can fetch it, so use it once before the fork."
 
 
 class _SentTextLoader(importlib.abc.SourceLoader):
@@ -102,8 +104,10 @@ class _Finder(importlib.abc.MetaPathFinder):
         """These three are the current job's."""
         self._files: dict[str, ModuleFile] = {}
         self._callers_libraries: set[str] = set()
+        self._callers_modules: set[str] = set()
+        """Those of the user's own that it had at the last fork."""
         self.callers_folders = CallersFolders(self._caller_has)
-        self._last_bundle = b""
+        self._last_bundle, self._pid = b"", 0
         self.nodes_temp_folder = ""
 
     def add(self, bundle: bytes) -> None:
@@ -118,6 +122,16 @@ class _Finder(importlib.abc.MetaPathFinder):
 
     def has(self, name: str) -> bool:
         return name in self._files
+
+    def prepare_for_a_fork(self, ask: Callable[..., Importable | None]) -> None:
+        files = [*self._files.items()]
+        folders = [(f"{name}.", each) for name, file in files for each in file.folders or ()]
+        folders += (("", each) for each in self.callers_folders.added)
+        paths = {each for _, file in files for each in (file.path, *(file.folders or ())) if each}
+        if found := ask("importable", tuple(sorted(folders)), tuple(sorted(paths))):
+            self._callers_libraries |= found.libraries
+            self._callers_modules, self._pid = found.own_modules, os.getpid()
+            callers_accounts.known.update(found.owners)
 
     def _caller_has(self, name: str) -> bool:
         if name not in self._files and name not in self._callers_libraries:
@@ -142,6 +156,8 @@ class _Finder(importlib.abc.MetaPathFinder):
                 return call_after_import(spec, lambda: None, _in_a_librarys_import) if is_watched else spec
             if may_be_the_users:
                 self.fetch(name)
+            if not (spec or name in self._files) and name in self._callers_modules and os.getpid() != self._pid:
+                raise NotSerializable(f"a forked child used `{name}`. {FORKED}")
             if not (spec or parent or name in self._files):
                 builds.note_failed_import(name)
         return self._spec(name, self._files[name], path) if name in self._files else None

@@ -64,7 +64,7 @@ class LoadedJob(Originals):
     def __init__(self, manifest: Manifest, variables: bytes, inputs: Inputs, ask: Ask, builds: BuildCheck) -> None:
         super().__init__()
         self.manifest, self.inputs, self.ask = manifest, inputs, ask
-        self.environment, self._fetcher = JobVariables(manifest, variables), Fetcher(self, ask)
+        self.environment, self._fetcher = JobVariables(manifest, variables, ask), Fetcher(self, ask)
         self.on_new_variables: Callable[[Variables], None] = lambda variables: None
         self.namespaces = Namespaces(self._fetcher.fetch_global, lambda variables: self.on_new_variables(variables))
         self.assign, self.function = self.namespaces.assign, self.namespaces.function

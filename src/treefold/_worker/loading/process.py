@@ -3,14 +3,16 @@
 import functools
 import os
 import pickle
-from typing import ClassVar
+from collections.abc import Callable
+from typing import Any, ClassVar
 
 from threadpoolctl import ThreadpoolController
 
 from treefold._libraries import table as libraries
 from treefold._pack.manifest import Manifest
-from treefold._pack.settings import swap_variables, with_absences, without_strangers
+from treefold._pack.settings import swap_variables, with_absences
 from treefold._system.machine import THREAD_VARIABLES
+from treefold._worker.loading.code_paths import without_strangers
 from treefold._worker.loading.environ import reads
 from treefold._worker.loading.importer import finder
 from treefold._worker.loading.login import variables_of, without_a_strangers_home
@@ -23,10 +25,11 @@ class JobVariables:
     """The job whose variables and settings the process has."""
     _undo: ClassVar[dict[str, str | None]] = {}
 
-    def __init__(self, manifest: Manifest, secrets: bytes) -> None:
+    def __init__(self, manifest: Manifest, secrets: bytes, ask: Callable[..., tuple[Any, Any]]) -> None:
         variables, secret_settings = pickle.loads(secrets) if secrets else ({}, {})
         manifest.settings.update(secret_settings)
-        self._manifest, self._values = manifest, with_absences(_usable(variables))
+        self._manifest, self._ask = manifest, ask
+        self._values = with_absences(self._usable(variables))
         self._settled = set(self._values)
 
     @property
@@ -45,7 +48,7 @@ class JobVariables:
             JobVariables._in_force = self._manifest
 
     def add(self, variables: dict[str, str | None]) -> None:
-        new = {name: value for name, value in _usable(variables).items() if name not in self._settled}
+        new = self._usable({name: value for name, value in variables.items() if name not in self._settled})
         self._values |= new
         self._settled |= new.keys()
         JobVariables._undo = swap_variables(new) | JobVariables._undo
@@ -57,9 +60,8 @@ class JobVariables:
             swap_variables(cls._undo)
             cls._in_force, cls._undo, reads.callers = None, {}, {}
 
-
-def _usable(variables: dict[str, str | None]) -> dict[str, str | None]:
-    return without_a_strangers_home(without_strangers(variables))
+    def _usable(self, variables: dict[str, str | None]) -> dict[str, str | None]:
+        return without_a_strangers_home(without_strangers(variables, self._manifest.settings, self._ask))
 
 
 @functools.cache
