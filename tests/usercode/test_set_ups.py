@@ -1,5 +1,6 @@
 """A cached call or `setup` runs in each worker. It may not destroy what items write, by any library or program."""
 
+import concurrent.futures
 import contextlib
 import fcntl
 import functools
@@ -7,9 +8,11 @@ import gzip
 import lzma
 import operator
 import os
+import resource
 import shutil
 import sqlite3
 import subprocess
+import sys
 
 import pytest
 
@@ -184,3 +187,155 @@ def test_a_set_up_may_share_a_database_and_a_locks_file_with_items(cluster, tmp_
     for shots in (range(4), range(4, 8)):
         cluster.map_reduce(fn, operator.add, shots)
     assert execute("select sum(shot) from picks") == [(28,)]
+
+
+def scan(count=20_000):
+    """Gives how often the thread had to wait, as it does at each stop for a tracer."""
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    with open("/dev/zero", "rb", 0) as file:
+        assert all(file.read(1 + each % 7) == bytes(1 + each % 7) for each in range(count))
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - before
+
+
+def scan_in_threads():
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        [*pool.map(scan, [3000] * 8)]
+        return pool.submit(scan).result()
+
+
+def scan_in_a_program():
+    text = "import os, resource\nfor _ in range(20_000): os.getppid()\nprint(resource.getrusage(0).ru_nvcsw)"
+    return int(subprocess.check_output([sys.executable, "-ISc", text]))
+
+
+@pytest.mark.parametrize("read", [scan, scan_in_threads, scan_in_a_program])
+def test_a_set_up_is_not_stopped_at_each_of_many_reads(read):
+    load = functools.cache(lambda: read() < 10_000)
+    with treefold.Cluster.local(workers=1) as cluster:
+        assert [cluster.map_reduce(lambda _: load(), min, range(2)) for _ in range(2)] == [True, True]
+
+
+@pytest.mark.parametrize("wipe", WIPES)
+def test_and_is_still_followed_after_them(out, wipe):
+    start = functools.cache(lambda: (scan(), wipe(out))[1])
+    with treefold.Cluster.local(workers=1) as cluster:
+        cluster.map_reduce(lambda shot: start() or add_a_row(out, shot) or shot, max, range(3))
+        with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+            cluster.map_reduce(lambda shot: start() or shot, max, [3])
+    assert sorted((out / "table").read_text().split())[:3] == [*"012"]
+
+
+def take(path):
+    value = int(path.read_text())
+    path.unlink()
+    return value
+
+
+class Solution:
+    def __init__(self, path):
+        self.path = path
+
+    @functools.cached_property
+    def value(self):
+        return take(self.path)
+
+
+@pytest.mark.parametrize("is_a_property", [False, True])
+def test_a_cached_reader_may_remove_its_own_items_file(cluster, out, is_a_property):
+    read, solutions = functools.cache(lambda path: take(path)), [Solution(out / str(shot)) for shot in range(8)]
+
+    def fn(shot):
+        (out / str(shot)).write_text(str(shot))
+        return solutions[shot].value if is_a_property else read(out / str(shot))
+
+    assert [cluster.map_reduce(fn, operator.add, range(8)) for _ in range(2)] == [28, 28]
+
+
+def test_but_two_workers_may_not_sweep_with_the_same_arguments(cluster, tmp_path, out):
+    sweep = functools.cache(lambda folder: remove_its_files(folder))
+    with pytest.raises(treefold.ImpureFunction, match=f"has removed {out}/table"):
+        cluster.map_reduce(in_turns(lambda _, shot: sweep(out) or add_a_row(out, shot), tmp_path), max, range(4))
+
+
+@pytest.mark.parametrize("maxsize", [None, 8])
+def test_other_arguments_or_a_cleared_cache_renew_a_folder_as_in_a_loop(one_worker, out, maxsize):
+    start = functools.lru_cache(maxsize)(lambda step: renew_the_folder(out))
+
+    def run(step, shot):
+        one_worker.map_reduce(lambda shot: start(step) or add_a_row(out, shot) or shot, max, [shot])
+        return (out / "table").read_text()
+
+    assert [run(0, 1), run(1, 2)] == ["1\n", "2\n"]
+    start.cache_clear()
+    assert run(1, 3) == "3\n"
+    with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+        run(1, 4)
+
+
+def test_a_process_may_renew_its_own_scratch_folder(one_worker, out):
+    @functools.cache
+    def work():
+        shutil.rmtree(folder := out / str(os.getpid()), ignore_errors=True)
+        folder.mkdir()
+        return folder
+
+    for _ in range(2):
+        assert one_worker.map_reduce(lambda _: (work() / "deck").write_text("x"), max, range(2), scratch=[work]) == 1
+
+
+def test_a_memoized_items_rows_count_as_output(cluster, tmp_path, out):
+    @functools.cache
+    def start():
+        write_a_header(out)
+
+    process = functools.cache(lambda _, shot: start() or add_a_row(out, shot))
+    with pytest.raises(treefold.ImpureFunction, match=f"{out}/table in the cached `.*start`"):
+        cluster.map_reduce(in_turns(process, tmp_path), operator.add, range(2))
+
+
+@pytest.mark.parametrize("wipe", [write_a_header, renew_the_folder])
+def test_outputs_are_kept_in_a_folder_that_has_libraries_caches_too(tmp_path, out, monkeypatch, wipe):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    start = functools.cache(lambda: wipe(out))
+    with treefold.Cluster.local(workers=2) as cluster, pytest.raises(treefold.ImpureFunction, match=str(out)):
+        cluster.map_reduce(in_turns(lambda _, shot: start() or add_a_row(out, shot), tmp_path), operator.add, range(4))
+
+
+def test_items_may_stage_an_hdf5_input_where_locks_are_off(tmp_path, out, monkeypatch):
+    h5py = pytest.importorskip("h5py")
+    with h5py.File(tmp_path / "archive", "w") as archive:
+        archive["shots"] = range(4)
+
+    def fn(shot):
+        meet(tmp_path)
+        os.replace(shutil.copy(tmp_path / "archive", out / str(shot)), out / "staged")
+        with h5py.File(out / "staged") as file:
+            return int(file["shots"][shot])
+
+    monkeypatch.setenv("HDF5_USE_FILE_LOCKING", "FALSE")
+    with treefold.Cluster.local(workers=2) as cluster:
+        assert cluster.map_reduce(fn, operator.add, range(4)) == 6
+
+
+def query(out, *statements):
+    with contextlib.closing(sqlite3.connect(out / "db", timeout=60)) as database, database:
+        return [database.execute(each).fetchall() for each in ("begin immediate", *statements)][-1]
+
+
+def inserting(out, renewed):
+    start = functools.cache(lambda: query(out, f"drop table if exists {renewed}", f"create table {renewed} (shot)"))
+    return lambda _, shot: start() or query(out, f"insert into picks values ({shot})") or shot
+
+
+def test_two_workers_may_renew_only_a_table_that_items_do_not_write(cluster, tmp_path, out):
+    with pytest.raises(treefold.ImpureFunction, match=f"{out}/db/picks.*Prepare the output"):
+        cluster.map_reduce(in_turns(inserting(out, "picks"), tmp_path), max, range(4))
+    assert cluster.map_reduce(in_turns(inserting(out, "lines"), tmp_path), max, range(4)) == 3
+
+
+def test_an_earlier_calls_table_is_kept(one_worker, out):
+    fn = functools.partial(inserting(out, "picks"), None)
+    one_worker.map_reduce(fn, max, range(3))
+    with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+        one_worker.map_reduce(fn, max, [3], on_error=lambda *_: 0)
+    assert sorted(query(out, "select shot from picks")) == [(0,), (1,), (2,)]

@@ -10,9 +10,8 @@ from treefold._call.inputs import PackedInputs, kept_outputs
 from treefold._call.item_answers import ItemAnswers
 from treefold._call.late_files import LateFiles
 from treefold._call.late_globals import LateGlobals
-from treefold._call.set_ups import SetUpRecord, of_earlier_calls
+from treefold._call.set_ups import SetUpRecord
 from treefold._errors import NotSerializable
-from treefold._pack.fills import first_called_at
 from treefold._pack.held_classes import held_by_libraries
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.manifest import Imports
@@ -28,7 +27,7 @@ from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
 from treefold._system import appending
 from treefold._system.accounts import has_code, owners_of
-from treefold._system.file_changes import Writer
+from treefold._system.file_changes import WRITTEN, Runs, SetUpCall, Writer
 
 _first_imports: dict[bytes, tuple[tuple[str, bytes], ...]] = {}
 """For all calls, since a loop's import would have lasted as long as this process."""
@@ -59,7 +58,7 @@ class Answers:
         self.at_submit: GlobalsAtSubmit | None = None
         self._first_writers: dict[tuple[str, str], object] = {}
         self._axis_orders: dict[tuple[int, ...], tuple[int, ...]] = {}
-        self._set_ups = SetUpRecord()
+        self._set_ups = SetUpRecord(shipment.reach.originals.values())
         self._called_at = time.monotonic()
         self.lock = threading.RLock()
         self.items = ItemAnswers(inputs, self.lock)
@@ -151,17 +150,15 @@ class Answers:
         kept_outputs.add(path)
         return self.first_to_write(path, place, writer)
 
-    def set_up(self, function: str, writer: Writer, news: list[tuple[str, str, int]]) -> str:
-        at_risk = self._set_ups.add(function, writer, news)
-        kept_outputs.update(of_earlier_calls.keys() & {function})
-        return at_risk
+    def set_up(self, call: SetUpCall, writer: Writer, news: list[tuple[str, str, int]]) -> str:
+        kept_outputs.update(call.function for *_, how in news if how & WRITTEN)
+        return self._set_ups.add(call, writer, news)
 
-    def age_of_a_set_up(self, name: str, token: str) -> float:
-        """The seconds since the call in which a loop would have run it."""
-        return time.monotonic() - min(first_called_at.get(name, self._called_at), self._called_at)
+    def ran_a_set_up(self, call: SetUpCall, runner: Writer, token: str) -> Runs:
+        return self._set_ups.add_a_run(call, runner)
 
-    def set_up_earlier(self, function: str) -> dict[str, int]:
-        return self._set_ups.earlier.get(function, {})
+    def set_up_earlier(self, call: SetUpCall) -> dict[str, int]:
+        return self._set_ups.earlier(call).paths
 
     def other_variables(self, theirs: tuple[tuple[str, bytes], ...]) -> set[str]:
         return differing_variables(dict(theirs))

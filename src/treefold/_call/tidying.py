@@ -29,7 +29,7 @@ from treefold._python.calls import FunctionsRun
 from treefold._python.company import Company
 from treefold._python.containers import attributes
 from treefold._python.contexts import around_users_code
-from treefold._python.lru_caches import put_entry
+from treefold._python.lru_caches import clear_unnoticed, put_entry
 from treefold._python.objects import shows_all_its_state
 
 _Note = Callable[[], Iterator[Callable[[], object]]]
@@ -94,7 +94,7 @@ def _of_a_cache(cache: Any) -> _Note:
 
     def put_back(before: list[Any]) -> None:
         if type(cache) is CACHE:
-            cache.cache_clear()
+            clear_unnoticed(cache)
             for entry in entries:
                 put_entry(cache, *entry)
         else:

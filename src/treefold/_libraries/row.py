@@ -27,6 +27,8 @@ class WorkerFacts(NamedTuple):
     after_opening_unlocked: Callable[[bytes], None]
     before_updating_a_chunk: Callable[[str, str], None]
     """These four raise if that would undo another worker's write. A chunk has a name, and its store a place."""
+    may_change_a_table: Callable[[str, int], bool]
+    """It takes a path within the database's, and one of `_system/file_changes`."""
 
 
 class GlobalGenerator(NamedTuple):

@@ -31,6 +31,7 @@ from treefold._libraries.measures import measures_of_expression, measures_of_sha
 from treefold._libraries.numba_generators import NumbasGenerators
 from treefold._libraries.pydantic import reduce_validated_call
 from treefold._libraries.row import Library, Recipe, Reducer
+from treefold._libraries.sqlite_tables import adapt_sqlite
 from treefold._libraries.toolz import reduce_curry
 from treefold._libraries.xarray_datasets import essence_of_dataset, reduce_dataset
 from treefold._libraries.xarray_files import close_xarrays_files, essence_of_file_manager, reduce_file_manager
@@ -369,6 +370,7 @@ TABLE = {
     "netCDF4": Library(
         handles=dict.fromkeys(("Dataset", "Group", "Variable"), open_files.reopen_netcdf), on_import=adapt_netcdf
     ),
+    "_sqlite3": Library(on_import=adapt_sqlite),
     "dbm.dumb": Library(on_import=adapt_dumb_dbm),
     "dbm.ndbm": Library(on_import=adapt_ndbm),
 }

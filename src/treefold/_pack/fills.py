@@ -2,14 +2,11 @@
 
 import array
 import pickle
-import time
 from typing import NamedTuple
 
 from treefold._pack.cache_refusals import Cached
 
 _MOST_KEPT, _LEAST_TOLD, _MOST_TOLD = 1 << 21, 256, 1 << 16
-first_called_at: dict[str, float] = {}
-"""By the name of a cached function with no arguments: when the first call began in which a worker ran it."""
 
 
 def most_told_by_each(workers: int) -> int:
@@ -36,7 +33,6 @@ class FirstFills:
     """The first value that any worker has told for each entry."""
 
     def __init__(self) -> None:
-        self._called_at = time.monotonic()
         self._values: dict[int, int] = {}
         self._words: dict[int, tuple[str, str]] = {}
         self._difference: tuple[Cached, str, str] | None = None
@@ -54,8 +50,6 @@ class FirstFills:
         fills = Fills(*pickle.loads(encoded))
         keys, values = array.array("q", fills.keys).tolist(), array.array("q", fills.values).tolist()
         words = dict(zip(keys, fills.words, strict=False))
-        if any(arguments == "()" for arguments, _ in fills.words):
-            first_called_at.setdefault(fills.name, self._called_at)
         if [*map(self._values.setdefault, keys, values)] != values:
             at = next(at for at, key in enumerate(keys) if self._values[key] != values[at])
             known = [*filter(None, [self._words.get(keys[at])]), *fills.words[at : at + 1]]

@@ -1,6 +1,6 @@
 """The terms in which workers tell their caller who has done what to a file."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 MADE, DESTROYED, WRITTEN = 1, 2, 4
 """A path is destroyed by a call that empties, removes or replaces it, even if it happens not to be there yet."""
@@ -15,3 +15,25 @@ class Writer(NamedTuple):
         """An item that is tried again is no rival of its own, and one worker's items take turns."""
         shared = range(max(self.items.start, other.items.start), min(self.items.stop, other.items.stop))
         return self.worker != other.worker and not shared
+
+
+class SetUpCall(NamedTuple):
+    function: str
+    """It is empty for `setup`."""
+    arguments: bytes = b""
+    """A digest of what is plain and cannot change in them, if there are any."""
+    fields: bytes = b""
+    """One that also covers their objects' plain fields. Those tell objects apart, but only within a job."""
+
+
+class Runs(NamedTuple):
+    """Of one `SetUpCall`."""
+
+    has_a_rival: bool
+    first_age_s: float
+    age_s: float
+    """These two are of the first job that ran it, and of the present one."""
+
+
+def name_of_a_cache(cache: Any) -> str:
+    return getattr(cache, "__qualname__", "function")

@@ -78,11 +78,11 @@ class Interruptions:
         """It stops on its way in, and on its way out. As in any transfer, an error after some bytes is not told."""
         state = self.going_on[thread]
         if state.mask is None:
-            state.mask = _block(thread, state.idle_signals)
+            state.mask = block(thread, state.idle_signals)
             for place in state.calls[0].lent:
                 put_bytes(thread, *place)
             return
-        _set_mask(thread, state.mask)
+        set_mask(thread, state.mask)
         state.mask, call, result = None, state.calls.pop(0), ctypes.c_long(registers[_RESULT]).value
         for place in call.given_back[: 1 if result >= 0 else None]:  # A success has written the second.
             put_bytes(thread, *place)
@@ -105,15 +105,15 @@ class Interruptions:
 def shield(thread: int) -> Callable[[int], None]:
     """Keeps such signals from a thread that is entering a call. What it gives ends that."""
     with contextlib.suppress(OSError):  # It has been killed.
-        mask = _block(thread, _idle_signals(thread))
-        return lambda _: _set_mask(thread, mask)
+        mask = block(thread, _idle_signals(thread))
+        return lambda _: set_mask(thread, mask)
     return lambda _: None
 
 
-def _block(thread: int, signals: int) -> int:
+def block(thread: int, signals: int) -> int:
     """It gives the mask that the thread had."""
     ptrace(_GET_MASK, thread, ctypes.addressof(mask := ctypes.c_uint64()), 8)
-    _set_mask(thread, mask.value | signals)
+    set_mask(thread, mask.value | signals)
     return mask.value
 
 
@@ -124,7 +124,7 @@ def _send_back(registers: Any, call: _Call) -> None:
         registers[each] = value
 
 
-def _set_mask(thread: int, signals: int) -> None:
+def set_mask(thread: int, signals: int) -> None:
     mask = ctypes.c_uint64(signals)
     ptrace(_SET_MASK, thread, ctypes.addressof(mask), 8)
 

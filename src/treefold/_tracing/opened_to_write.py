@@ -20,6 +20,8 @@ class Before(NamedTuple):
 
     version: tuple[int, ...] = ()
     hdf5_digest: str = ""
+    is_only_replaced: bool = False
+    """Another file has taken its name, and nothing has opened it for writing."""
 
 
 class OpenedToWrite:
@@ -29,13 +31,16 @@ class OpenedToWrite:
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
         width = width_of_a_path(call)
         if call.startswith("rename"):
-            self.changes[entry_in(thread, arguments[width : 2 * width])] = Before()
+            path = entry_in(thread, arguments[width : 2 * width])
+            self.changes[path] = self.changes.get(path, Before(is_only_replaced=True))._replace(version=())
         elif call.startswith(("open", "creat")) and (flags := flags_of_an_open(thread, call, arguments)) & os.O_ACCMODE:
             path = os.path.realpath(path_in(thread, arguments[:width]) or "/")
             if flags & (os.O_WRONLY | os.O_TRUNC):
                 self.changes[path] = Before()
             elif path not in self.changes:
                 self.changes[path] = _before(path)
+            elif self.changes[path].is_only_replaced:
+                self.changes[path] = _before(path)._replace(version=())
 
     def executed(self, thread: int) -> None:
         """A program's calls come like any others."""

@@ -7,10 +7,10 @@ from collections.abc import Iterator, Sequence
 
 from treefold._system.file_changes import DESTROYED, MADE, WRITTEN
 from treefold._tracing.any_write import AnyWrite
-from treefold._tracing.damage import HOLDS_NO_DATA, entry_in
+from treefold._tracing.damage import HOLDS_NO_DATA, WRITES, entry_in
 from treefold._tracing.system_calls import flags_of_an_open, width_of_a_path
 
-_CHANGING_NAMES = ("open", "creat", "truncate", "ftruncate", "unlink", "rmdir", "rename", "mkdir")
+CHANGING_CALLS = ("open", "creat", "truncate", "ftruncate", "unlink", "rmdir", "rename", "mkdir")
 _JOURNALS = ("-journal", "-wal")
 """SQLite empties and removes them under its locks, once the database has their data."""
 
@@ -19,30 +19,51 @@ class SetUp:
     def __init__(self, thread: int, variables: dict[str, str], temp_folders: list[str], private: list[str]) -> None:
         """No other worker has the `private` paths."""
         self.thread, self._private = thread, tuple(f"{os.path.realpath(each)}/" for each in private)
-        self._writes = AnyWrite(thread, variables, temp_folders, ())
+        self._writes = AnyWrite(thread, {k: v for k, v in variables.items() if k == "HOME"}, temp_folders, ())
+        self._beside_caches = AnyWrite(thread, variables, temp_folders, ())
+        self.outer: SetUp | None = None
+        self.has_looked, self._touched = False, set[str]()
         self.earlier: dict[str, int] = {}
         """What became of the paths that the same code made in the caller's earlier calls."""
         self.changes: dict[str, tuple[int, float]] = {}
         """With each: when the data were last written that its removal took away, or 0."""
+        self.calls: dict[int, int] = {}
+        """How many each thread has stopped at."""
         self._refused = ""
 
+    def put_within(self, outer: "SetUp") -> None:
+        self.outer, self.calls, self._touched = outer, outer.calls, outer._touched
+
     def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
-        paths = self._writes.changed_by(thread, call, arguments) if call.startswith(_CHANGING_NAMES) else []
-        for path in paths:
+        self.has_looked |= call != "mmap" and call not in WRITES
+        for path in self._changed_by(thread, call, arguments) if call.startswith(CHANGING_CALLS) else ():
             if f"{path}/".startswith(self._private) or HOLDS_NO_DATA.search(path) or path.endswith(_JOURNALS):
                 continue
             if not (how := _effect_on(path, thread, call, arguments)):
                 continue
-            written_at = 0.0 if path in self.changes else _written_at(path)
+            written_at = 0.0 if path in self._touched else _written_at(path)
             if how & DESTROYED and written_at and self._has_earlier_output(path, is_removed=not how & MADE):
                 self._refused = self._refused or path
                 return True
             before, removed = self.changes.get(path, (0, 0.0 if how & MADE or os.path.isdir(path) else written_at))
             self.changes[path] = before | how, removed
+            self._touched.add(path)
         return False
 
     def refusals(self) -> list[tuple[str, bool]]:
         return [(self._refused, True)] if self._refused else []
+
+    def _changed_by(self, thread: int, call: str, arguments: Sequence[int]) -> list[str]:
+        """A variable may put libraries' caches among outputs, as XDG_CACHE_HOME=$SCRATCH does.
+
+        There it spares only what processes do to share a cache: to rename files, to try to prune folders that are in
+        use, and to note a time of use as JAX does.
+        """
+        paths = self._writes.changed_by(thread, call, arguments)
+        is_a_caches_way = call.startswith("rename") or any(
+            each.endswith("-atime") or (os.path.isdir(each) and _written_at(each)) for each in paths
+        )
+        return self._beside_caches.changed_by(thread, call, arguments) if is_a_caches_way else paths
 
     def _has_earlier_output(self, path: str, *, is_removed: bool) -> bool:
         """It may write its own file again in a folder of outputs. But a removal may be the first of a whole tree's."""

@@ -28,6 +28,7 @@ MACHINES = {
     "x86_64": Architecture(0, 0xC000003E, 317, 27, (15, 14, 13, 12, 7, 9, 8), 10, (10, -errno.ENOSYS % (1 << 64))),
     "aarch64": Architecture(1, 0xC00000B7, 277, 34, (8, 0, 1, 2, 3, 4, 5), 0, (7, 0)),
 }
+_Steps = list[tuple[int, int, int, int]]
 _Table = dict[str, tuple[int | None, int | None]]
 _NAME_FILES: _Table = {
     "open": (2, None),
@@ -89,8 +90,9 @@ _AT_EMPTY_PATH, WAIT_FOR_ALL = 0x1000, 0x100
 _NAMES_NO_FILE = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20)}
 """An argument, and the flag in it with which the call is `fstat`, or maps plain memory."""
 
-_PR_SET_NO_NEW_PRIVS, _SET_FILTER, _ALL_THREADS = 38, 1, 1
+PR_SET_NO_NEW_PRIVS, _SET_FILTER, _ALL_THREADS = 38, 1, 1
 _KEEP_SPECULATING = 4  # Before Linux 5.16, a filter would otherwise slow all arithmetic.
+FILTER_ALL_THREADS = _SET_FILTER, _ALL_THREADS | _KEEP_SPECULATING
 _LONGEST_PATH, _WORKING_FOLDER = 4096, -100
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -107,19 +109,36 @@ def _numbers(machine: Architecture, table: _Table) -> dict[int, str]:
 
 def install_filter(machine: Architecture) -> None:
     """Every thread, and all that they start, will stop for its tracer at each call that names a file or a peer."""
+    _install(machine, _stopping_at(machine, _numbers(machine, _NAME_FILES | _NAME_PEERS | SHIELDED), {}))
+
+
+def narrow_filter(machine: Architecture, starts: tuple[str, ...], request: int) -> bytes:
+    """It stops at the calls whose names start so, but for opens that only read, and at a `faccessat` of `request`."""
+    equals, has_bits, writes = 0x15, 0x45, os.O_ACCMODE | os.O_TRUNC | os.O_CREAT
+    only_if = {"open": (1, has_bits, writes), "openat": (2, has_bits, writes), "faccessat": (0, equals, request)}
+    calls = names_of_calls(machine).items()
+    picked = {number: name for number, name in calls if name.startswith(starts) or name in (*only_if, *SHIELDED)}
+    return _code_of(_stopping_at(machine, picked, only_if))
+
+
+def _stopping_at(machine: Architecture, calls: dict[int, str], only_if: dict[str, tuple[int, int, int]]) -> _Steps:
+    """A condition has an argument, a comparison and a value."""
     load, equals, has_bits, give, allow, trace = 0x20, 0x15, 0x45, 0x06, 0x7FFF0000, 0x7FF00000
     steps = [(load, 0, 0, 4), (equals, 1, 0, machine.audit_code), (give, 0, 0, allow), (load, 0, 0, 0)]
-    for number, name in _numbers(machine, _NAME_FILES | _NAME_PEERS | SHIELDED).items():
+    for number, name in calls.items():
         then = [(give, 0, 0, trace)]
         if name in _NAMES_NO_FILE:
             argument, flag = _NAMES_NO_FILE[name]
             then = [(load, 0, 0, 16 + 8 * argument), (has_bits, 0, 1, flag), (give, 0, 0, allow), *then]
+        elif name in only_if:
+            argument, compare, value = only_if[name]
+            then = [(load, 0, 0, 16 + 8 * argument), (compare, 1, 0, value), (give, 0, 0, allow), *then]
         elif name == "sendto":  # With no address it is `send`.
             then = [(load, 0, 0, 16 + 8 * 5), (equals, 0, 1, 0), (give, 0, 0, allow), *then]
         elif name == "recvmsg":
             then = [(load, 0, 0, 16 + 8 * 2), (has_bits, 1, 0, WAIT_FOR_ALL), (give, 0, 0, allow), *then]
         steps += [(equals, 0, len(then), number), *then]
-    _install(machine, [*steps, (give, 0, 0, allow)])
+    return [*steps, (give, 0, 0, allow)]
 
 
 def stop_at_closes() -> None:
@@ -140,11 +159,15 @@ def forbid_removals() -> None:
     _install(machine, [*steps, (give, 0, 0, allow)])
 
 
-def _install(machine: Architecture, steps: list[tuple[int, int, int, int]]) -> None:
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+def _code_of(steps: _Steps) -> bytes:
+    return b"".join(struct.pack("HBBI", *each) for each in steps)
+
+
+def _install(machine: Architecture, steps: _Steps) -> None:
+    code = ctypes.create_string_buffer(_code_of(steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
-    _libc.prctl(_PR_SET_NO_NEW_PRIVS, _long(1), _long(0), _long(0), _long(0))
-    if _libc.syscall(_long(machine.seccomp), _long(_SET_FILTER), _long(_ALL_THREADS | _KEEP_SPECULATING), program):
+    _libc.prctl(PR_SET_NO_NEW_PRIVS, _long(1), _long(0), _long(0), _long(0))
+    if _libc.syscall(_long(machine.seccomp), *map(_long, FILTER_ALL_THREADS), program):
         raise OSError(ctypes.get_errno(), f"seccomp: {os.strerror(ctypes.get_errno())}")
 
 

@@ -17,6 +17,7 @@ import weakref
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NoReturn, Protocol, cast
 
+from treefold._tracing import late_filter
 from treefold._tracing.any_write import AnyWrite
 from treefold._tracing.damage import Damage
 from treefold._tracing.interruptions import STOP_SIGNALS, Interruptions, shield
@@ -35,6 +36,7 @@ _BIRTHS, _EXECUTED, _FILTERED, _STOPPED, _ANY_CHILD = (1, 2, 3), 4, 7, 128, 0x40
 _IDLE_S = 0.5  # Another import often follows.
 _KEPT_S = 10.0  # So does another call, with its trial of `op`. To start a tracer costs more than a tiny job.
 _HELD_S, _TICKS_OF_WORK = 1.0, 3
+_CALLS_BEFORE_A_FILTER = 1000  # Of one thread in a set-up. To stop at them takes about 0.1 s.
 
 _Guard = Damage | AnyWrite | SetUp
 Orders = tuple[Any, ...]
@@ -95,6 +97,9 @@ class SystemCallTracer:
         """The registers of those that are in a call which is to fail."""
         self._awaited: dict[int, list[Callable[[int], None]]] = {}
         """For those that are in a call, who waits for its outcome."""
+        self._installing: dict[int, late_filter.Installing] = {}
+        self._filtered: dict[int, bool] = {}
+        """Those that may have a late filter, and so cannot be let go. With each: whether it is sure to."""
 
     def serve(self, arrivals: int, replies: int) -> None:
         """It waits for the first arrival however long that takes, since its worker may be paused."""
@@ -114,7 +119,7 @@ class SystemCallTracer:
                     return
             is_idle = not signal.sigtimedwait({signal.SIGCHLD, signal.SIGIO}, _IDLE_S)
             for thread in [*self._newborn] if is_idle else ():  # Its parent may have been killed.
-                self._born(thread, next(filter(None, self._threads.values()), None))
+                self._born(thread, next(filter(None, self._threads.values()), None), False if self._filtered else None)
 
     # What a thread may ask for
 
@@ -131,14 +136,20 @@ class SystemCallTracer:
         return self._orders[outer] if outer else None
 
     def follow(self, thread: int, orders: Orders, earlier: dict[str, int]) -> bool:
-        """Begins a `SetUp`, unless the thread has a guard."""
-        if self._threads[thread]:
+        """Begins a `SetUp`, unless the thread has any guard but that of the set-up which calls this one."""
+        if (outer := self._threads[thread]) is not self._set_up:
             return False
         self.guard(thread, orders)
         self._set_up = cast("SetUp", self._threads[thread])
         self._set_up.earlier = earlier
+        if isinstance(outer, SetUp):
+            self._set_up.put_within(outer)
         self._stop_the_others(thread)
         return True
+
+    def has_looked(self, thread: int) -> bool:
+        """Whether the set-up may have named any file. A filter hides most calls."""
+        return thread in self._filtered or bool(self._set_up and self._set_up.has_looked)
 
     def note_writes(self, thread: int, observer: Observer) -> None:
         self._writes = observer
@@ -160,6 +171,9 @@ class SystemCallTracer:
     def is_guarded(self, thread: int) -> bool:
         return bool(self._threads[thread])
 
+    def is_filtered(self, thread: int) -> bool:
+        return thread in self._filtered
+
     def spare(self, thread: int, *paths: str) -> None:
         """What an import may change is nothing that other guarded code may."""
         if isinstance(guard := self._threads.get(thread), Damage):
@@ -174,9 +188,12 @@ class SystemCallTracer:
         """Gives the first refusals. Those threads stay guarded, and so do the processes that its code has started."""
         if not (ended := self._guards.pop(key, None)):
             return []
-        threads = {*map(int, os.listdir(f"/proc/{thread}/task"))}
+        threads = _threads_beside(thread)
         if frees_all := ended is self._set_up:
-            self._set_up = None
+            self._set_up = self._set_up.outer if self._set_up else None
+            if self._set_up:
+                self._threads |= {each: self._set_up for each, guard in self._threads.items() if guard is ended}
+                return ended.refusals()
         for each, guard in self._threads.items():
             is_freed = guard is ended and (
                 frees_all or (each not in staying if each in threads else _is_of_a_pool(each))
@@ -205,8 +222,12 @@ class SystemCallTracer:
 
     def watch(self, thread: int) -> bool:
         """The worker may install the filter if this succeeds."""
-        self._is_watching, tried = True, set[int]()
-        while others := {*map(int, os.listdir(f"/proc/{thread}/task"))} - self._threads.keys() - tried:
+        self._is_watching = True
+        return self._seize_the_others(thread)
+
+    def _seize_the_others(self, thread: int) -> bool:
+        tried = set[int]()
+        while others := _threads_beside(thread) - self._threads.keys() - tried:
             tried |= others
             if any(self._seize(each) and _has_another_tracer(each) for each in others):
                 return False
@@ -217,7 +238,7 @@ class SystemCallTracer:
 
     def _stop_the_others(self, thread: int) -> None:
         """A library may leave a write to a thread that was there before, as zarr and polars do."""
-        for each in {*map(int, os.listdir(f"/proc/{thread}/task"))} - {thread}:
+        for each in _threads_beside(thread) - {thread}:
             if each in self._threads or not self._seize(each):
                 ptrace(_INTERRUPT, each, 0)
 
@@ -236,6 +257,43 @@ class SystemCallTracer:
 
     def _set_up_beside(self, thread: int) -> SetUp | None:
         return self._set_up if self._set_up and self._set_up.thread != thread else None
+
+    def _only_set_up_of(self, thread: int) -> SetUp | None:
+        """Other guards have to see every call."""
+        guard = self._threads[thread] or self._guard_beside(thread) or self._set_up_beside(thread)
+        return guard if isinstance(guard, SetUp) else None
+
+    def _stops_at_every_call(self, thread: int) -> bool:
+        under_way = self._arriving, self._refused, self._awaited, self._interruptions.going_on, self._installing
+        if any(thread in each for each in under_way) or self._filtered.get(thread) is False:
+            return True
+        if self._only_set_up_of(thread):
+            return thread not in self._filtered
+        return bool(self._threads[thread] or self._guard_beside(thread))
+
+    def _count_a_call(self, thread: int) -> None:
+        """As the thread leaves it."""
+        if self._filtered.get(thread) or self._installing or not (set_up := self._only_set_up_of(thread)):
+            return
+        set_up.calls[thread] = set_up.calls.get(thread, 0) + 1
+        machine, registers = self._machine, self._registers
+        if set_up.calls[thread] >= _CALLS_BEFORE_A_FILTER and late_filter.can_install(thread, machine, registers):
+            del set_up.calls[thread]
+            if self._seize_the_others(thread):
+                self._filtered |= dict.fromkeys(_threads_beside(thread) & self._threads.keys(), False)
+                self._installing[thread] = late_filter.install(thread, machine, registers, REQUEST)
+                self._go_on_installing(thread)
+
+    def _go_on_installing(self, thread: int) -> None:
+        try:
+            next(self._installing[thread])
+        except StopIteration as end:
+            del self._installing[thread]
+            for each in _threads_beside(thread) & self._filtered.keys():
+                if end.value:
+                    self._filtered[each] = True
+                else:
+                    del self._filtered[each]
 
     def _judge_the_held(self) -> None:
         """Another thread's write waits until the guarded code has ended. If that waits for it, it is that code's."""
@@ -279,8 +337,10 @@ class SystemCallTracer:
                     self._newborn[thread] = status
         return False
 
-    def _born(self, thread: int, guard: _Guard | None) -> None:
+    def _born(self, thread: int, guard: _Guard | None, is_filtered: bool | None) -> None:
         self._threads[thread] = guard
+        if is_filtered is not None:
+            self._filtered[thread] = is_filtered
         if status := self._newborn.pop(thread, 0):
             self._stopped(thread, status)
 
@@ -291,16 +351,18 @@ class SystemCallTracer:
         self._refused.pop(thread, None)
         self._awaited.pop(thread, None)
         self._newborn.pop(thread, None)
+        self._installing.pop(thread, None)
+        self._filtered.pop(thread, None)
         return self._threads.pop(thread, None)
 
     def _stopped(self, thread: int, status: int) -> None:
         event, number = status >> 16, os.WSTOPSIG(status)
         if event in _BIRTHS and (child := _message_of(thread)):
-            self._born(child, self._threads[thread])
+            self._born(child, self._threads[thread], self._filtered.get(thread))
         elif event == _EXECUTED:  # It has taken the id of its process.
-            guard = self._forget(_message_of(thread))
+            is_filtered, guard = self._filtered.get(former := _message_of(thread)), self._forget(former)
             self._forget(thread)
-            self._threads[thread] = guard
+            self._born(thread, guard, is_filtered)
         registers = self._registers
         vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
         if event not in _BIRTHS and not ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
@@ -319,16 +381,9 @@ class SystemCallTracer:
             return
         if event == _STOPPED and number in STOP_SIGNALS:
             ptrace(_LISTEN, thread, 0)
-        elif (
-            self._threads[thread]
-            or self._guard_beside(thread)
-            or self._set_up_beside(thread)
-            or any(
-                thread in each for each in (self._arriving, self._refused, self._awaited, self._interruptions.going_on)
-            )
-        ):
+        elif self._stops_at_every_call(thread):
             ptrace(_TO_THE_CALL, thread, passed_on)
-        elif self._is_watching:
+        elif self._is_watching or thread in self._filtered:
             ptrace(_CONTINUE, thread, passed_on)
         else:
             ptrace(_DETACH, thread, passed_on)
@@ -345,6 +400,9 @@ class SystemCallTracer:
         if event == _EXECUTED:
             for observer in self._observers:
                 observer.executed(thread)
+        elif thread in self._installing:
+            if number == _AT_A_CALL:
+                self._go_on_installing(thread)
         elif (is_entering or event == _FILTERED) and call == "faccessat" and arguments[0] == REQUEST:
             self._answer(thread, *arguments[1:3])
         elif event == _FILTERED and call in SHIELDED:
@@ -352,6 +410,9 @@ class SystemCallTracer:
             if call == "recvmsg":
                 self._interruptions.keep_header(thread, arguments[1])
         elif event == _FILTERED:
+            is_unjudged = thread in self._filtered and thread not in self._refused and self._only_set_up_of(thread)
+            if is_unjudged and self._refuses(thread, call, arguments):
+                self._fail_the_call(thread)
             for observer in self._observers if thread not in self._refused else ():
                 if on_return := observer.called(thread, call, arguments):
                     if isinstance(on_return, LateCut):
@@ -368,10 +429,15 @@ class SystemCallTracer:
         elif number == _AT_A_CALL and thread in self._interruptions.going_on:
             self._interruptions.at_the_call(thread, registers)
         elif is_entering and call not in ("", "close") and self._refuses(thread, call, arguments):
-            # No such descriptor or address exists. A container's filter might kill it for a call that does not.
-            self._refused[thread] = [*registers]
-            for each in machine.registers[1:3]:
-                registers[each] = -1
+            self._fail_the_call(thread)
+        elif number == _AT_A_CALL and not is_entering:
+            self._count_a_call(thread)
+
+    def _fail_the_call(self, thread: int) -> None:
+        """No such descriptor or address exists. A container's filter might kill it for a call that does not."""
+        self._refused[thread] = [*self._registers]
+        for each in self._machine.registers[1:3]:
+            self._registers[each] = -1
 
     def _answer(self, thread: int, address: int, nbytes: int) -> None:
         self._arriving.discard(thread)
@@ -379,6 +445,11 @@ class SystemCallTracer:
             method, *arguments = pickle.loads(request)
             answer: Any = getattr(self, method)(thread, *arguments)
             put_bytes(thread, address, (ANSWERED + pickle.dumps(answer))[:MESSAGE_BYTES])
+
+
+def _threads_beside(thread: int) -> set[int]:
+    """All those of its process."""
+    return {*map(int, os.listdir(f"/proc/{thread}/task"))}
 
 
 def _message_of(thread: int) -> int:

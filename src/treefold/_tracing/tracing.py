@@ -18,7 +18,7 @@ from treefold._system.environment import VARIABLES_AT_START
 from treefold._tracing.system_calls import MACHINES, install_filter, names_of_calls, stop_at_closes
 from treefold._tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
 
-_PR_SET_PTRACER, _LEAKS = 0x59616D61, "LSAN_OPTIONS"
+_PR_SET_PTRACER, _LEAKS, _NO_LEAK_CHECK = 0x59616D61, "LSAN_OPTIONS", "detect_leaks=0"
 _PROGRAM = """
 import posix, sys
 if posix.fork():  # Before it grows, since a child counts as the worker's memory.
@@ -162,11 +162,13 @@ def starting_a_traced_program() -> Iterator[None]:
         yield
     finally:
         os.putenv(_LEAKS, before) if before else os.unsetenv(_LEAKS)
+        if not before.endswith(_NO_LEAK_CHECK) and tell_if_traced("is_filtered"):  # Later programs are traced too.
+            os.environ[_LEAKS] = _without_a_leak_check()
 
 
 def _without_a_leak_check() -> str:
     """A program that was built with a sanitizer would trace itself as it ends, and fail."""
-    return f"{variable(_LEAKS)}:detect_leaks=0".lstrip(":")
+    return f"{variable(_LEAKS)}:{_NO_LEAK_CHECK}".lstrip(":")
 
 
 def variable(name: str) -> str:

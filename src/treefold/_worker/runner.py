@@ -126,6 +126,7 @@ class Runner:
                 job.start(self._position, self.looks, self._parcelling.around)
             else:
                 job.start(self._position, self.looks)
+            self._rivals.set_ups.scratch.update(map(id, job.roots["scratch"]))
             if job.bad_items:
                 job.bad_items.verdict = functools.partial(self._verdict, job)
             self._checked = CheckedJob(job, self.persisted)

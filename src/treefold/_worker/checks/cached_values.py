@@ -23,6 +23,7 @@ from treefold._pack.variables import Telling
 from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit, callers_globals
 from treefold._python.objects import ATOMS, needs_a_token
+from treefold._system.file_changes import name_of_a_cache
 from treefold._worker.checks import generators, import_guard, new_folders, rival_writers
 from treefold._worker.checks.fills import FillLog
 from treefold._worker.loading.repeated_calls import RepeatedCalls
@@ -104,7 +105,7 @@ class CachedValues:
             return get()
         before = dict(attributes(owner))
         with (
-            rival_writers.in_a_set_up(name := f"{type(owner).__name__}.{min(names)}"),
+            rival_writers.in_a_set_up(name := f"{type(owner).__name__}.{min(names)}", owner, (owner,)),
             generators.filling(name, [owner]),
         ):
             result = get()
@@ -194,7 +195,7 @@ def _compute(cache: Any, function: Any, arguments: tuple[Any, ...], keywords: di
         finally:
             add_to_recursion_limit(-_FRAMES_OF_A_FILL)
     with (
-        rival_writers.in_a_set_up(getattr(cache, "__qualname__", "function")),
+        rival_writers.in_a_set_up(name_of_a_cache(cache), cache, (*arguments, *keywords.items())),
         generators.filling(getattr(cache, "__name__", ""), (*arguments, *keywords.values())),
     ):
         before, value = new_folders.last(), function(*arguments, **keywords)

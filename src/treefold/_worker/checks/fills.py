@@ -78,7 +78,7 @@ class FillLog:
             return b""
         # Reading a value may fill another cache, which must not find this one in use.
         of_keys, of_values = vars(self._thread).pop("spare", None) or map(Fingerprinter, self._tokens)
-        name: bytes = of_keys.take((cache, _as_compared(key)))[:_BYTES]
+        name: bytes = of_keys.take((cache, as_compared(key)))[:_BYTES]
         digest = of_keys.saw_all and not of_keys.met_a_stranger and of_values.take(value)[:_BYTES]
         self._thread.spare = of_keys, of_values
         if not digest:
@@ -102,10 +102,10 @@ class FillLog:
         return tuple(news)
 
 
-def _as_compared(key: Any) -> Any:
+def as_compared(key: Any) -> Any:
     """A cache takes 2, 2.0 and `np.int64(2)` for one argument."""
     if type(key) is tuple:
-        return tuple(map(_as_compared, key))
+        return tuple(map(as_compared, key))
     if issubclass(type(key), np.integer | np.floating | np.str_):
         key = key.item()
     return int(key) if type(key) is bool or (type(key) is float and key.is_integer()) else key

@@ -22,9 +22,10 @@ from treefold._system.descriptors import open_paths
 from treefold._system.file_changes import Writer
 from treefold._system.file_stamps import opened, place_of
 from treefold._tracing import tracing
-from treefold._tracing.opened_to_write import Before, hdf5_digest, is_hdf5, version_of
+from treefold._tracing.opened_to_write import hdf5_digest, is_hdf5
 from treefold._worker.checks.looks import Looks
-from treefold._worker.checks.set_ups import SetUps, watched_writes
+from treefold._worker.checks.set_up_calls import describe
+from treefold._worker.checks.set_ups import SetUps, those_written, watched_writes
 from treefold._worker.open_files.descriptors import Handle
 
 _T = TypeVar("_T")
@@ -112,10 +113,9 @@ class RivalWriters:
         changes = {path: before for path, before in watched_writes.take().items() if not is_ignored(path)}
         if self.set_ups.paths:
             kept = (path for path in _open_for_writing() if not (path in unused or is_ignored(path)))
-            written = [path for path, before in changes.items() if _is_written(path, before)]
-            self.set_ups.note_writes([*written, *kept], unfinished)
+            self.set_ups.note_writes([*those_written(changes), *kept], unfinished)
         for path, before in changes.items() if self._has_no_hdf5_locks else ():
-            if not self._is_settled(path) and _read(path, is_hdf5):
+            if not (before.is_only_replaced or self._is_settled(path)) and _read(path, is_hdf5):
                 self._share(path, self._task, is_changed=_has_changed(path, before.hdf5_digest))
 
     def _check_kept_and_grown(self, left_open: list[Handle], has_output: Callable[[Handle], bool]) -> None:
@@ -204,13 +204,6 @@ def _has_changed(path: str, digest: str) -> bool:
     return not digest or path in _open_for_writing() or _read(path, hdf5_digest) != digest
 
 
-def _is_written(path: str, before: Before) -> bool:
-    """One that has been replaced since tells nothing."""
-    with contextlib.suppress(OSError):
-        return not before.version or ((now := version_of(path)) != before.version and now[0] == before.version[0])
-    return False
-
-
 def _open_for_writing() -> Iterator[str]:
     """And not empty."""
     for fd, path in open_paths().items():
@@ -248,8 +241,14 @@ def before_updating_a_chunk(chunk: str, place: str) -> None:
         RivalWriters.current.before_updating_a_chunk(chunk, place)
 
 
-def in_a_set_up(function: str = "") -> contextlib.AbstractContextManager[None]:
-    """Around `setup`, or a call that fills the cache of that name."""
+def may_change_a_table(path: str, how: int) -> bool:
+    return not RivalWriters.current or RivalWriters.current.set_ups.may_change_a_table(path, how)
+
+
+def in_a_set_up(
+    function: str = "", holder: Any = None, arguments: tuple[Any, ...] = ()
+) -> contextlib.AbstractContextManager[None]:
+    """Around `setup`, or a call that fills the cache of that name. The `holder` keeps the value."""
     if (rivals := RivalWriters.current) and rivals.set_ups.is_due(function):
-        return rivals.set_ups.following(function)
+        return rivals.set_ups.following(describe(function, arguments), holder)
     return contextlib.nullcontext()

@@ -3,11 +3,13 @@
 The tracer follows such a *set-up*. If it makes or destroys any path, the worker's later writes are watched too. The
 job is refused once a path has been set up twice, destroyed by a set-up, and written to by an item, in whatever order,
 so the schedule does not decide. What the items of an earlier call wrote is kept from being destroyed at all.
+A cached call with arguments may be an item's whole work, so its writes count as an item's for other functions' paths.
 """
 
 import contextlib
 import math
 import os
+import re
 import secrets
 import stat
 import tempfile
@@ -17,13 +19,14 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator
 from typing import Any, NoReturn
 
+from treefold._errors import ImpureFunction
 from treefold._pack.manifest import Manifest
 from treefold._python.contexts import around_users_code
 from treefold._supervision.tempfolder import RECORD
-from treefold._system.file_changes import MADE, WRITTEN, Writer
+from treefold._system.file_changes import DESTROYED, MADE, WRITTEN, SetUpCall, Writer
 from treefold._system.file_stamps import disk_of
 from treefold._tracing import tracing, write_guard
-from treefold._tracing.opened_to_write import Before, OpenedToWrite
+from treefold._tracing.opened_to_write import Before, OpenedToWrite, version_of
 from treefold._tracing.set_up import SetUp, with_its_folders
 from treefold._worker.checks.looks import Looks
 
@@ -53,13 +56,14 @@ class WatchedWrites:
         return _take_changes(None) | taken if self.is_on else {}
 
     @contextlib.contextmanager
-    def paused(self) -> Iterator[None]:
+    def paused(self, gone: Collection[str]) -> Iterator[None]:
+        """It forgets the paths that are `gone` by the end."""
         before = self.take()
         try:
             yield
         finally:
             self.take()
-            self._taken = before
+            self._taken = {path: each for path, each in before.items() if path not in gone}
 
 
 watched_writes = WatchedWrites()
@@ -70,71 +74,130 @@ class SetUps:
         self, manifest: Manifest, ask: Any, items: Callable[[], range], refuse: Callable[[str], NoReturn]
     ) -> None:
         self._manifest, self._ask, self._items, self._refuse = manifest, ask, items, refuse
-        self._token, self._one_at_a_time = secrets.token_hex(8), threading.Lock()
+        self._token, self._one_at_a_time = secrets.token_hex(8), threading.RLock()
         self._followed, self._next_at = Counter[str](), dict[str, float]()
-        self._with_files: set[str] = set()
-        self.paths: dict[str, tuple[str, str]] = {}
-        """Those that a set-up has changed, and no item here has written to. Each has the function and its disk."""
+        self._with_files, self._of_scratch = set[str](), set[str]()
+        self._under_way: dict[str, SetUpCall] = {}
+        self._tables: dict[str, tuple[SetUpCall, str]] = {}
+        self._denial: ImpureFunction | None = None
+        self.scratch: set[int] = set()
+        """The ids of what `scratch=` lists."""
+        self.paths: dict[str, tuple[SetUpCall, str]] = {}
+        """Those that a set-up has changed, and no item here has written to. Each has the call and its disk."""
 
     def begin_another_copy(self) -> None:
         """Of the job's state. Its set-ups run again."""
         self._token = secrets.token_hex(8)
 
     def is_due(self, function: str) -> bool:
+        if function in self._under_way:
+            return False
         return function in self._with_files or time.monotonic() >= self._next_at.get(function, 0.0)
 
     @around_users_code
-    def following(self, function: str) -> Iterator[None]:
-        """`function` is empty for `setup`. Calls within it, or beside it in other threads, count as its own."""
+    def following(self, call: SetUpCall, holder: Any) -> Iterator[None]:
+        """Calls beside it in other threads count as its own, and so do those within it that are not followed."""
         with contextlib.ExitStack() as stack:
             if self._one_at_a_time.acquire(blocking=False):
                 stack.callback(self._one_at_a_time.release)
-                stack.enter_context(watched_writes.paused())
-                if key := self._begin(function):
-                    stack.callback(self._end, function, key)
+                self._under_way[call.function] = call
+                stack.callback(self._raise_a_denial)
+                stack.callback(self._under_way.popitem)
+                stack.enter_context(watched_writes.paused(removed := dict[str, float]()))
+                if id(holder) in self.scratch or not self._manifest.check_fn:
+                    self._of_scratch.add(call.function)
+                if key := self._begin(call):
+                    stack.callback(self._end, call, key, removed)
                     stack.enter_context(tracing.starting_a_traced_program())
             yield
 
-    def note_writes(self, written: Collection[str], unfinished: Collection[str]) -> None:
-        """Those of items."""
+    def note_writes(self, written: Collection[str], unfinished: Collection[str] = (), by: str | None = None) -> None:
+        """Those of items, or those `by` a cached function."""
         news = defaultdict(list)
         for path in self.paths.keys() & (each for file in (*written, *unfinished) for each in with_its_folders(file)):
             if path not in unfinished and _is_empty(path):  # as a lock's file is
                 continue
-            function, disk = self.paths.pop(path)
-            news[function].append((path, disk, WRITTEN))
-        for function, its_news in news.items():
-            self._tell(function, its_news)
+            if self.paths[path][0].function != by:
+                call, disk = self.paths.pop(path)
+                news[call].append((path, disk, WRITTEN))
+        for call, its_news in news.items():
+            self._tell(call, its_news)
 
-    def _begin(self, function: str) -> bytes:
+    def may_change_a_table(self, path: str, how: int) -> bool:
+        """An error cannot pass through the database, so a refusal is raised as the set-up or the task ends."""
+        call, database = [None, *self._under_way.values()][-1], os.path.dirname(path)
+        try:
+            if how == WRITTEN:
+                maker, disk = self._tables.get(path, (None, ""))
+                if maker and (not call or (call.arguments and call.function != maker.function)):
+                    self._tables.pop(path, None)
+                    self._tell(maker, [(path, disk, how)])
+            elif call and self._outputs({database: how}, call):
+                if how == DESTROYED and self._earlier(call).get(path, 0) & WRITTEN:
+                    self._refuse_to_destroy(path, call.function)
+                with Looks.unnoticed():
+                    disk = disk_of(os.stat(database))
+                self._tables[path] = call, disk
+                self._tell(call, [(path, disk, how)])
+        except ImpureFunction as refusal:
+            self._denial = refusal if call else None
+            return how == WRITTEN
+        except (OSError, LookupError):  # The database has been removed, or the thread has outlived its task.
+            return True
+        return True
+
+    def _raise_a_denial(self) -> None:
+        denial, self._denial = self._denial, None
+        if denial:
+            raise denial from None
+
+    def _earlier(self, call: SetUpCall) -> dict[str, int]:
+        return self._ask("set_up_earlier", call)[0] if call.function in self._manifest.kept_outputs else {}
+
+    def _refuse_to_destroy(self, path: str, function: str) -> NoReturn:
+        self._refuse(
+            f"{path} has the output of an earlier call, and {_named(function)} would destroy it. {_REMEDY} "
+            "Or remove it first."
+        )
+
+    def _begin(self, call: SetUpCall) -> bytes:
         """Gives nothing if stricter rules hold already, as in an import, or the system allows no tracer."""
-        earlier = self._ask("set_up_earlier", function)[0] if function in self._manifest.kept_outputs else {}
-        earlier = {path: how for path, how in earlier.items() if not self._manifest.ignored_files.matches(path)}
+        earlier = self._earlier(call)
         private = [tempfile.gettempdir(), tempfile.gettempdir() + RECORD]
         orders = (key := os.urandom(8)), SetUp, *write_guard.cache_places(), private
         try:
-            return key if tracing.ask("follow", orders, earlier) else b""
+            return key if tracing.ask("follow", orders, self._outputs(earlier, call)) else b""
         except OSError:
-            self._next_at[function] = math.inf
+            self._next_at[call.function] = math.inf
             return b""
 
-    def _end(self, function: str, key: bytes) -> None:
-        changes = _take_changes(key)
-        changes = {path: how for path, how in changes.items() if not self._manifest.ignored_files.matches(path)}
+    def _end(self, call: SetUpCall, key: bytes, removed: dict[str, float]) -> None:
+        function, changes = call.function, self._outputs(_take_changes(key), call)
+        has_looked = tracing.ask("has_looked")
         for path, _ in tracing.ask("end_guard", key, [], None):
-            self._refuse(
-                f"{path} has the output of an earlier call, and {_named(function)} would destroy it. {_REMEDY} "
-                "Or remove it first."
-            )
+            self._refuse_to_destroy(path, function)
         self._followed[function] += 1
+        with Looks.unnoticed():
+            if call.arguments and self.paths:
+                self.note_writes([*those_written(self._outputs(watched_writes.take(), call))], by=function)
+            if changes:
+                self._with_files.add(function)
+                removed |= self._tell_changes(call, changes)
+            if any(removed.values()) or (has_looked and self._followed[function] <= _FIRST_FOLLOWED):
+                with contextlib.suppress(LookupError):  # Its thread has outlived the task, and cannot ask.
+                    self._judge_removals(call, removed)
         if self._followed[function] >= _FIRST_FOLLOWED:
             self._next_at[function] = time.monotonic() + _FOLLOW_EVERY_S
-        if changes:
-            self._with_files.add(function)
-            with Looks.unnoticed():
-                self._judge(function, changes)
 
-    def _judge(self, function: str, changes: dict[str, tuple[int, float]]) -> None:
+    def _outputs(self, paths: dict[str, Any], call: SetUpCall) -> dict[str, Any]:
+        """Scratch space that is named after this process is none."""
+        is_scratch = call.function in self._of_scratch
+        own = {path for path in paths if is_scratch and str(os.getpid()) in re.findall(r"\d+", path)}
+        is_ignored = self._manifest.ignored_files.matches
+        return {path: each for path, each in paths.items() if not (path in own or is_ignored(path))}
+
+    def _tell_changes(self, call: SetUpCall, changes: dict[str, tuple[int, float]]) -> dict[str, float]:
+        """Gives the paths that have gone, and when each was last written."""
         news, removed, disks = [], {}, dict[int, str]()
         for path, (how, written_at) in changes.items():
             try:
@@ -146,20 +209,33 @@ class SetUps:
                 status = os.stat(folder)
             disks[status.st_dev] = disk = disks.get(status.st_dev) or disk_of(status)
             news.append((path, disk, how))
-            self.paths[path] = function, disk
+            self.paths[path] = call, disk
         if news:
             watched_writes.start()
-            self._tell(function, news)
-        if any(removed.values()):  # The worker that wrote it may have had nothing to set up, and so is not watched.
-            age_s = self._ask("age_of_a_set_up", function.rpartition(".")[2], secrets.token_hex(8))[0]
-            if removed[newest := max(removed, key=removed.__getitem__)] > time.time() - age_s:
-                self._refuse(f"{_named(function)} has removed {newest}, which items may have written. {_REMEDY}")
+            self._tell(call, news)
+        return removed
 
-    def _tell(self, function: str, news: list[tuple[str, str, int]]) -> None:
-        if path := self._ask("set_up", function, Writer(self._token, self._items()), news)[0]:
-            self._refuse(
-                f"two workers have emptied or replaced {path} in {_named(function)}, and items write there. {_REMEDY}"
-            )
+    def _judge_removals(self, call: SetUpCall, removed: dict[str, float]) -> None:
+        """The worker that ran it first may have found nothing to remove. Its writes are not watched then."""
+        asked_at = time.time()
+        runs = self._ask("ran_a_set_up", call, Writer(self._token, self._items()), secrets.token_hex(8))[0]
+        until = math.inf if runs.has_a_rival or not call.arguments else asked_at - runs.age_s
+        for path, written_at in removed.items():
+            if time.time() - runs.first_age_s < written_at < until:
+                self._refuse(f"{_named(call.function)} has removed {path}, which items may have written. {_REMEDY}")
+
+    def _tell(self, call: SetUpCall, news: list[tuple[str, str, int]]) -> None:
+        if path := self._ask("set_up", call, Writer(self._token, self._items()), news)[0]:
+            where = _named(call.function)
+            self._refuse(f"two workers have emptied or replaced {path} in {where}, and items write there. {_REMEDY}")
+
+
+def those_written(opened: dict[str, Before]) -> Iterator[str]:
+    """One that has been replaced since tells nothing."""
+    for path, before in opened.items():
+        with contextlib.suppress(OSError):
+            if not before.version or ((now := version_of(path)) != before.version and now[0] == before.version[0]):
+                yield path
 
 
 def _is_empty(path: str) -> bool:

@@ -196,6 +196,7 @@ class _Finder(importlib.abc.MetaPathFinder):
             rival_writers.before_updating_a_file,
             rival_writers.after_opening_unlocked,
             rival_writers.before_updating_a_chunk,
+            rival_writers.may_change_a_table,
         )
         return WorkerFacts(self.nodes_temp_folder, self._is_as_sent, namespaces.fetch_for_callers, *writes)
 
