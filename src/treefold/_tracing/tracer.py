@@ -35,6 +35,7 @@ _FOLLOW_ALL, _STOP_FOR_SECCOMP, _KILL_AT_EXIT = 0x1E, 0x80, 1 << 20
 _BIRTHS, _EXECUTED, _FILTERED, _STOPPED, _ANY_CHILD = (1, 2, 3), 4, 7, 128, 0x40000000
 _IDLE_S = 0.5  # Another import often follows.
 _KEPT_S = 10.0  # So does another call, with its trial of `op`. To start a tracer costs more than a tiny job.
+_REST_S = 86400.0
 _HELD_S, _TICKS_OF_WORK = 1.0, 3
 _CALLS_BEFORE_A_FILTER = 1000  # Of one thread in a set-up. To stop at them takes about 0.1 s.
 
@@ -117,7 +118,11 @@ class SystemCallTracer:
             except BlockingIOError:
                 if is_idle and has_served and not (has_threads or is_wanted):
                     return
-            is_idle = not signal.sigtimedwait({signal.SIGCHLD, signal.SIGIO}, _IDLE_S)
+            # Its processor time counts as its worker's, so needless wakes would hide an item that hangs.
+            may_rest = self._is_watching and has_threads and not (self._held or self._newborn)
+            is_idle = not signal.sigtimedwait(
+                {signal.SIGCHLD, signal.SIGIO}, _REST_S if may_rest and is_idle else _IDLE_S
+            )
             for thread in [*self._newborn] if is_idle else ():  # Its parent may have been killed.
                 self._born(thread, next(filter(None, self._threads.values()), None), False if self._filtered else None)
 
