@@ -10,4 +10,6 @@
 
 **Test.** `test_a_window_that_is_clipped_leaves_the_round_striped`, `test_a_sum_of_windows_that_comes_to_the_caller_is_not_made_dense`.
 
-**Cost.** One question to the driver for each node, job and shape. If the first Window is unlike the rest, they are stored in an order that suits them less.
+**A tester of the fix** found that every job of large Windows waited for a paused caller at its first item, and that one depth slice made wide sections ten times slower. Now a wide leaf always keeps C order, unasked. A narrow one at the image's edge proposes C order if that at most doubles its size.
+
+**Cost.** A node's first narrow Window waits for the driver's answer. Among wide Windows, one that is narrow away from the edge, or clipped to under 24 bytes, can still make the round whole.

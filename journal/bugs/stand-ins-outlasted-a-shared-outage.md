@@ -13,3 +13,5 @@
 **Cost.** While a node is missing, each task with a bad item is mapped twice.
 
 **A second round.** With the check restored, seeds 200000050 and 275006073 failed: their only sound items lay in held-back partials. Those now serve as probes. Seed 75006088 then hung: such a probe put its case's items in hand, so the case was passed over and the probe withdrawn.
+
+**A tester of the fix** found that a healthy cluster of two kinds mapped such tasks twice, so a kind that sits out is now missed only until `fn` has returned where the item failed. An `imap` with 2,500 bad first items failed, since each was a task and a node holds back 256. Its runs now grow during the search. Slow items still meet that limit.

@@ -154,3 +154,12 @@ def test_a_verdict_names_its_wait_and_the_simulator_sees_one_that_does_not(monke
 @pytest.mark.parametrize("seed", [275006073, 75006088, 275000009])
 def test_a_survivor_is_proved_sound_by_an_item_that_is_held_back_or_still_to_come(seed):
     assert not try_seed(seed)
+
+
+@pytest.mark.parametrize("item_s", [1e-5, 1e-3])
+def test_two_survivors_find_the_only_sound_item(item_s):
+    for sound in range(0, 40, 3):
+        bad = {item: "raises" for item in range(40) if item != sound}
+        away = Fault("pause", "start", 0.0, None, (2,), 0)
+        world, job = play(healthy_job(3, 1, 40, item_s, "even"), away, on_error=bad, partial_bytes=8, heal_at=2000)
+        assert (job.attempts.fatal, world.ended["job0"].bad_items) == (None, {*bad})

@@ -246,3 +246,18 @@ def test_an_imap_that_has_lost_its_kind_yields_no_other_kinds_bits(monkeypatch):
         for is_callers_kind in cluster.imap(fn, range(32)):
             assert is_callers_kind
             alike.kill()
+
+
+@pytest.mark.skipif(not DISPATCHED, reason="numpy has no choice on this processor")
+@pytest.mark.filterwarnings("ignore")
+def test_a_kind_that_sits_out_makes_no_sound_item_run_twice(tmp_path):
+    def fn(item):
+        if item % 200 == 150:
+            raise ValueError("corrupt record")
+        (tmp_path / f"{item} {secrets.token_hex(4)}").mkdir()
+        return 1
+
+    with nodes(OLDER, [], []) as (cluster, _):
+        assert cluster.map_reduce(fn, operator.add, range(1000), on_error=lambda *_: 0, rebalance=False) == 995
+        was_any_silent = any(each.kind == "silent" for node in cluster.last_report.nodes for each in node.timeline)
+    assert was_any_silent or len([*tmp_path.iterdir()]) == 995

@@ -15,6 +15,7 @@ from tests.samples import chain, label
 from tests.values.samples import assert_same, store
 from treefold._ops.accumulate import block_length
 from treefold._ops.fold import Folder
+from treefold._partials.axis_orders import AxisOrders
 
 SHAPE = (300, 100, 300)  # 36 MB of float32, whose zeros are lazy
 
@@ -180,12 +181,21 @@ def test_windows_that_are_thin_along_the_last_axis(cluster, op, shape, edges, la
 @pytest.mark.parametrize(("usual", "last"), [(16, 4), (40, 10)])
 def test_a_window_that_is_clipped_leaves_the_round_striped(usual, last):
     def fn(i):
-        return treefold.Window(np.full((4000, usual if i < 2 else last), i + 1, "f"), (0, 40 * i), (4000, 1100))
+        start = 40 * i + 8 if i < 2 else 1100 - last
+        return treefold.Window(np.full((4000, usual if i < 2 else last), i + 1, "f"), (0, start), (4000, 1100))
 
     with treefold.Cluster.local(nodes=3, workers=1) as cluster:
         total = cluster.map_reduce(fn, np.add, range(3), rebalance=False)
         assert cluster.last_report.reduction == "striped"
     assert_same(total, tree(np.add, [np.asarray(fn(i)) for i in range(3)]))
+
+
+def test_a_wide_window_asks_no_driver_and_is_never_transposed():
+    orders, asked, shape = AxisOrders(), [], (500, 500, 400)
+    orders.agree = lambda _, order: asked.append(order) or order
+    wide, thin = (treefold.Window(np.ones(box, "f"), (0, 0, 7), shape) for box in [(500, 1, 300), (500, 500, 1)])
+    assert [orders.of(each, is_leaf=True) for each in (wide, thin, wide)] == [(), (2, 0, 1), ()]
+    assert len(asked) == 1
 
 
 def test_a_thin_window_takes_little_more_than_its_data():

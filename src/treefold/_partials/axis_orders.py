@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from math import prod
 
-from treefold._partials.runs import order_for
+from treefold._partials.runs import LEAST_RUN_BYTES, order_for
 from treefold._values.arrays import Index
 from treefold._values.window import Window
 
@@ -16,13 +16,25 @@ class AxisOrders:
         self.agree: Callable[[Index, Index], Index] | None = None
         """Takes a shape and an order, and gives the first order that any of the job's workers had for that shape."""
         self._agreed: dict[Index, Index] = {}
+        self._with_wide_leaves: set[Index] = set()
+        """Such a leaf keeps C order, so that it need not wait for the driver."""
 
     def of(self, window: Window, *, is_leaf: bool) -> Index:
         if window._has_nan or len(shape := window.shape) == 1:  # A NaN's bits depend on its place.
             return ()
+        if not (is_leaf and (box := window._boxes.get(()))):
+            return self._agreed.get(shape, ())
+        if (row_bytes := box[2].shape[-1] * window.dtype.itemsize) >= LEAST_RUN_BYTES:
+            self._with_wide_leaves.add(shape)
+            return ()
+        may_be_clipped = (box[0][-1] == 0) != (box[1][-1] == shape[-1])
+        if may_be_clipped and shape in self._with_wide_leaves:
+            return ()
         if shape in self._agreed:
             return self._agreed[shape]
-        best = order_for(window) if is_leaf else ()
-        if self.agree and prod(shape) * window.dtype.itemsize >= _LEAST_AGREED_BYTES:
+        best = order_for(window)
+        if self.agree and (best or may_be_clipped) and prod(shape) * window.dtype.itemsize >= _LEAST_AGREED_BYTES:
+            # The job's other leaves may be wide. C order then suits all, and here it at most doubles the size.
+            best = () if may_be_clipped and 4 * row_bytes >= LEAST_RUN_BYTES else best
             return self._agreed.setdefault(shape, self.agree(shape, best))
         return best

@@ -16,7 +16,7 @@ from treefold._values.window import Window, transposed, window_of
 
 _SEARCHED_BYTES = 1 << 20
 """A smaller array is quicker to copy than to search for zeros."""
-_LEAST_RUN_BYTES = 96
+LEAST_RUN_BYTES = 96
 """Four times what a run takes in its table."""
 LEAST_HELD_WINDOW_BYTES = 128 << 10
 """Smaller Windows are added box by box in their worker."""
@@ -75,12 +75,12 @@ def order_for(window: Window) -> Index:
     box = window._boxes.get(())
     if box is None or box[2].nbytes < LEAST_HELD_WINDOW_BYTES:
         return ()
-    if box[2].shape[-1] * window.dtype.itemsize >= _LEAST_RUN_BYTES:
+    if box[2].shape[-1] * window.dtype.itemsize >= LEAST_RUN_BYTES:
         return ()
     for first in (0, *range(len(window.shape) - 1, 0, -1)):
         order = (*range(first, len(window.shape)), *range(first))
         edges, shape = (tuple(each[axis] for axis in order) for each in (box[2].shape, window.shape))
-        if prod(edges[_inner_axis(edges, shape) :]) * window.dtype.itemsize >= _LEAST_RUN_BYTES:
+        if prod(edges[_inner_axis(edges, shape) :]) * window.dtype.itemsize >= LEAST_RUN_BYTES:
             return order if first else ()
     return ()
 

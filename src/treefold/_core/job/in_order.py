@@ -132,6 +132,8 @@ class InOrder:
         ahead = max(ahead, LEAST_WAVES * slots, FEWEST_DONE + 3)  # with fewer, an item that spins is never stopped
         most = min(max(RUN_S * rate, slots / RUNS_A_WAVE), RUN_BYTES / self._item_bytes, RUN_ITEMS, ahead / 8)
         most = most if mapped else 2 * ahead / MOST_RUNS  # a value may have any size
+        if goals.needs_more:  # A node holds back only so many tasks while it seeks a sound item.
+            most = max(most, min((goals.size - self.taken) / GROWTH, RUN_ITEMS))
         while not goals.are_all_known:
             run = first_span(goals.size, goals.count, goals.count, floor_power_of_two(most))
             if (run[1] > self.taken + ahead or len(goals.open) >= MOST_RUNS) and not goals.needs_more:

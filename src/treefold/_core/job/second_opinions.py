@@ -239,6 +239,8 @@ class SecondOpinions:
         """Whether a node that has not tried the items is silent, lost, out or held up."""
         tried = {attempt.member for attempt in case.work.attempts}
         away = {member for member in self._roster.members.values() if member.cause not in (None, Cause.UNFIT)}
+        if any(member.heard.work.returned for member in tried):  # Their kind works, so others sit out by no fault.
+            away = {member for member in away if member.cause is not Cause.UNLIKE}
         stuck = {member for member in self._roster.live if not _can_try(member)}
         addresses = self._roster.away_since.keys() | self._roster.unreached
         has_gone = addresses - {member.address for member in (*tried, *self._roster.live)}
