@@ -5,5 +5,7 @@ Found by an independent model tester at 90993cce. A leftover work folder made `o
 - **Cause.** The tracer took `EEXIST` for success, and a look at anything that the task then changed was dropped.
 - **Fix.** `_evidence/obstacles.py`: if a task's first change to a path fails, or it removes what it has only looked at, and it never names the path again, then what is there is an input.
 - **Rejected.** To count every `EEXIST` would make `makedirs(exist_ok=True)` on a node's scratch disk cost each restart its saves.
+- **What failed.** A second try at a lock folder passed for a use of it, as a model tester of the fix showed.
+- **Cost.** A round whose item found no old warning file to remove starts afresh once a later round has written one.
 - **Limit.** A task that fails to make a folder and then looks at it cannot be told from `mkdir -p`, even if its value depends on the failure.
 - **Tests.** The first two of `tests/checkpoints/test_hidden_inputs.py`.

@@ -26,6 +26,7 @@ def fn(shot):
 OBSTACLES = {
     "a work folder": ("os.mkdir(path); os.rmdir(path)", "mkdir work3", "rmdir work3", 8, 9),
     "a program's": ("if os.system(f'mkdir {path} && rmdir {path}'): return 0", "mkdir work3", "rmdir work3", 8, 9),
+    "one tried twice": ("if os.system(f'mkdir {path} || mkdir {path}'): return 0", "mkdir work3", "rmdir work*", 8, 9),
     "a lock": ("open(path, 'x').close(); os.remove(path)", "touch work3", "rm work3", 8, 9),
     "a folder for a file": ("open(path, 'w').close(); os.remove(path)", "mkdir work3", "rmdir work3", 8, 9),
     "nothing to remove": ("os.remove(path)", "true", "touch work3", 0, 1),
@@ -55,7 +56,7 @@ SOLVER = "fn = lambda shot: int(subprocess.check_output('echo ${SOLVER_GAIN:-1}'
 
 def test_a_programs_variables_are_inputs_unless_they_say_where_it_runs(run):
     def restart(job, **variables):
-        session = dict.fromkeys(["SLURM_JOB_ID", "SSH_CLIENT", "OLDPWD", "KRB5CCNAME", f"PMIX_{job}"], str(job))
+        session = dict.fromkeys(["SLURM_JOB_ID", "SSH_CLIENT", "PE_HOSTFILE", "KRB5CCNAME", f"PMIX_{job}"], str(job))
         return run(SOLVER.replace("ENV", "None"), **OWN_NODE, **session, **variables)
 
     assert [restart(1), restart(2)] == [(9, 0), (9, 9)]

@@ -18,9 +18,9 @@ class Obstacles:
     def named(self, path: str, *, is_a_look: bool) -> bool | None:
         """Before each call. It gives None for a new path, and else whether the task had only looked at it."""
         path = os.path.normpath(path)
+        before = None if path in self._states else self._is_only_seen.get(path)  # It may be trying again.
         for each in (path, *map(str, PurePath(path).parents)) if self._states else ():
             self._states.pop(each, None)
-        before = self._is_only_seen.get(path)
         self._is_only_seen[path] = is_a_look and before is not False
         return before
 
