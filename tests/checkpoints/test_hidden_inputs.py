@@ -27,6 +27,7 @@ OBSTACLES = {
     "a work folder": ("os.mkdir(path); os.rmdir(path)", "mkdir work3", "rmdir work3", 8, 9),
     "a program's": ("if os.system(f'mkdir {path} && rmdir {path}'): return 0", "mkdir work3", "rmdir work3", 8, 9),
     "one tried twice": ("if os.system(f'mkdir {path} || mkdir {path}'): return 0", "mkdir work3", "rmdir work*", 8, 9),
+    "a link": ("os.symlink('pid', path); os.remove(path)", "ln -s pid work3", "rm work3", 8, 9),
     "a lock": ("open(path, 'x').close(); os.remove(path)", "touch work3", "rm work3", 8, 9),
     "a folder for a file": ("open(path, 'w').close(); os.remove(path)", "mkdir work3", "rmdir work3", 8, 9),
     "nothing to remove": ("os.remove(path)", "true", "touch work3", 0, 1),
@@ -62,6 +63,12 @@ def test_a_programs_variables_are_inputs_unless_they_say_where_it_runs(run):
     assert [restart(1), restart(2)] == [(9, 0), (9, 9)]
     assert restart(3, SOLVER_GAIN="2") == (18, 0) and "$SOLVER_GAIN" in run.said
     assert restart(4, SOLVER_GAIN="3") == (27, 0) and "$SOLVER_GAIN" in run.said
+
+
+def test_a_plain_tools_variables_and_a_linked_tmpdir_cost_no_save(run, tmp_path):
+    (tmp_path / "link").symlink_to("/tmp")
+    body, variables = "fn = lambda shot: subprocess.call('true') + 1", OWN_NODE | {"TMPDIR": str(tmp_path / "link")}
+    assert [run(body, **variables, TICKET=ticket) for ticket in "12"] == [(9, 0), (9, 9)]
 
 
 def test_the_value_of_a_variable_that_no_program_gets_is_no_input(run):

@@ -51,7 +51,13 @@ from treefold._evidence.states import (
     state_of,
 )
 from treefold._evidence.temporary_paths import leading_to
-from treefold._evidence.whereabouts import is_a_machines_file, is_a_machines_socket, is_a_sessions_variable
+from treefold._evidence.whereabouts import (
+    PLAIN_TOOLS_VARIABLES,
+    is_a_machines_file,
+    is_a_machines_socket,
+    is_a_plain_tool,
+    is_a_sessions_variable,
+)
 from treefold._libraries.cache_folders import is_made_on_first_use
 from treefold._pack.packages import is_user_spec, top_of
 from treefold._system.environment import VARIABLES_AT_START
@@ -93,8 +99,9 @@ _libc = ctypes.CDLL(None, use_errno=True)
 class Recorder:
     def __init__(self, log: int, worker: int, temporary: tuple[str, ...]) -> None:
         """Paths that begin with one of `temporary` are the workers' own. The first holds their $TMPDIRs."""
+        self._temporary, self._made_temporary = (temporary[0], entry_of(temporary[0])), set[str]()
+        temporary += tuple(map(entry_of, temporary))
         self._log, self._worker, self._passing = log, worker, ("/proc/", "/dev/std", *temporary)
-        self._temporary, self._made_temporary = temporary[:1], set[str]()
         self._littered = ""
         """The name of the node's folder of $TMPDIRs, once the worker has left a file there."""
         self._sites = {*sys.path, *map(os.path.realpath, sys.path)}
@@ -110,7 +117,7 @@ class Recorder:
         self._unwatched: set[int] = set()
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
-        self._pythons, self._obstacles = ChildPythons(), Obstacles()
+        self._pythons, self._obstacles, self._may_meet_an_obstacle = ChildPythons(), Obstacles(), False
         self._first_change = ""
         """The path that the call at hand is to make or remove, if the task has at most looked at it so far."""
         self._own, self._made = OwnFiles(worker, temporary), MadeFiles(worker)
@@ -138,6 +145,7 @@ class Recorder:
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
         self._effects, self._targets, self._late_cut, self._first_change = [], [], None, ""
+        self._may_meet_an_obstacle = call.startswith(("mkdir", "link", "symlink"))
         if thread in self._unwatched:
             if call in _HOW and path_in(thread, arguments[: width_of_a_path(call)]) == SIGNS + LOOK_AGAIN:
                 self._unwatched.remove(thread)
@@ -166,7 +174,7 @@ class Recorder:
                 self._write(Event(REMOTE, peer, SPECIAL))
         else:
             self.lose_sight(f"fn used {call}")
-        if not self._effects:
+        if not (self._effects or (self._first_change and self._may_meet_an_obstacle)):
             return None
         returned = functools.partial(self._returned, call, self._targets, self._effects)
         return LateCut(self._late_cut, returned) if self._late_cut else returned
@@ -174,8 +182,9 @@ class Recorder:
     def _returned(self, call: str, targets: list[str], effects: list[Callable[[], object]], error: int) -> None:
         removes = call.startswith(("unlink", "rmdir"))
         is_so_already = error == (errno.ENOENT if removes else errno.EEXIST) and _HOW.get(call) != "moved"
-        if self._first_change and (is_so_already or error == errno.EISDIR):
-            self._obstacles.met(self._first_change)
+        met = self._first_change if is_so_already or error == errno.EISDIR else ""
+        if met and not (f"{entry_of(met)}/".startswith(self._passing) or self._is_covered("wrote", met)):
+            self._obstacles.met(met)
         if not error or is_so_already:
             for effect in effects:
                 effect()
@@ -195,6 +204,10 @@ class Recorder:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             self._note("read", program := os.readlink(f"/proc/{thread}/exe"))
             self._pythons.executed(thread, program)
+            if is_a_plain_tool(program):
+                for variable in PLAIN_TOOLS_VARIABLES:
+                    self._note_once("variable", variable)
+                return
             self._note_once(VARIABLES, "")
             for entry in Path(f"/proc/{thread}/environ").read_bytes().split(b"\0"):
                 name, _, value = entry.partition(b"=")
@@ -239,6 +252,7 @@ class Recorder:
         else:
             if how == "opened":
                 flags = flags_of_an_open(thread, call, arguments)
+                self._may_meet_an_obstacle = bool(flags & os.O_EXCL)
                 if flags & os.O_EXCL and rest[1] & 0o777 != _MODE_OF_MKSTEMP:
                     self._note("looked", path)
                 how, may_create = _how_opened(flags), bool(flags & os.O_CREAT)
@@ -277,6 +291,8 @@ class Recorder:
             self._effects.append(functools.partial(self._own.links.discard, entry_of(path)))
 
     def _linked(self, path: str) -> None:
+        if self._obstacles.named(path, is_a_look=False) is not False:
+            self._first_change = path
         if not exists(path, follow=False):
             self._note_link("wrote", path, MISSING)
             self._effects.append(functools.partial(self._own.links.add, entry_of(path)))

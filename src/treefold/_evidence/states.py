@@ -302,6 +302,8 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
         if how == VARIABLES:
             return " ".join(sorted(each for each in map(os.fsdecode, variables) if not is_a_sessions_variable(each)))
         return MISSING if (value := variables.get(os.fsencode(name))) is None else _digest(value)
+    if how == FOUND and look_at(name)[1] != entry_of(name.rstrip("/")):
+        return A_LINK
     if how in (FOUND, INSTALLED):
         if not is_of_a_file(state := look_at(name)[0].partition(" -> ")[0]):
             return state

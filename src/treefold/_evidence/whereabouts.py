@@ -6,7 +6,7 @@ from treefold._system.machine import is_the_nodes_own
 
 _OF_A_SESSION = re.compile(
     r"""
-    (SLURM|SRUN|SBATCH|SALLOC|PBS|LSB|LSF|SGE|FLUX|KUBERNETES|RAY|DASK)_.* | JOB_ID | JOB_NAME | ENVIRONMENT
+    (SLURM|SRUN|SBATCH|SALLOC|PBS|LSB|LSF|SGE|FLUX|KUBERNETES|POD|RAY|DASK)_.* | JOB_ID | JOB_NAME | ENVIRONMENT
     | PE | PE_HOSTFILE | NSLOTS | NHOSTS | NQUEUES | QUEUE | JOB_SCRIPT | RESTARTED | REQUEST | REQNAME | LS_JOBPID
     | (OMPI|ORTE|PRTE|PMIX?|HYDRA|I_MPI_HYDRA|MPI_LOCAL).* | MPIR_CVAR_CH3_INTERFACE_HOSTNAME
     | (SSH|XDG|DBUS|SUDO|SYSTEMD|MEMORY_PRESSURE|VSCODE|JPY|PYTEST)_.* | INVOCATION_ID | JOURNAL_STREAM | KRB5CCNAME
@@ -31,6 +31,13 @@ _OF_A_SERVICE = re.compile(
     """,
     re.VERBOSE,
 )
+_PLAIN_TOOL = re.compile(r"(/usr)?/bin/(uname|hostname|lscpu|nproc|cat|cp|ln|mkdir|mv|rm|rmdir|sleep|true)")
+PLAIN_TOOLS_VARIABLES = ("POSIXLY_CORRECT", "SIMPLE_BACKUP_SUFFIX", "VERSION_CONTROL")
+
+
+def is_a_plain_tool(program: str) -> bool:
+    """It describes the machine or moves bytes, and no other variables change more than its messages."""
+    return bool(_PLAIN_TOOL.fullmatch(program))
 
 
 def is_a_sessions_variable(name: str) -> bool:
