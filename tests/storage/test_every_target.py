@@ -14,6 +14,7 @@ import sys
 import threading
 import traceback
 import tracemalloc
+import warnings
 
 import numpy as np
 import pytest
@@ -23,7 +24,7 @@ from test_out import SHOTS, window
 
 import treefold
 from treefold._driver import storer
-from treefold._storage import file_marks, in_file, out, target
+from treefold._storage import file_marks, in_file, out, target, zarr_folder
 
 SHAPE, CHUNKS = (8, 6), (4, 6)
 FILE_CALLS = ["stat", "lstat", "open", "listdir", "listxattr", "mkdir", "rename", "replace", "unlink"]
@@ -458,3 +459,67 @@ def test_a_node_with_no_room_for_a_shard_sends_its_sums_in_parts(zarr, tmp_path,
         small.map_reduce(plane, operator.add, range(0, 48, 6), out=array)
         assert small.last_report.driver_partial_bytes_received >= 8 * 4_000_000  # Zeros are not sent.
     assert all((array[at] == (at + 1) * (at % 6 == 0)).all() for at in range(48))
+
+
+def in_a_group(zarr, folder, **options):
+    array = zarr.create_group(folder, **options).create_array("a", shape=SHAPE, dtype="f4")
+    with warnings.catch_warnings(action="ignore"):
+        zarr.consolidate_metadata(folder)
+    return array
+
+
+def test_a_groups_attribute_that_is_set_at_the_last_moment_stays(zarr, tmp_path, monkeypatch):
+    def read_and_be_overtaken(path):
+        data = read(path)
+        if path == str(tmp_path / "zarr.json") and (count := next(looks)) <= 6:
+            zarr.open_group(tmp_path).attrs[f"look {count}"] = count
+        return data
+
+    array, read, looks = in_a_group(zarr, tmp_path), zarr_folder._read, itertools.count(1)
+    for first in range(1, 7):
+        looks = itertools.chain([9] * first, [first], itertools.repeat(9))
+        monkeypatch.setattr(zarr_folder, "_read", read_and_be_overtaken)
+        store(ones(0), array)
+    assert sorted(zarr.open_group(tmp_path).attrs.values()) == [*range(1, 7)]
+    assert MARK not in zarr.open_group(tmp_path)["a"].attrs
+
+
+def test_a_groups_document_gets_its_bytes_back(zarr, tmp_path):
+    array = in_a_group(zarr, tmp_path, zarr_format=2)
+    before = (tmp_path / ".zmetadata").read_bytes()
+    store(ones(0), array)
+    assert (tmp_path / ".zmetadata").read_bytes() == before
+
+
+def test_a_group_need_not_be_writable(zarr, tmp_path, monkeypatch):
+    def guarded(move):
+        def move_unless_forbidden(source, path):
+            if path == str(tmp_path / "zarr.json"):
+                raise PermissionError(errno.EACCES, "not even for root")
+            move(source, path)
+
+        return move_unless_forbidden
+
+    array = in_a_group(zarr, tmp_path)
+    monkeypatch.setattr(zarr_folder, "exchange", guarded(zarr_folder.exchange))
+    monkeypatch.setattr(os, "replace", guarded(os.replace))
+    assert (store(ones(0), array)[...] == 1).all() and MARK not in zarr.open_array(tmp_path / "a").attrs
+
+
+def test_a_map_needs_no_room_for_its_mark(tmp_path, monkeypatch):
+    array, read = made("map", tmp_path / "a")
+    monkeypatch.setattr(file_marks, "open", lambda _, mode: open("/dev/full", mode), raising=False)  # noqa: SIM115
+    store(ones(0), array)
+    assert (read() == 1).all() and os.listdir(tmp_path / "a") == ["a.npy"]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_xarrays_in_memory_are_targets(cluster, tmp_path):
+    xarray = pytest.importorskip("xarray")
+    survey = xarray.Dataset({"vp": ("x", np.ones(9)), "image": ("x", np.zeros(9))})
+    survey.to_netcdf(tmp_path / "a.nc")
+    with xarray.open_dataset(tmp_path / "a.nc") as stored:
+        (copy := stored["vp"].copy()).values[:] = 0
+    for image in (survey["image"], copy):
+        cluster.map_reduce(lambda _: survey.vp.values * 1, np.add, range(3), out=image)
+    assert (survey.image == 3).all() and (copy == 3).all()

@@ -154,7 +154,11 @@ def behind(array: Any) -> Any:
     """What an assignment to it changes. None if that is only a copy of a store, or a graph."""
     if _is_a(array, "xarray", "DataArray") or _is_a(array, "xarray", "Variable"):
         held = getattr(array, "variable", array)._data
-        if _is_a(held, "xarray.core.indexing", "ExplicitlyIndexed") or behind(held) is None:
+        if _is_a(held, "xarray.core.indexing", "ExplicitlyIndexed"):
+            while hasattr(held, "array"):
+                held = held.array
+            return array if isinstance(held, np.ndarray) else None  # It has been read into memory.
+        if behind(held) is None:
             return None
         return held if isinstance(held, np.ndarray) else array
     return None if _is_a(array, "dask.array", "Array") else array

@@ -50,6 +50,22 @@ class Document(NamedTuple):
         return whole.setdefault("attributes", {}) if whole else None
 
 
+class Attribute:
+    """Its removal puts back a document's very bytes, which a checkpoint may have for an input."""
+
+    def __init__(self, name: str) -> None:
+        self._name, self._originals = name, dict[bytes | None, bytes]()
+
+    def edit(self, document: Document, data: bytes | None, text: str | None) -> bytes | None:
+        """As `Document.edited`."""
+        new = document.edited(data, self._name, text)
+        if new and not text:
+            return self._originals.get(data, new)
+        if new and data and document.attribute(data, self._name) is None:
+            self._originals[new] = data
+        return new
+
+
 def documents(path: str, zarr_format: int, read: Callable[[str], bytes | None]) -> Iterator[Document]:
     """Of the array at `path`, its own first. `read` gives None for a key that is not there."""
     array = PurePosixPath(path)

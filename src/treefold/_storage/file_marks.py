@@ -1,7 +1,7 @@
 """A file beside a target's, which says which part of it is unfinished, and is locked while that is being written.
 
 The target's own file is never opened: a lock on it would clash with the user's, and closing it would drop theirs.
-Where the user may not write to its folder, the mark is an extended attribute of it, with no lock.
+Where the user cannot write to its folder, the mark is an extended attribute of it, with no lock.
 A call makes its mark before it looks for others, so of two at once at least one sees the other.
 """
 
@@ -138,7 +138,7 @@ class FileMark:
             except OSError as error:
                 with contextlib.suppress(OSError):
                     mark.remove()
-                if error.errno not in _FORBIDDEN:
+                if error.errno not in (*_FORBIDDEN, errno.ENOSPC, errno.EDQUOT):  # The target may need no room.
                     raise
             else:
                 return mark

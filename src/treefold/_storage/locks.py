@@ -1,10 +1,14 @@
 """Locks that show other processes that a call is alive. They end with the process, whatever it has forked."""
 
+import contextlib
 import fcntl
 import os
+import time
+from collections.abc import Iterator
 
 from treefold._errors import JobError
 
+_TURN_S = 2.0
 _held: set[int] = set()
 
 
@@ -38,6 +42,18 @@ def is_locked(path: str) -> bool:
         return False
     try:
         return not _flock(descriptor, fcntl.LOCK_SH)
+    finally:
+        _close(descriptor)
+
+
+@contextlib.contextmanager
+def taking_a_turn(folder: str) -> Iterator[None]:
+    """It soon goes on without, since the holder may be paused, or be the user."""
+    descriptor, ends_at = os.open(folder, os.O_RDONLY), time.monotonic() + _TURN_S
+    try:
+        while not _flock(descriptor, fcntl.LOCK_EX) and time.monotonic() < ends_at:
+            time.sleep(0.002)
+        yield
     finally:
         _close(descriptor)
 

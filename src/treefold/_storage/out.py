@@ -78,7 +78,7 @@ class Out:
             if (array := datasets.behind(part)) is None:
                 raise ValueError(
                     f"{name} is a lazy {type(part).__name__}, so an assignment would not reach its store. Open the"
-                    f" array with {datasets.WRITERS}."
+                    f" array with {datasets.WRITERS}, or load it if the result is only to be in memory."
                 )
             _check_target(array, name)
             if twin := next((each for each in self.targets.values() if overlap(each.array, array)), None):
@@ -130,8 +130,8 @@ class Out:
         maps = functools.cache(memory_maps)
         for holder, value in holders.items():
             for each in _held_by(value):
-                for target in self.targets.values():
-                    if overlap(target.array, each, maps):
+                for path, target in self.targets.items():
+                    if overlap(self._given[path], each, maps):
                         raise ValueError(f"{holder} holds {target.name}, which the call replaces. Store into another.")
 
     def check(self, value: Any) -> None:
@@ -168,7 +168,7 @@ class Out:
         for target in self.targets.values():
             target.publish(self._check_wanted)
         self._check_wanted()
-        for target in self.targets.values():
+        for target in reversed(self.targets.values()):  # Each then finds a group's document as it left it.
             target.unmark()
         self._state = _FINISHED
 

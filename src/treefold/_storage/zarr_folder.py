@@ -5,6 +5,7 @@ change nothing, even where a lock does not reach across machines.
 """
 
 import contextlib
+import errno
 import functools
 import itertools
 import os
@@ -17,14 +18,16 @@ from numpy.typing import NDArray
 from treefold._core.grid import Box, Stage
 from treefold._core.job.storing import BOX_COPIES
 from treefold._libraries import zarr_arrays
-from treefold._libraries.zarr_attributes import Document, documents, editing
+from treefold._libraries.zarr_attributes import Attribute, Document, documents, editing
+from treefold._storage.locks import taking_a_turn
 from treefold._storage.stage_folder import StageFolder
 from treefold._storage.staging import is_zero, stage_box
 from treefold._storage.target import MARK, RetryOn, Target
-from treefold._system.durable_files import exists, is_folder, sync_and_close, sync_folder, write_new
+from treefold._system.durable_files import exchange, exists, is_folder, sync_and_close, sync_folder, write_new
 from treefold._system.threads import Threads
 
 _SYNCS_AT_ONCE = 16  # since they share the disk's flushes
+_NOT_THE_USERS = errno.EACCES, errno.EPERM, errno.EROFS, errno.EXDEV
 _EMPTYING = os.O_WRONLY | os.O_TRUNC | os.O_NOFOLLOW | os.O_NONBLOCK
 
 
@@ -36,6 +39,7 @@ class ZarrFolder(Target):
         self._folder, self._description = zarr_arrays.folder_of(array), zarr_arrays.description_of(array)
         self._stage = StageFolder(self._folder, name, self.lock)
         self._serials, self._fresh = itertools.count(), array
+        self._mark = Attribute(MARK)
         self._attempts: dict[Box, list[Stage]] = {}
         has_zero_fill = array.fill_value is not None and is_zero(np.array([array.fill_value], self.dtype))
         self.skips_zeros = has_zero_fill
@@ -131,17 +135,33 @@ class ZarrFolder(Target):
                 self._set_mark(document, token)
 
     def _set_mark(self, document: Document, token: str | None) -> None:
-        """Zarr's writers take no lock. So it looks again just before it replaces the file, and afterwards."""
+        """Zarr's writers take no lock. So it looks just before it replaces the file, and puts back a newer one."""
 
         def write(data: bytes) -> str:
             sync_and_close(write_new(path := self._new_path(), [data]))
             return path
 
         read = functools.partial(self.retrying, functools.partial(_read, document.key))
-        while new := document.edited(old := read(), MARK, token):
-            draft = self.retrying(functools.partial(write, new), self._folder)
-            if read() == old:
-                self._rename(draft, document.key)
+        if not self._mark.edit(document, read(), token):
+            return
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(OSError):
+                if document.array:  # The group's other arrays may be marked in it too.
+                    stack.enter_context(taking_a_turn(os.path.dirname(document.key)))
+            while new := self._mark.edit(document, old := read(), token):
+                draft = self.retrying(functools.partial(write, new), self._folder)
+                if read() != old:
+                    continue
+                try:
+                    exchange(draft, document.key)
+                except OSError as error:
+                    if document.array and error.errno in _NOT_THE_USERS:
+                        return
+                    self._rename(draft, document.key)
+                else:
+                    while (displaced := self.retrying(functools.partial(_read, draft))) != old:
+                        exchange(draft, document.key)
+                        old, new = new, displaced
                 self._sync(os.path.dirname(document.key))
 
     def _rename(self, source: str, target: str) -> None:

@@ -1,6 +1,7 @@
 """A Zarr array in any store but a plain folder. The caller writes each unit by a request of its own."""
 
 import concurrent.futures
+import contextlib
 import functools
 import os
 import threading
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 
 from treefold._core.grid import Box
 from treefold._libraries import zarr_arrays
-from treefold._libraries.zarr_attributes import Document, documents, editing
+from treefold._libraries.zarr_attributes import Attribute, Document, documents, editing
 from treefold._storage.assigned import Assigned
 from treefold._storage.stage_folder import StageFolder
 from treefold._storage.staging import as_stored
@@ -33,6 +34,7 @@ class ZarrStore(Assigned):
         """Only for its lock."""
         self._read = functools.partial(zarr_arrays.read_key, array.store)
         self._documents = functools.partial(documents, array.path, array.metadata.zarr_format, self._read)
+        self._mark = Attribute(MARK)
         self._unsynced: set[PurePosixPath] = set()
 
     def prepare(self) -> None:
@@ -98,8 +100,9 @@ class ZarrStore(Assigned):
 
     def _set_marks(self, token: str | None) -> None:
         def edit(document: Document) -> None:
-            with editing.lock:
-                if data := document.edited(self._read(document.key), MARK, token):
+            # The user may have no right to write to the group.
+            with editing.lock, contextlib.suppress(*[PermissionError] * bool(document.array)):
+                if data := self._mark.edit(document, self._read(document.key), token):
                     zarr_arrays.write_key(self.array.store, document.key, data)
                     edited.add(document)
             if document in edited:

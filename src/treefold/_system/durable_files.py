@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import ctypes
 import errno
 import os
 import secrets
@@ -12,6 +13,7 @@ from collections.abc import Iterable
 from typing import Any
 
 UNFINISHED = ".unfinished"
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 AnyPath = str | bytes | os.PathLike[str]
 
 
@@ -79,6 +81,14 @@ def write_whole(path: AnyPath, pieces: Iterable[Any], folder: int | None = None,
         with contextlib.suppress(OSError):
             remove(draft, folder)
         raise
+
+
+def exchange(one: str, other: str) -> None:
+    """Swaps two files in one step. Some file systems cannot, such as NFS."""
+    rename = getattr(ctypes.CDLL(None, use_errno=True), "renameat2", None)
+    if not rename or rename(_AT_FDCWD, os.fsencode(one), _AT_FDCWD, os.fsencode(other), _RENAME_EXCHANGE):
+        number = ctypes.get_errno() if rename else errno.ENOSYS
+        raise OSError(number, os.strerror(number), other)
 
 
 def sync_folder(path: AnyPath, folder: int | None = None) -> None:
