@@ -95,13 +95,24 @@ def run_a_job():
     return set(result["hosts"])
 
 
+def meet_on_two_hosts(folder):
+    def meet(_):
+        (folder / socket.gethostname()).touch()
+        while len(os.listdir(folder)) < 2:
+            time.sleep(0.05)
+        return {socket.gethostname()}
+
+    hosts = kept()["cluster"].map_reduce(meet, operator.or_, range(64), timeout=100)
+    return hosts, [node["workers"] for node in kept()["cluster"].status() if "workers" in node]
+
+
 def leave_the_block():
     with kept()["cluster"]:
         pass
 
 
 @pytest.mark.parametrize("system", [Dask(), Ray()], ids=["dask", "ray"])
-def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system):
+def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system, tmp_path):
     pytest.importorskip(system.module)
     with fresh_site(3) as site:
         bed = site.bed
@@ -132,9 +143,14 @@ def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system):
         lost, _ = nodes = nodes_on(bed, 1) + nodes_on(bed, 2)
         lost.parent().kill()
         assert psutil.wait_procs([lost], 60)[1] == []
-        assert bed.hostname(2) in caller.run(run_a_job)  # The other host may have a new node by its end.
+        if system.module == "ray":
+            assert caller.run(run_a_job) == {bed.hostname(2)}
+        else:
+            assert bed.hostname(2) in caller.run(run_a_job)  # The other host may have a new node by its end.
+            assert caller.run(meet_on_two_hosts, tmp_path) == ({bed.hostname(1), bed.hostname(2)}, [3, 3])
+            assert len(nodes_on(bed, 1)) == 1 and nodes_on(bed, 2) == nodes[1:]
 
-        started = [nodes[1], *nodes[1].children(recursive=True)]
+        started = [each for node in (*nodes_on(bed, 1), nodes[1]) for each in (node, *node.children(recursive=True))]
         caller.process.kill()
         assert psutil.wait_procs(started, 60)[1] == []
         assert 4 in other.run(open_cluster, system)

@@ -61,16 +61,16 @@ def test_a_stand_in_that_was_lost_with_its_node_is_not_listed(tmp_path, wrap, op
             raise ValueError("a garbled read")
         while item == 1 and not (tmp_path / "killed").exists():
             time.sleep(0.01)
-        if item == 7:
+        if item in (7, 23):  # The last one's stand-in counts before the loss, on a node that survives.
             raise ValueError("a dead shot")
         return wrap(0)
 
     def kill_its_node(progress):
-        if progress.items_done >= 9 and (tmp_path / "garbled").exists() and not (tmp_path / "killed").exists():
+        if progress.items_done >= 17 and (tmp_path / "garbled").exists() and not (tmp_path / "killed").exists():
             psutil.Process(int((tmp_path / "garbled").read_text())).parent().send_signal(signal.SIGKILL)
             (tmp_path / "killed").touch()
 
-    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+    with treefold.Cluster.local(nodes=3, workers=1) as cluster:
         options = {"on_error": lambda *_: wrap(1), "progress": kill_its_node, "rebalance": False, "timeout": 60}
-        assert (cluster.map_reduce(fn, op, range(16), retries=0, **options) == 1).all()
-        assert cluster.last_report.bad_items == {7: "ValueError: a dead shot"}
+        assert (cluster.map_reduce(fn, op, range(24), retries=0, **options) == 2).all()
+        assert cluster.last_report.bad_items == dict.fromkeys((7, 23), "ValueError: a dead shot")
