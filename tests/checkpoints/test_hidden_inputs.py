@@ -57,7 +57,8 @@ SOLVER = "fn = lambda shot: int(subprocess.check_output('echo ${SOLVER_GAIN:-1}'
 
 def test_a_programs_variables_are_inputs_unless_they_say_where_it_runs(run):
     def restart(job, **variables):
-        session = dict.fromkeys(["SLURM_JOB_ID", "SSH_CLIENT", "PE_HOSTFILE", "KRB5CCNAME", f"PMIX_{job}"], str(job))
+        names = ["SLURM_JOB_ID", "SSH_CLIENT", "OLDPWD", "PE_HOSTFILE", "KRB5CCNAME", f"PMIX_{job}"]
+        session = dict.fromkeys(names, str(job))
         return run(SOLVER.replace("ENV", "None"), **OWN_NODE, **session, **variables)
 
     assert [restart(1), restart(2)] == [(9, 0), (9, 9)]
