@@ -12,4 +12,6 @@
 
 **Cost.** Such values take twice the memory and cross the network once, while the call waits. That includes tensors and data frames, which mostly would repair. Not measured. A value that does pickle differently is still lost if both holders go before a third has it.
 
+**Still open.** The wait follows the slowest link. A model tester persisted 24 frames of 8 MB on three nodes, one at 2 Mbit/s, and got `JobTimeout` at 100 s where 90993cce took 5 s (`tests/known_bugs/values/persist_of_frames_waits_for_a_crawling_link.py`). Other takers would not be enough, since that node's own values must cross its link: they would have to be made again elsewhere, which was not tried. The wait stays, since a lost value is worse.
+
 **Test.** `tests/faults/test_persisted_values.py`.

@@ -278,3 +278,10 @@ def test_freeing_runs_no_python_in_which_ctrl_c_would_be_lost(cluster, what):
     held.clear()
     sys.setprofile(None)
     assert is_there() is None and not calls
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_warning_that_is_an_error_does_not_replace_an_items_error(cluster):
+    with pytest.raises(KeyError) as caught:
+        list(cluster.imap(lambda item: 1 / (item not in (1, 9)), range(20), on_error=lambda item, _: {1: 0}[item]))
+    assert any("failed: 1." in note for note in caught.value.__notes__)

@@ -60,3 +60,21 @@ def test_a_ufunc_must_meet_types_in_one_order(on_both):  # noqa: F811
     with pytest.raises(treefold.ImpureFunction, match="List its signatures"):
         on_both(lambda at: square(both[at]))
     assert on_both(lambda _: [square(each)[0] for each in both]) == [[6.25, 2.0**80]] * 2
+
+
+@pytest.mark.parametrize(("kind", "field"), [("frame", "scalar"), ("frame", "_scalar"), ("tree", "scalar")])
+def test_a_used_value_is_refused_if_its_pickle_drops_what_the_loader_set(on_both, tmp_path, kind, field):  # noqa: F811
+    prepare, read = LOADERS["load_dataset"]
+    make = importorskip("pandas").DataFrame if kind == "frame" else importorskip("sklearn.neighbors").BallTree
+    load = prepare(tmp_path)
+
+    @functools.cache
+    def survey():
+        setattr(shots := make(POINTS), field, 100)
+        return load(), shots
+
+    read(survey()[0])
+    with pytest.raises(treefold.ImpureFunction, match="cache_clear"):
+        on_both(lambda _: getattr(survey()[1], field, 1))
+    survey.cache_clear()
+    assert on_both(lambda _: getattr(survey()[1], field, 1)) == [100, 100]

@@ -106,3 +106,39 @@ def test_all_that_is_stored_counts(kind):
 def test_only_a_librarys_objects_are_taken_for_irreplaceable():
     found = [it for it in VALUES if encode_value(it, ValueCodec(Originals()), bytes(16)).is_irreplaceable]
     assert [*map(type, found)] == [np.ma.MaskedArray]
+
+
+class Cell:
+    pass
+
+
+class Cells(set):
+    pass
+
+
+class FrozenCells(frozenset):
+    pass
+
+
+class ListedCells(set):
+    def __reduce__(self):
+        return ListedCells, ([*self],)
+
+
+@pytest.mark.parametrize("kind", [Cells, FrozenCells])
+def test_a_subclass_of_set_counts_by_its_members_and_attributes(kind):
+    rows = ([0, 8], 1), ([8, 0], 1), ([0, 8], 2), ([0, 16], 1)
+    first, again, *others = (digest_of_value(with_a_gain(kind(members), gain)) for members, gain in rows)
+    assert first == again and first not in others
+
+
+def test_a_set_that_pickles_in_its_own_way_is_irreplaceable():
+    assert encode_value(ListedCells([0, 8]), ValueCodec(Originals()), bytes(16)).is_irreplaceable
+
+
+@pytest.mark.parametrize("count", [3, 14])
+def test_a_graph_of_sets_with_too_many_paths_is_irreplaceable(count):
+    cells = [Cell() for _ in range(count)]
+    for cell in cells:
+        cell.neighbours = {*cells} - {cell}
+    assert encode_value(cells, ValueCodec(Originals()), bytes(16)).is_irreplaceable == (count > 3)

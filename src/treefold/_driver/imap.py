@@ -13,6 +13,7 @@ from .._call.packed_job import PackedJob
 from .._options import CallOptions, for_imap
 from .._python.frames import without_our_frames
 from .._python.listing import in_a_list
+from .._python.notes import add_note
 from .._report.whole_lines import take_turns
 from .call import Call, LastReport, last_blocking
 from .job import Job
@@ -87,6 +88,7 @@ def _values(
     job, yielder, pid = call.job, Yielder(call.job, call.tally), os.getpid()
     cluster._imaps.add(job)
     updates = None if given["progress"] is False else Updates()
+    has_failed = False
     try:
         purpose = Yielding(reading(cluster, call, items, given), yielder)
         cluster._start(call, fn, operator.add, items, given, updates, purpose=purpose)
@@ -95,6 +97,7 @@ def _values(
         take_turns()
         yield from yielder.values()
     except BaseException as error:
+        has_failed = not isinstance(error, GeneratorExit)
         without_our_frames(error)
         raise
     finally:
@@ -102,4 +105,9 @@ def _values(
             job.cancel()
             for each in (cluster._last_report, last_blocking):  # until now, the loop's body would wait for it for ever
                 each.end(job._reporter)
-            yielder.warn_of_stand_ins()
+            try:
+                yielder.warn_of_stand_ins()
+            except Warning as warning:  # A filter has made it an error, which must not hide the job's.
+                if not (has_failed and warning.__context__):
+                    raise
+                add_note(warning.__context__, f"treefold: {warning}")

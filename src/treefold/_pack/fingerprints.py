@@ -16,7 +16,8 @@ from treefold._pack.lazy_fields import LazyFields, cached_properties
 from treefold._pack.left_behind import reopener_for
 from treefold._pack.packages import is_importable
 from treefold._pack.reach import Reach, class_variables
-from treefold._python.objects import CONSTANTS, HEAP_TYPE, is_immutable, needs_a_token
+from treefold._python.containers import attributes
+from treefold._python.objects import ATOMS, CONSTANTS, HEAP_TYPE, is_immutable, needs_a_token
 from treefold._values.arrays import bases_of
 from treefold._values.sameness import are_same
 
@@ -124,25 +125,49 @@ class _ButForReads(Fingerprinter):
         super().__init__(skips_properties=True)
         self._lazy, self._met = LazyFields(), list[Any]()
         self._twins: Iterator[Any] = iter(())
+        self._has_lost_a_field = False
 
     def are_alike(self, new: Any, used: Any) -> bool:
         with self._lazy.marking(is_first=True):
             first = self.take(new)
         self._twins = iter(self._met[:])
-        return self.take(used) == first
+        return self.take(used) == first and not self._has_lost_a_field
 
     def _take_apart(self, obj: Any, seen: Any, outer: Any) -> tuple[str, Any]:
         kind: Any = type(obj)
         if lazy_for(kind):
+            self._meet(obj)
             return "changed by reads", (kind,)
         head, parts = super()._take_apart(obj, seen, outer)
         if head == "array" and obj.dtype.kind in "biufc":  # A copy may have other strides, and another dtype object.
             return head, (obj.dtype.str, str(obj.shape), parts[2])
         if head == "reduced" and is_a_librarys_object(obj):
-            self._met.append(obj)
-            self._lazy.take_for(obj, next(self._twins, None))
+            self._meet(obj)
             parts = self._lazy.reduction_without(obj, parts)
+        elif kind.__dictoffset__ and not issubclass(kind, CONSTANTS):
+            self._meet(obj)
         return head, parts
+
+    def _meet(self, obj: Any) -> None:
+        self._met.append(obj)
+        if (twin := next(self._twins, None)) is not None:
+            self._lazy.take_for(obj, twin)
+            self._has_lost_a_field |= not _has_the_fields_of(obj, twin)
+
+
+def _has_the_fields_of(used: Any, new: Any) -> bool:
+    """The used one has come through its pickle, which may drop or reset a field. No digest of a pickle shows that."""
+    kind: Any = type(new)
+
+    def outline(name: str, field: Any) -> object:
+        if lazy_for(kind) and (name.startswith("_") or type(field) not in ATOMS):  # Reads may replace it.
+            return None
+        size = isinstance(field, dict | list | set) and len(field)
+        return repr(field) if type(field) in ATOMS else (type(field), size)
+
+    wanted, found = attributes(new), attributes(used)
+    names = LazyFields().without(new, wanted)
+    return all(name in found and outline(name, found[name]) == outline(name, wanted[name]) for name in names)
 
 
 def has_only_been_read(value: Any, expected: Expected) -> bool:

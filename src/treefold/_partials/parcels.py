@@ -16,7 +16,7 @@ from treefold._core.parcels import Parcel, SeriesId
 from treefold._core.tree import Span
 from treefold._partials.encoding import decode
 from treefold._partials.pickled import Codec, PickledValue
-from treefold._partials.value_digests import digest_of_value
+from treefold._partials.value_digests import digest_of_value, pickles_as_a_set
 from treefold._values.arrays import aligned
 
 _ROW_BYTES = 16
@@ -54,7 +54,10 @@ def encode_value(value: Any, codec: DigestingCodec, key: bytes) -> Encoded:
         name = digest_of_value(value, key, codec.pickler, kinds)
     except (RecursionError, ValueError):  # Without a memo, pickle cannot go as deep.
         return Encoded(digest(memoryview(_as_bytes(pickled))), pickled, False, pickled.form.nbytes, True)
-    return Encoded(name, pickled, False, pickled.form.nbytes, not all(map(codec.pickles_alike, kinds)))
+    has_a_sets_order = any(issubclass(kind, set | frozenset) and not pickles_as_a_set(kind) for kind in kinds)
+    return Encoded(
+        name, pickled, False, pickled.form.nbytes, has_a_sets_order or not all(map(codec.pickles_alike, kinds))
+    )
 
 
 def _as_bytes(pickled: PickledValue) -> bytes:

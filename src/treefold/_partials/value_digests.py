@@ -1,8 +1,10 @@
 """A digest that a value has again wherever it is computed again. Its pickle depends on addresses, and this does not."""
 
+import copyreg
 import marshal
 import pickle
 import types
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -16,6 +18,8 @@ from treefold._values.arrays import memory_order
 
 _WRITTEN_OUT = {int, float, bool, str, bytes, type(None), pickle.PickleBuffer}
 _MOST_IN_A_SMALL_TUPLE = 16
+_MOST_READINGS = 64
+"""Of one member of sets. It is read once for each path to it, and a small graph has billions."""
 _LEAST_TAGGED_BYTES, _TAGGED_BYTES = 64 << 10, 64 << 20
 _LONG_DOUBLE = np.dtype(np.longdouble)
 _LONG_DOUBLE_BYTES = 10 if np.finfo(_LONG_DOUBLE).nmant == 63 else _LONG_DOUBLE.itemsize
@@ -27,11 +31,29 @@ def is_plain_array(value: Any) -> bool:
     return type(value) is np.ndarray and value.dtype.kind in "biufc"
 
 
+def pickles_as_a_set(kind: Any) -> bool:
+    if not issubclass(kind, (set, frozenset)) or kind in copyreg.dispatch_table:
+        return False
+    return kind.__reduce__ in (set.__reduce__, frozenset.__reduce__) and kind.__reduce_ex__ is object.__reduce_ex__
+
+
 def digest_of_value(value: Any, key: bytes, new_pickler: Callable[[], Any], kinds: set[type]) -> bytes:
     """It covers all that such a pickler stores. `kinds` gets the types of the parts that are not plain numbers or text.
 
     Only digests under one key can be compared. It has to be chosen at random, whatever the values.
+    It raises `ValueError` or `RecursionError` for a value that is too tangled or too deep.
     """
+    readings, members = Counter[int](), dict[int, Any]()
+
+    def of_a_member(member: Any, outer: list[dict[int, tuple[int, Any]]]) -> bytes:
+        if type(member) in _WRITTEN_OUT:
+            return pickle.dumps(member)
+        if len(outer) > 1:  # Only sets within sets multiply the paths.
+            members[id(member)] = member  # No other may get its id.
+            readings[id(member)] += 1
+            if readings[id(member)] > _MOST_READINGS:
+                raise ValueError("too many paths lead to one member of a set")
+        return of_a_part(member, outer)
 
     def of_a_part(part: Any, outer: list[dict[int, tuple[int, Any]]]) -> bytes:
         seen: dict[int, tuple[int, Any]] = {}
@@ -56,9 +78,8 @@ def digest_of_value(value: Any, key: bytes, new_pickler: Callable[[], Any], kind
                 return kind, obj.dtype, [obj[name] for name in obj.dtype.names]
             if issubclass(kind, np.ma.MaskedArray) and obj is not np.ma.masked:
                 _ = obj.fill_value  # It is set when it is first read.
-            if kind in (set, frozenset):
-                parts = (pickle.dumps(it) if type(it) in _WRITTEN_OUT else of_a_part(it, levels) for it in obj)
-                return kind, sorted(parts)
+            if pickles_as_a_set(kind):
+                return kind, sorted(of_a_member(it, levels) for it in obj), obj.__getstate__()
             return marshal.dumps(obj, 2) if kind is types.CodeType else None  # Later versions tell what is shared.
 
         pickler = new_pickler()
@@ -72,7 +93,10 @@ def digest_of_value(value: Any, key: bytes, new_pickler: Callable[[], Any], kind
             hasher.update(frame)
         return hasher.digest(DIGEST_BYTES)
 
-    return _of_an_array(value, key) if is_plain_array(value) else of_a_part(value, [])
+    try:
+        return _of_an_array(value, key) if is_plain_array(value) else of_a_part(value, [])
+    finally:
+        members.clear()
 
 
 def _of_an_array(array: Any, key: bytes) -> bytes:
