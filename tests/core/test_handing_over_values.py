@@ -1,5 +1,6 @@
 """A leaving node's persisted values, as the driver and the node decide about them."""
 
+from treefold._core.blocks import DIGEST_BYTES, digest
 from treefold._core.holdings import Holdings
 from treefold._core.node.ledger import Ledger
 from treefold._core.node.store import Store
@@ -40,3 +41,15 @@ def test_the_value_of_a_long_last_item_gets_the_whole_wait():
     store.stored(store.reserve("driver", PARCEL.nbytes, 1 << 20)[0], PARCEL)
     store.report()
     assert [store.is_needed(1000 + share * ABSENCE_S) for share in (0, 0.9, 1.1)] == [True, True, False]
+
+
+def test_an_irreplaceable_value_whose_node_is_gone_as_the_call_ends_is_made_anew():
+    series, digests = (holdings := Holdings()).begin(1, "values", [], "call"), bytes(DIGEST_BYTES)
+    holdings.heard("a", Holds(1, [Parcel(1, 0, 1, digest(memoryview(digests)), 100, True)], [], False, False))
+    holdings.gone("a")
+    holdings.note_nodes({"b": "b"})
+    holdings.finish(series, digests, 1.0, 1e9)
+    assert not holdings.settle(series)
+    holdings.decide()
+    assert not holdings.settle(series)
+    assert [(each.items, each.digests) for each in holdings.decide()] == [([(0, 1)], digests)]

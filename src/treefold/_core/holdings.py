@@ -85,7 +85,8 @@ class Holdings:
         """Its call may return once `settle` says so."""
         series.seconds, series.has_handle = seconds, True
         self._go_by(series, digests)
-        own = (parcel.span for parcel in series.holders if parcel.is_irreplaceable)
+        own = [parcel.span for parcel in series.holders if parcel.is_irreplaceable]
+        own += series.missing(self._nodes) if series.has_had_irreplaceable else []  # Their node may be gone by now.
         series.irreplaceable = ranges.union(own, series.stand_ins, *(each.irreplaceable for each in series.parents))
         values = sum(parcel.stop - parcel.start for parcel in series.holders)
         series.nbytes = sum(parcel.nbytes for parcel in series.holders) * series.count // max(values, 1)

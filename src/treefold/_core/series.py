@@ -39,6 +39,8 @@ class Series:
     """The items whose values `on_error` gave."""
     irreplaceable: Ranges = field(default_factory=list)
     """Those that a repair might not bring back, and so need a second copy. Their children's are so too."""
+    has_had_irreplaceable: bool = False
+    """Whether a node has told of such a parcel, even one that is lost by now."""
     is_settled: bool = False
     """Whether its digests are final. Until then nobody has seen a value, so a repair may put another in its place."""
     wants_two: bool = False
@@ -59,6 +61,7 @@ class Series:
     def add(self, parcel: Parcel, node: NodeId) -> None:
         if node not in (holders := self.holders.setdefault(parcel, [])):
             holders.append(node)
+        self.has_had_irreplaceable |= parcel.is_irreplaceable
         if len(holders) > 2:
             self.crowded[parcel] = None
         level = (parcel.stop - parcel.start).bit_length()
