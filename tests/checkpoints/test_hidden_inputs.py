@@ -101,7 +101,7 @@ def test_a_server_behind_a_unix_socket_counts_as_the_network(run, tmp_path, monk
     import socket
     def fn(shot):
         with socket.socket(socket.AF_UNIX) as server:
-            server.connect("gains")
+            server.connect("/proc/self/cwd/gains")
             return int(server.recv(9))
     """
     monkeypatch.chdir(tmp_path)

@@ -380,10 +380,15 @@ def test_a_file_with_saved_items_records_or_prints_must_still_have_them(call, wr
         assert call(fn, ignore_files=["qc.log"])[1]
 
 
+def unseen_socket():
+    """A display's is no input."""
+    return f"\0/tmp/.X11-unix/repeat-{os.stat('.').st_ino}"
+
+
 def tear(path):
     """As a repeat on another node does: no tracer sees it."""
     with socket.socket(socket.AF_UNIX) as repeat:
-        repeat.connect("/proc/self/cwd/repeat")
+        repeat.connect(unseen_socket())
         repeat.sendall(path.encode())
         repeat.recv(1)
 
@@ -421,7 +426,7 @@ def test_an_output_that_a_repeat_has_torn_before_its_task_ends_is_not_taken_as_i
     def fn(shot):
         return write(f"out{shot}") or 0
 
-    with socketserver.UnixStreamServer("repeat", Repeat) as server:
+    with socketserver.UnixStreamServer(unseen_socket(), Repeat) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         try:
             call(fn)

@@ -228,7 +228,9 @@ def peer_of(thread: int, call: str, arguments: Sequence[int]) -> str:
     if family != _UNIX or not name:
         return ""
     path = os.fsdecode(name.lstrip(b"\0").partition(b"\0")[0])
-    return os.path.join(os.path.realpath(f"/proc/{thread}/cwd"), path) if name[0] else f"@{path}"
+    if not name[0]:
+        return f"@{path}"
+    return os.path.realpath(os.path.join("/proc/self/cwd", path).replace("/proc/self/", f"/proc/{thread}/", 1))
 
 
 def flags_of_an_open(thread: int, call: str, arguments: Sequence[int]) -> int:

@@ -1,0 +1,18 @@
+# What the fixes after 90993cce cost
+
+The fixes add syncs, copies and checks. To see their price, 90993cce and 61f19b2b ran in turn, three times each, on an idle 32-core AMD EPYC machine with `Cluster.local(nodes=4, workers=4)`. The figures are medians, in seconds. Nothing was tuned.
+
+| Call | 90993cce | 61f19b2b |
+|---|---|---|
+| A 200 MB model, and 512 images of 40 MB | 1.65 | 1.51 |
+| 100 calls of 16 items | 3.16 | 3.37 |
+| The same by `submit` | 3.41 | 3.57 |
+| `imap` of 200,000 small dicts | 0.76 | 0.82 |
+| `persist` of 1,000 arrays of 0.8 MB, and their sum | 0.39 | 0.41 |
+| `accumulate` of 4,096 items | 0.21 | 0.21 |
+| 64 images of 40 MB into Zarr | 0.64 | 0.68 |
+| The same into a memory map | 0.44 | 0.54 |
+| A checkpoint whose 2,000 items each write a file | 0.81 | 1.02 |
+| 4,000 items that each run `true` | 0.42 | 0.48 |
+
+The ranges overlap in all rows but those of `submit`, `imap`, the checkpoint and the programs. A slower disk will show the syncs more. Not measured: the second copy of persisted library objects, and workers that are traced under another account.
