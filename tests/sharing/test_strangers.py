@@ -100,7 +100,8 @@ def test_a_folder_of_the_path_that_a_stranger_makes_during_the_job_is_not_search
     site.node(*having(open_folder(tmp_path / "nodes"), ana.parent))
     caller = site.caller(SAME_PYTHON, PATH=f"{ana}:{usual}:/usr/bin")
     caller("os.chdir('usr')")  # The files beneath its working folder would be compared.
-    assert caller(SOLVE.replace("'solver'", f"'cp -aT {strangers} {ana}; solver'")) == {"right"}
+    once = SOLVE.removesuffix(")") + ", count=1)"  # A worker that began after the folder was made would refuse the job.
+    assert caller(once.replace("'solver'", f"'cp -aT {strangers} {ana}; solver'")) == {"right"}
 
 
 @pytest.mark.parametrize("is_the_nodes_own", [True, False])
