@@ -107,6 +107,28 @@ def test_a_node_that_lacks_the_callers_home_says_so(site, tmp_path):
     assert "lacks the caller's home folder" in caller("call(lambda _: {os.path.exists(os.path.expanduser('~/gain'))})")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+@pytest.mark.parametrize("state", ["missing", "closed"])
+def test_programs_keep_the_nodes_settings_if_the_callers_home_is_out_of_reach(site, tmp_path, state):
+    (home := tmp_path / "ana").mkdir(0o700), (tmp_path / "ben").mkdir()
+    (tmp_path / "ben/.solverrc").write_text("2")
+    site.node("setpriv", "--bounding-set=-all", "--inh-caps=-all", HOME=f"{tmp_path}/ben")
+    caller = site.caller(SAME_PYTHON, HOME=str(home))
+    assert caller("call(abs, max)") == 3
+    home.rmdir() if state == "missing" else os.chown(home, 54321, 54321)
+    assert caller("call(lambda _: {os.popen('cat ~/.solverrc').read()})") == {"2"}
+    assert caller("call(lambda _: {(os.environ['HOME'], os.popen('cat ~/.solverrc').read())})") == {(str(home), "2")}
+    refusal = "lacks the caller's home folder" if state == "missing" else "Workers run under the node's account"
+    assert refusal in caller("call(lambda _: {os.path.exists(os.path.expanduser('~/gain'))})")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can choose its groups")
+def test_a_worker_is_not_traced_for_having_one_more_group(site):
+    site.node("setpriv", f"--groups={','.join(map(str, [*os.getgroups(), 54321]))}")
+    is_untraced = "'TracerPid:\\t0' in __import__('pathlib').Path('/proc/thread-self/status').read_text()"
+    assert site.caller(SAME_PYTHON)(f"call(lambda _: {{{is_untraced}}})") == {True}
+
+
 def test_fns_files_are_made_under_the_callers_umask(site):
     site.node()
     caller = site.caller(SAME_PYTHON)

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import os
 import re
 import stat
@@ -37,6 +38,13 @@ class Standpoint(NamedTuple):
     place: tuple[str, ...]
     rights: tuple[str, ...]
     login: Login
+
+    def has_the_rights_of(self, other: "Standpoint") -> bool:
+        """Whether it is the same account, in the same groups or more."""
+        return all(
+            ours == theirs or (ours.startswith("Groups:") and {*ours.split()} >= {*theirs.split()})
+            for ours, theirs in itertools.zip_longest(self.rights, other.rights, fillvalue="")
+        )
 
 
 class Found(NamedTuple):

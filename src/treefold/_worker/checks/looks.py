@@ -60,7 +60,7 @@ class Looks:
         """The folders that this job has tried to make. An earlier one may have made them."""
         self._difference = ""
         self._is_traced = self._is_needed and not self._is_proved and bool(own.place) and _trace()
-        self._sees_refusals = self._is_needed and own.rights != callers_own.rights and _trace()
+        self._sees_refusals = self._is_needed and not own.has_the_rights_of(callers_own) and _trace()
         """Whether the tracer tells of what the node's account is refused."""
         self._settled: set[tuple[int, str, Look]] = set()
         self._is_blind = not self._is_proved and bool(own.place) and not self._is_traced

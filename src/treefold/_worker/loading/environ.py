@@ -168,6 +168,7 @@ def _of_a_login(theirs: Login, name: str, askers: list[tuple[str, str]]) -> str 
             return value
         if is_library_module(asker) and not (finders and login.is_for_a_users_path()):
             return login.home_for_a_library(theirs, value)
+        value = login.home_for_the_user(theirs, value)
         if finders:
             login.refuse_a_missing_home(theirs, value)
     return value

@@ -15,15 +15,31 @@ _CACHES = {
 }
 """Those by which compiled code and programs find a folder that the node's account can write."""
 _NODES_HOME = os.path.expanduser("~")
+_out_of_reach: set[str | None] = set()
+"""The current job's home, if this node lacks it or may not enter it."""
 
 
 def variables_of(login: Login) -> dict[str, str | None]:
+    _out_of_reach.clear()
     if (home := _home_of(login)) in ("", _NODES_HOME):
         return login.variables
+    with Looks.unnoticed():
+        if login.has_a_home and not os.path.isdir(f"{home}/."):
+            _out_of_reach.add(home)
     caches = {
         name: f"{_NODES_HOME}/{each}" for name, each in _CACHES.items() if name.encode() not in VARIABLES_AT_START
     }
     return login.variables | caches | without_a_strangers_home({"HOME": home})
+
+
+def for_programs(variables: dict[str, str | None]) -> dict[str, str | None]:
+    """In a home that is out of reach they would find no settings, and go on with their defaults."""
+    return variables | {"HOME": _NODES_HOME} if variables.get("HOME") in _out_of_reach else variables
+
+
+def home_for_the_user(login: Login, value: str) -> str:
+    """It undoes `for_programs`."""
+    return _home_of(login) if _out_of_reach and value == _NODES_HOME else value
 
 
 def without_a_strangers_home(variables: dict[str, str | None]) -> dict[str, str | None]:

@@ -15,7 +15,7 @@ from treefold._system.machine import THREAD_VARIABLES
 from treefold._worker.loading.code_paths import without_strangers
 from treefold._worker.loading.environ import reads
 from treefold._worker.loading.importer import finder
-from treefold._worker.loading.login import variables_of, without_a_strangers_home
+from treefold._worker.loading.login import for_programs, variables_of, without_a_strangers_home
 
 
 class JobVariables:
@@ -44,14 +44,14 @@ class JobVariables:
             swap_variables(JobVariables._undo)
             reads.login = login = self._manifest.standpoint.login
             os.umask(login.umask)
-            JobVariables._undo = swap_variables(variables_of(login) | self._values)
+            JobVariables._undo = swap_variables(for_programs(variables_of(login) | self._values))
             JobVariables._in_force = self._manifest
 
     def add(self, variables: dict[str, str | None]) -> None:
         new = self._usable({name: value for name, value in variables.items() if name not in self._settled})
         self._values |= new
         self._settled |= new.keys()
-        JobVariables._undo = swap_variables(new) | JobVariables._undo
+        JobVariables._undo = swap_variables(for_programs(new)) | JobVariables._undo
 
     @classmethod
     def undo_those_of(cls, manifest: Manifest) -> None:
