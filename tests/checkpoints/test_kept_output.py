@@ -16,6 +16,7 @@ import pytest
 
 from tests.checkpoints.test_saving import Driver
 from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa: F401
+from treefold._checkpoint.kept_output import KeptOutput
 from treefold._report.transcript import Line
 
 # ruff: noqa: F811
@@ -143,3 +144,34 @@ def test_the_file_of_stderr_has_each_row_once(nodes, tmp_path, mode):
                 [sys.executable, "job.py", resumed], cwd=tmp_path, env=os.environ | nodes, stderr=errors
             )
         assert sorted(filter(str.isdigit, (tmp_path / "errors").read_text().splitlines())) == ROWS
+
+
+@pytest.mark.parametrize("way", [a_tee_object, a_function_of_logurus])
+def test_no_row_is_played_for_an_item_that_the_job_no_longer_has(call, cluster, way):
+    def run(count):
+        restart()
+        with way() as fn:
+            cluster.map_reduce(fn, operator.add, range(count), checkpoint="saved")
+        assert rows_in("rows") == [*map(str, range(count))]
+        return cluster.last_report.items_resumed
+
+    run(4)  # So that the longer job saves these apart.
+    (first,) = Path("saved").glob("job-*")
+    run(6)
+    shutil.rmtree(first)
+    assert [run(4), run(4)] == [4, 4]
+
+
+def test_nor_for_one_that_is_mapped_again_and_no_later_save_has_it(tmp_path, monkeypatch):
+    def heard():
+        (output := KeptOutput()).play = lambda line, _: played.append(line.data)
+        return output
+
+    monkeypatch.setattr("treefold._checkpoint.work.KeptOutput", heard)
+    played, driver = [], Driver(tmp_path)
+    rows = {b"import": None, b"saved": (0, 8), b"failed": (8, 16)}
+    driver.work._output.transcript.lines.extend(Line("node", 1, row, 1, span) for row, span in rows.items())
+    driver.finish((0, 8)).work.close()
+    Driver(tmp_path).finish((8, 16)).work.close()
+    Driver(tmp_path).work.close()
+    assert played == [b"import", b"saved"] * 2

@@ -14,6 +14,8 @@ from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa
 from treefold._checkpoint import contents
 from treefold._checkpoint.folder import CheckpointFolder
 from treefold._evidence.states import BYTES, PENDING, Use
+from treefold._storage.file_marks import FileMark
+from treefold._storage.locks import Lock
 
 # ruff: noqa: F811
 
@@ -96,3 +98,24 @@ def test_a_signal_handler_in_c_runs_during_a_call_and_after_it(tmp_path, chains)
     done = run_by_itself(tmp_path, ASKED_WHERE_IT_IS.replace("CHAINS", str(chains)))
     counts = [done.stderr.count(each) for each in ("most recent call first", "the script's handler")]
     assert (done.stdout, counts) == ("finished\n", [2, 2 * chains]), done.stderr
+
+
+def test_the_mark_that_out_leaves_beside_a_file_is_no_change_of_its_folder(call):
+    def fn(shot):
+        return len([*Path("survey").glob("*.sgy")])
+
+    os.mkdir("survey")
+    Path("survey/image.h5").touch()
+    call(fn)
+    restart()
+    (mark := FileMark(os.path.abspath("survey/image.h5"), "image", "the image", Lock())).place()
+    mark.let_go()
+    assert os.listdir("survey") and call(fn) == (0, True)
+
+
+def test_a_link_may_lead_to_the_temporary_folder(tmp_path):
+    (tmp_path / "disk/me").mkdir(parents=True)
+    (tmp_path / "scratch").symlink_to("disk")
+    for resumed in "04":
+        done = run_by_itself(tmp_path, PLOTS.replace("matplotlib.font_manager", "os"), TMPDIR=f"{tmp_path}/scratch/me")
+        assert done.stdout.split() == [resumed], done.stderr

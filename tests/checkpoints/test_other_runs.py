@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import time
 
 import psutil
@@ -10,6 +11,7 @@ import pytest
 import treefold
 from tests.checkpoints.test_what_resumed_items_left import Task, call, data_files, restart  # noqa: F401
 from tests.memory.gauge import wait_until
+from treefold._evidence.states import LEFT, TAKEN_OVER, state_of
 from treefold._launch.local import LocalNodes
 from treefold._system.environment import VARIABLES_AT_START
 
@@ -87,3 +89,30 @@ def test_a_named_pipe_that_another_process_feeds_counts_as_a_server(call):  # no
         restart()
         with pytest.raises(treefold.InputChanged, match=r"/feed.*same_inputs=True"):
             call(fn)
+
+
+def test_a_call_on_a_copy_of_the_folder_leaves_the_live_job_alone(start_script, cluster, tmp_path):
+    (tmp_path / "job.py").write_text(JOB)
+    live = start_script()
+    wait_until((tmp_path / "first waits").exists)
+    shutil.copytree(tmp_path / "saved", tmp_path / "copy")
+    assert cluster.map_reduce(abs, max, range(4), checkpoint=tmp_path / "copy") == 3
+    for name in ("first", "spoiler"):
+        (tmp_path / f"{name} goes on").touch()
+    printed, said = live.communicate()
+    assert printed == "draft\n", said
+
+
+@pytest.mark.parametrize("held", [b"whole", b"draft"])
+def test_new_times_of_an_output_that_was_taken_over_count_only_with_new_bytes(tmp_path, monkeypatch, held):
+    # Here the tracer's own descriptors lie among the task's.
+    monkeypatch.setattr("treefold._evidence.made_files._has_another_hold", lambda *_: False)
+    for job in ("earlier", "later"):
+        (task := Task(path := tmp_path / "out")).made.begin_task(job)
+        with task.open() as file:
+            file.write(b"whole")
+            task.made.closing(os.getpid(), file.fileno())
+    path.write_bytes(held)
+    os.utime(path, (1, 1))
+    (noted,) = (each.state for each in task.made.end_task(os.getpid()) if each.how == TAKEN_OVER)
+    assert (noted == f"earlier\0{state_of(LEFT, str(path))}") == (held == b"whole")

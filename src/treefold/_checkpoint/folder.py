@@ -274,6 +274,23 @@ class Entry:
             for name in names:
                 remove(name, folder)
 
+    def note_job(self, job_id: str) -> None:
+        """With the inode of the lock that shows its caller to be alive. A copy of the entry has another."""
+        self.set_flag(f"{RUNNING}{job_id}.{self._locks_inode()}")
+
+    def _locks_inode(self) -> int:
+        with self._opened() as folder:
+            return os.lstat(_LOCK, dir_fd=folder).st_ino
+
+    def jobs(self, *, under_this_lock: bool = False) -> set[str]:
+        """The ids of those that nodes may be running."""
+        ending = f".{self._locks_inode()}" if under_this_lock else ""
+        return {each.rsplit(".", 1)[0] for each in self.flags(RUNNING) if each.endswith(ending)}
+
+    def forget_jobs(self, *ids: str) -> None:
+        with contextlib.suppress(OSError):
+            self.clear_flags(*(RUNNING + each for each in self.flags(RUNNING) if each.rsplit(".", 1)[0] in ids))
+
     def needed_by(self) -> dict[str, float]:
         """The runs of scripts that have used it and have not ended, each with when it first did."""
         return {run: os.lstat(self.path / (NEEDED_BY + run)).st_mtime for run in self.flags(NEEDED_BY)}
@@ -339,14 +356,16 @@ class CheckpointFolder:
         except (FileNotFoundError, NotADirectoryError):
             return []
 
-    def abandoned(self) -> Iterator[tuple[Entry, list[str]]]:
-        """The entries whose callers have died during a call, with their jobs' ids."""
+    def abandoned(self) -> Iterator[tuple[Entry, set[str], set[str]]]:
+        """The entries that nobody holds, with the jobs whose callers have died, and those that a copy has brought."""
         for entry in self.entries():
-            jobs = []
+            dead, copied = set[str](), set[str]()
             with _releasing(entry):
-                jobs = entry.flags(RUNNING) if entry.flags(RUNNING) and entry.claim() else []
-            if jobs:
-                yield entry, jobs
+                if entry.jobs() and entry.claim():
+                    dead = entry.jobs(under_this_lock=True)
+                    copied = entry.jobs() - dead
+            if dead or copied:
+                yield entry, dead, copied
 
     def first_entry(self) -> Entry:
         """For a call that begins. On a full disk it is not in place, so each save tries to make another."""

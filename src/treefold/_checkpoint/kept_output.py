@@ -11,6 +11,7 @@ import numpy as np
 from treefold._checkpoint.files import Content, Damaged
 from treefold._checkpoint.folder import Entry
 from treefold._checkpoint.script import script
+from treefold._core import ranges
 from treefold._report.transcript import Line, Transcript
 
 _PIECE_BYTES, _HELD_BYTES = 4 << 20, 32 << 20
@@ -55,21 +56,31 @@ class KeptOutput:
         for left in reversed(range(len(self.transcript.lines))):
             lines.append(self.transcript.lines.popleft())
             if (size := size + len(lines[-1].data)) >= _PIECE_BYTES or not left:
-                data = zlib.compress(msgspec.msgpack.encode(lines), 1)
-                self._pieces.append(piece := Content(script.run, [np.frombuffer(data, np.uint8)]))
-                self._held_bytes += len(data)
-                if self._held_bytes > _HELD_BYTES:
-                    self._fleeting.add(piece)
+                self._add_piece(script.run, lines)
                 lines, size = [], 0
 
-    def adopt(self, entry: Entry, names: list[str]) -> None:
-        """Those of the save that the call resumes from."""
+    def _add_piece(self, run: str, lines: list[Line]) -> None:
+        data = zlib.compress(msgspec.msgpack.encode(lines), 1)
+        self._pieces.append(piece := Content(run, [np.frombuffer(data, np.uint8)]))
+        self._held_bytes += len(data)
+        if self._held_bytes > _HELD_BYTES:
+            self._fleeting.add(piece)
+
+    def adopt(self, entry: Entry, names: list[str], resumed: ranges.Ranges) -> bool:
+        """Play and keep a save's output, but for that of items that are not resumed. False if there is none."""
         for name in names:
-            self._pieces.append(_OnDisk(entry, name))
             loaded = entry.load(name)
-            for line in msgspec.msgpack.decode(zlib.decompress(loaded.arrays), type=list[Line]):
+            saved = msgspec.msgpack.decode(zlib.decompress(loaded.arrays), type=list[Line])
+            spans = {each for each in {line.span for line in saved} if not each or ranges.intersect(resumed, [each])}
+            lines = [line for line in saved if line.span in spans]
+            if len(lines) == len(saved):
+                self._pieces.append(_OnDisk(entry, name))
+            elif lines:
+                self._add_piece(loaded.data, lines)
+            for line in lines:
                 self.play(line, loaded.data == script.run or line.serial in script.played)
                 script.played.update([line.serial] * bool(line.stream))
+        return bool(self._pieces)
 
     def forget(self) -> None:
         """The job starts again."""

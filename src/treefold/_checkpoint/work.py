@@ -15,17 +15,7 @@ from treefold._call.parts import Parts
 from treefold._checkpoint.data_files import FileList, Obstacle
 from treefold._checkpoint.durable import Encoded, FindClass
 from treefold._checkpoint.files import Content, Damaged, Foreign, NewerFormat, Unreadable
-from treefold._checkpoint.folder import (
-    NEEDED_BY,
-    RETURNED,
-    RUNNING,
-    VOID,
-    CheckpointFolder,
-    Entry,
-    Index,
-    Part,
-    this_build,
-)
+from treefold._checkpoint.folder import NEEDED_BY, RETURNED, VOID, CheckpointFolder, Entry, Index, Part, this_build
 from treefold._checkpoint.kept_output import KeptOutput
 from treefold._checkpoint.script import script
 from treefold._checkpoint.stored import Stored
@@ -162,7 +152,7 @@ class FinishedWork(Parts[Stored]):
     def _set_flags(self) -> None:
         self._entry.set_flag(NEEDED_BY + script.run)
         if self._job_id:
-            self._entry.set_flag(RUNNING + self._job_id)
+            self._entry.note_job(self._job_id)
 
     def note_return(self) -> None:
         script.passed.update(self._adopted, self._written)
@@ -174,7 +164,7 @@ class FinishedWork(Parts[Stored]):
         jobs = set[str]()
         for entry in map(Entry, self._adopted - {self.path}):
             with contextlib.suppress(FileNotFoundError):
-                jobs.update(entry.flags(RUNNING) if entry.may_be_held_by_the_dead() else ())
+                jobs.update(entry.jobs() if entry.may_be_held_by_the_dead() else ())
         return jobs
 
     # Resuming
@@ -310,8 +300,7 @@ class FinishedWork(Parts[Stored]):
             self._items = {span: each for span, each in match.items.items() if ranges.contains(self.done, span)}
             self._job.adopt(newest.facts, match.files, dict(_among(self.done, newest.bad_items)), entry.path)
             self._job.adopt_untried({index: held.look() for index, held in self._untried.items()})
-            self._output.adopt(entry, newest.output)
-            self._has_played = bool(newest.output)
+            self._has_played = self._output.adopt(entry, newest.output, self.done)
             # The next save would remove what cannot be read now.
             is_mine &= match.is_the_same_job and not any(isinstance(each, Unreadable) for each in damage + match.damage)
             self.processor, self.saved = newest.processor, self.done
@@ -503,7 +492,7 @@ class FinishedWork(Parts[Stored]):
         super().close()
 
     def _release(self) -> None:
-        self._entry.clear_flags(RUNNING + self._job_id)
+        self._entry.forget_jobs(self._job_id)
         self._entry.release()
 
 

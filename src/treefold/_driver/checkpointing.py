@@ -8,7 +8,7 @@ from dataclasses import replace
 from typing import Any
 
 from .._checkpoint.call import CheckpointedJob
-from .._checkpoint.folder import RUNNING, CheckpointFolder
+from .._checkpoint.folder import CheckpointFolder
 from .._checkpoint.warm_workers import WarmWorkers
 from .._core.job.sections import SAVES
 from .._options import CallOptions
@@ -56,17 +56,21 @@ class Checkpointing(Purpose):
             preflight.waiting_for("the nodes to check the checkpoint's inputs", packed.count, len(links)),
         ):
             packed.instructions.nodes = [(it.processor_for(packed.libraries), it.facts.dispatch) for it in links]
-            for entry, jobs in self._folder.abandoned():  # first, since they may be changing their outputs
-                self._loop.run(stop_jobs(self._session, {*jobs}), preflight.tick)
-                packed.data_files.earlier_workers.jobs.update(jobs)
-                entry.clear_flags(*(RUNNING + each for each in jobs))
+            for entry, dead, copied in self._folder.abandoned():  # first, since they may be changing their outputs
+                self._stop(dead)
+                self._stop(copied, only_if_silent=True)
+                packed.data_files.earlier_workers.jobs.update(dead, copied)
+                entry.forget_jobs(*dead, *copied)
             saver = Saver.resuming(self._folder, packed, {processor for processor, _ in packed.instructions.nodes})
             call.unless_launched = saver.work.close
-            if doubtful := saver.work.doubtful_jobs():
-                self._loop.run(stop_jobs(self._session, doubtful, only_if_silent=True), preflight.tick)
+            self._stop(saver.work.doubtful_jobs(), only_if_silent=True)
             saver.work.note_job(admit.job)
             packed.data_files.note_job(admit.job)
         admit.environment += self._warm.token_for(call.job, (admit.kind, admit.evidence, packed.folder))
         save_before_signals(self._session, call.job)
         launch.taker, launch.policy = saver, replace(launch.policy, agenda=saver.agenda(), cadence=SAVES)
         admit.items_resumed = call.tally.items_resumed = saver.items_resumed
+
+    def _stop(self, jobs: set[str], *, only_if_silent: bool = False) -> None:
+        if jobs:
+            self._loop.run(stop_jobs(self._session, jobs, only_if_silent=only_if_silent), self._preflight.tick)

@@ -46,9 +46,10 @@ class Printing:
     def show(self, node: str, output: Output | Logged) -> None:
         def show_it() -> None:
             if isinstance(output, Output):
-                self._printer.write(node, output.stream, output.text.decode(errors="surrogateescape"), output.jobs)
+                text = output.text.decode(errors="surrogateescape")
+                self._printer.write(node, output.stream, text, output.jobs, output.task)
             else:
-                self._printer.log(node, output.record)
+                self._printer.log(node, output.record, output.task)
 
         self._take(size_of(output), show_it)
 

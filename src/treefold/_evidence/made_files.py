@@ -79,8 +79,8 @@ class MadeFiles:
         """Those that the task may have changed, with whether it has made, emptied or removed them."""
         self._written_to: dict[str, int] = {}
         """How far the task had written those that it has made or emptied, when it last closed them."""
-        self._let_go: dict[str, str] = {}
-        """The times of those that it has taken over, when it last had them open."""
+        self._let_go: dict[str, tuple[str, str]] = {}
+        """The times and bytes of those that it has taken over, when it last had them open."""
         self._inodes: dict[str, int] = {}
         """Of those that it has cut. A rival may put another file in the place of one before that is signed."""
         self._worker, self._signatures = worker, Signatures(worker)
@@ -117,7 +117,8 @@ class MadeFiles:
                 self._written_to[real] = max(os.stat(real).st_size, int(position) * (int(flags, 8) & os.O_WRONLY))
                 self._let_go.pop(real, None)
                 if self._earlier_job(real) and not _has_another_hold(thread, descriptor, real):
-                    self._let_go[real] = _times_once_written(real)
+                    times = _times_once_written(real)
+                    self._let_go[real] = times, self._whole_content(real, times)
 
     def _earlier_job(self, real: str) -> str:
         return job if (job := self._signatures.taken_over.get(real, "")) != self._signatures.job else ""
@@ -182,9 +183,7 @@ class MadeFiles:
                 continue
             state, first = look_at(real)[0], len(events)
             if (job := self._earlier_job(real)) and real not in still_open and is_of_a_file(state):
-                # A program that had inherited the file may have made it longer.
-                then = self._let_go.get(real) or state
-                events.append(Event(TAKEN_OVER, real, f"{job}\0{then if size_in(then) == size_in(state) else state}"))
+                events.append(Event(TAKEN_OVER, real, f"{job}\0{self._last_own_state(real, state)}"))
             if real not in still_open and is_of_a_file(state) and self._may_be_torn(real, state):
                 events.append(_spoilt(real, state))
                 continue
@@ -217,6 +216,18 @@ class MadeFiles:
         """After their states have been taken. No save vouches for a file that its disk has not taken."""
         states = ((real, look_at(real)[0]) for real in self._syncer.failures_among(paths))
         return [_spoilt(real, state if is_of_a_file(state) else f"0 0 {time.time_ns()}") for real, state in states]
+
+    def _last_own_state(self, real: str, state: str) -> str:
+        """After its `close`, a program that had inherited a file may make it longer, and `copy2` sets its times."""
+        then, content = self._let_go.get(real, ("", ""))
+        if then in ("", state) or size_in(then) != size_in(state):
+            return state
+        return state if content and content == self._whole_content(real, state) else then
+
+    def _whole_content(self, real: str, state: str) -> str:
+        """However large it is."""
+        is_readable = real in self._files and not self._files[real].is_updated
+        return content_of(BYTES, real, state).rpartition(" ")[0] if is_readable else ""
 
     def _may_be_torn(self, real: str, state: str) -> bool:
         """It is not if the rival has put back all that it destroyed."""

@@ -92,6 +92,8 @@ CONTENT_OF = {"read": BYTES, "looked": DATE, "dated": DATE, MADE: BYTES}
 """What a way of using a file shows of it. If that is the same, its other times do not matter."""
 CONTENT, PENDING = "content ", "pending"
 _LARGEST_LINKED_BYTES, _MOST_DIGESTS_AT_ONCE = 1 << 30, 4
+_NOT_THE_USERS = re.compile(r"__pycache__/|.*\.treefold_unfinished-[0-9a-f]{16}")
+"""In a listing. The second is the mark that `out=` puts beside a file."""
 
 
 class PythonSetup(Protocol):
@@ -329,8 +331,9 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
         if how not in LISTINGS:
             return look_at(name)[0]
         with os.scandir(name) as entries:
-            names = {each.name + "/" * each.is_dir(follow_symlinks=False) for each in entries} - {"__pycache__/"}
-        counted = (each for each in names if how == "listed" or _is_a_module(f"{name}/{each}"))
+            names = {each.name + "/" * each.is_dir(follow_symlinks=False) for each in entries}
+        theirs = (each for each in names if not _NOT_THE_USERS.fullmatch(each))
+        counted = (each for each in theirs if how == "listed" or _is_a_module(f"{name}/{each}"))
         return _digest(b"\0".join(sorted(map(os.fsencode, counted))))
     return OUT_OF_REACH
 

@@ -20,6 +20,7 @@ from .._core.node.commands import Task, ValueId, WorkerId
 from .._core.node.ledger import WORKER_BYTES
 from .._core.parcels import Parcel
 from .._core.position import POSITION_BYTES, WORD_BYTES, item_at, waited_s
+from .._core.tree import Span
 from .._evidence.states import Use, uses_left_in
 from .._supervision.protocol import (
     INLINE_BYTES,
@@ -328,7 +329,7 @@ class WorkerProcess:
                 record = self._logs.recv(LONGEST_RECORD_BYTES)
             except OSError:
                 return
-            self.client.outbox.add(Logged(record))
+            self.client.outbox.add(Logged(record, task=self._job_and_span()))
 
     def _read_output(self, stream: int) -> None:
         """All that the pipe holds, or a task's result would overtake the rest."""
@@ -347,4 +348,7 @@ class WorkerProcess:
 
     def _pass_on(self, stream: int, text: bytes) -> None:
         jobs = (self.task.job, *self.open_files, *self.unloading) if self.task else tuple(self.loaded)[::-1]
-        self.client.outbox.add(Output(stream, text, jobs=jobs))
+        self.client.outbox.add(Output(stream, text, jobs=jobs, task=self._job_and_span()))
+
+    def _job_and_span(self) -> tuple[JobId, Span] | None:
+        return (self.task.job, self.task.span) if self.task else None

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from logging.handlers import BaseRotatingHandler
 from typing import Any
 
+from treefold._core.tree import Span
 from treefold._report import log_contexts, loguru_files, workers_warnings
 from treefold._report.log_handlers import is_the_processes_own, is_watched, loggers_from, target_of
 from treefold._report.log_records import Assembler, SentRecord
@@ -34,6 +35,8 @@ HANDLED = "logger with a handler "  # likewise
 CAPTURES_WARNINGS = "logging.captureWarnings()"
 _NO_EXTRAS = {*vars(logging.LogRecord("", 0, "", 0, "", None, None)), "message", "asctime"}
 
+_Task = tuple[str, Span] | None
+"""The job and the items that a worker was on."""
 _Emit = Callable[[str, str], None]
 """Shows one message, given its origin and a suffix."""
 
@@ -82,13 +85,14 @@ class OutputPrinter:
     def _open_transcripts(self) -> dict[str, Transcript]:
         return {call: it for call, each in self._transcripts.copy().items() if (it := each()) and it.is_open}
 
-    def write(self, node: str, stream: int, text: str, jobs: tuple[str, ...] = ()) -> None:
+    def write(self, node: str, stream: int, text: str, jobs: tuple[str, ...] = (), task: _Task = None) -> None:
         jobs = jobs or (ANY_JOB,)
         if transcripts := self._open_transcripts():
             (passage := Passage()).enters(self._file_for(jobs[0], stream))
             line = Line(node, stream, text.encode(errors="surrogatepass"), next(self._serials))
-            for each in transcripts.values() if passage.is_to_be_kept else ():
-                each.lines.append(line)
+            calls = transcripts.keys() & jobs if task and task[0] in transcripts else transcripts
+            for call in calls if passage.is_to_be_kept else ():
+                transcripts[call].lines.append(line._replace(span=_span_in(call, task)))
         self._write(node, stream, text, jobs)
 
     def _write(self, node: str, stream: int, text: str, jobs: tuple[str, ...]) -> None:
@@ -103,13 +107,13 @@ class OutputPrinter:
             for line in text.removesuffix("\n").split("\n"):
                 self._fold(node, (stream, line), functools.partial(_print_line, file, line.removesuffix("\r")))
 
-    def log(self, node: str, datagram: bytes) -> None:
+    def log(self, node: str, datagram: bytes, task: _Task = None) -> None:
         if not (whole := self._assembler.add(datagram)):
             return
         call, sent = whole
         self._log(node, call, sent, passage := Passage())
         if passage.is_to_be_kept and (transcript := self._open_transcripts().get(call)):
-            transcript.lines.append(Line(node, 0, sent.data(), 0))
+            transcript.lines.append(Line(node, 0, sent.data(), 0, _span_in(call, task)))
 
     def _log(self, node: str, call: str, sent: SentRecord, passage: Passage) -> None:
         try:
@@ -190,6 +194,10 @@ class OutputPrinter:
         if shown.repeats:
             origin = shown.nodes.pop() if len(shown.nodes) == 1 else f"{len(shown.nodes)} nodes"
             shown.emit(origin, f" [{shown.repeats:,} more times]" if shown.repeats > 1 else "")
+
+
+def _span_in(call: str, task: _Task) -> Span | None:
+    return task[1] if task and task[0] == call else None
 
 
 def _stream_of(handler: logging.Handler) -> Any:

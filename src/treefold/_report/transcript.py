@@ -5,6 +5,7 @@ import secrets
 from collections import deque
 from typing import Any, NamedTuple
 
+from treefold._core.tree import Span
 from treefold._report.log_handlers import is_the_processes_own
 from treefold._report.written_files import before_writing, ends_in_a_file
 
@@ -15,11 +16,13 @@ class Line(NamedTuple):
     """0 for a record."""
     data: bytes
     serial: int
-    """No other print has it, in any process. Calls that run at once each keep all prints."""
+    """No other print has it, in any process. Calls that run at once may each keep it."""
+    span: Span | None = None
+    """The items of the call's task that it came from, if it came from one."""
 
 
 class Transcript:
-    """One call's records, and the prints of all: a print does not say whose it is."""
+    """One call's records, and the prints that may be its own."""
 
     def __init__(self) -> None:
         self.lines, self.is_open = deque[Line](), True

@@ -152,11 +152,14 @@ class Output(Message):
     """Numbers rise, so that what is sent again on a new connection is shown once."""
     jobs: tuple[JobId, ...] = ()
     """Those that may have printed it. Empty if any may have."""
+    task: tuple[JobId, Span] | None = None
+    """The one that the worker was on."""
 
 
 class Logged(Message):
     record: bytes
     number: int = 0
+    task: tuple[JobId, Span] | None = None
 
 
 class Received(Message):
