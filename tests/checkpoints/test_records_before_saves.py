@@ -22,7 +22,7 @@ def shoot(shot):
 def run(cluster, tmp_path):
     """A script that is killed after its call. It gives the number of items that had been saved."""
 
-    def run(emit, since=0.0):
+    def run(emit, since=0.0, cluster=cluster):
         logging.getLogger("picks").addHandler(handler := logging.Handler())
         handler.emit = lambda record: record.created >= since and emit(*record.args)
         try:
@@ -41,10 +41,12 @@ def test_a_record_comes_in_the_run_that_maps_its_item_and_in_one_that_resumes_it
     assert (sorted(first), second) == ([0, 1, 2, 3], first)
 
 
-def test_an_item_is_not_saved_if_the_handler_fails(run):
-    with pytest.raises(treefold.JobError, match="a log handler or filter failed"):
-        run(lambda shot: shot / 0)
-    rows = []  # A worker of the failed call may still send one.
+def test_an_item_is_not_saved_if_the_handler_fails(run, nodes):
+    # A worker of the failed call may log until its connection is closed.
+    first = treefold.Cluster(nodes["TREEFOLD_CLUSTER"], min_nodes=2, key=nodes["TREEFOLD_KEY"])
+    with first, pytest.raises(treefold.JobError, match="a log handler or filter failed"):
+        run(lambda shot: shot / 0, cluster=first)
+    rows = []  # One of its records may still be queued.
     assert (run(rows.append, since=time.time()), sorted(rows)) == (0, [0, 1, 2, 3])
 
 
