@@ -1,12 +1,22 @@
-"""A checkpointed job reads one array of a consolidated Zarr group (format 3). Meanwhile another job stores into another array of it with out=. Every byte that the first read is the same, but it starts afresh.
+"""A checkpointed job reads one array of a consolidated Zarr group (format 3). Meanwhile another job stores into
+another array of it with out=. Every byte that the first read is the same, but it starts afresh.
 
 Exits 1 on the bug, 0 with --control (the other job assigns its result itself).
 """
-import os, shutil, signal, subprocess, sys, tempfile, time, atexit
+
+import atexit
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
 CONTROL = "--control" in sys.argv
 os.chdir(top := tempfile.mkdtemp(prefix="t-saves-"))
 atexit.register(shutil.rmtree, top, True)
-open("job.py", "w").write(r'''
+Path("job.py").write_text(r"""
 import operator, os, sys, time
 import numpy as np, treefold
 def die_once_saved(progress):
@@ -26,23 +36,34 @@ with treefold.Cluster.local(nodes=1, workers=1) as cluster:
     if sys.argv[1] in ("out", "assign"):
         image = zarr.open_array("survey.zarr/image", mode="r+")
         time.sleep(2)
+        options = {"out": image} if sys.argv[1] == "out" else {}
         for _ in range(3):
-            result = cluster.map_reduce(lambda i: np.ones((300, 100)), operator.add, range(2), **({"out": image} if sys.argv[1] == "out" else {}))
+            result = cluster.map_reduce(lambda i: np.ones((300, 100)), operator.add, range(2), **options)
             if result is not image:
                 image[:] = result
     else:
-        cluster.map_reduce(fn, operator.add, range(160), checkpoint="saved", progress=lambda p: p.items_saved >= 128 and die_once_saved(p))
+        progress = lambda p: p.items_saved >= 128 and die_once_saved(p)
+        cluster.map_reduce(fn, operator.add, range(160), checkpoint="saved", progress=progress)
 print("resumed", treefold.last_report().items_resumed, file=sys.stderr)
-''')
+""")
 
-def run(*args, before=(), env={}):
-    done = subprocess.run([*before, sys.executable, "job.py", *args], env=os.environ | env, capture_output=True, text=True, timeout=120)
-    print(args, "status", done.returncode, *[line[:400] for line in done.stderr.splitlines() if line[:1] != " "][-4:], sep="\n   ")
+
+def run(*args):
+    done = subprocess.run([sys.executable, "job.py", *args], capture_output=True, text=True, timeout=120)
+    print(
+        args,
+        "status",
+        done.returncode,
+        *[line[:400] for line in done.stderr.splitlines() if line[:1] != " "][-4:],
+        sep="\n   ",
+    )
     time.sleep(1)
     return done
 
+
 def resumed(done):
     return done.returncode == 0 and "resumed 0" not in done.stderr
+
 
 run("make")
 other = subprocess.Popen([sys.executable, "job.py", "assign" if CONTROL else "out"])

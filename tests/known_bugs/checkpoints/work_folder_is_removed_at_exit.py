@@ -1,12 +1,22 @@
-"""Items make sure of a work folder with mkdir, and only some use it. The script removes it as it ends. Nothing has changed for the restart, which starts afresh.
+"""Items make sure of a work folder with mkdir, and only some use it. The script removes it as it ends. Nothing has
+changed for the restart, which starts afresh.
 
 Exits 1 on the bug, 0 with --control (every item uses the folder).
 """
-import os, shutil, signal, subprocess, sys, tempfile, time, atexit
+
+import atexit
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
 CONTROL = "--control" in sys.argv
 os.chdir(top := tempfile.mkdtemp(prefix="t-saves-"))
 atexit.register(shutil.rmtree, top, True)
-open("job.py", "w").write(r'''
+Path("job.py").write_text(r"""
 import operator, os, sys, time
 import numpy as np, treefold
 def die_once_saved(progress):
@@ -31,16 +41,25 @@ try:
 finally:
     shutil.rmtree("work")
 print("resumed", treefold.last_report().items_resumed, file=sys.stderr)
-''')
+""")
 
-def run(*args, before=(), env={}):
-    done = subprocess.run([*before, sys.executable, "job.py", *args], env=os.environ | env, capture_output=True, text=True, timeout=120)
-    print(args, "status", done.returncode, *[line[:400] for line in done.stderr.splitlines() if line[:1] != " "][-4:], sep="\n   ")
+
+def run(*args):
+    done = subprocess.run([sys.executable, "job.py", *args], capture_output=True, text=True, timeout=120)
+    print(
+        args,
+        "status",
+        done.returncode,
+        *[line[:400] for line in done.stderr.splitlines() if line[:1] != " "][-4:],
+        sep="\n   ",
+    )
     time.sleep(1)
     return done
 
+
 def resumed(done):
     return done.returncode == 0 and "resumed 0" not in done.stderr
+
 
 every = "1" if CONTROL else "10"
 assert run("first", every).returncode
