@@ -67,12 +67,18 @@ class _Unbound:
 def _words_in(line: str) -> list[str]:
     lexer = shlex.shlex(line, posix=True, punctuation_chars=True)
     lexer.whitespace_split = True
-    return [*lexer]
+    words: list[str] = []
+    with contextlib.suppress(ValueError):  # A here-document may have a lone quote.
+        while (word := lexer.get_token()) is not None:
+            words.append(word)
+    return words
 
 
 def take() -> set[str]:
     """The top-level modules that the commands since the last call import outright."""
     found = set[str]()
+    while program_builds.python_scripts:
+        _commands.add((os.path.dirname(script := program_builds.python_scripts.pop()), "", script))
     while _commands:
         with contextlib.suppress(OSError, SyntaxError, ValueError, RecursionError):
             found |= _imports_of(*_commands.pop())
@@ -104,7 +110,7 @@ def _imports_of(folder: str, option: str, argument: str) -> set[str]:
         names += (alias.name for each in statements if isinstance(each, ast.Import) for alias in each.names)
         names += (each.module or "" for each in statements if isinstance(each, ast.ImportFrom) and not each.level)
     tops = {*map(top_of, names)} - sys.stdlib_module_names
-    return {top for top in tops if not (Path(folder, top).exists() or Path(folder, f"{top}.py").exists())}
+    return {top for top in tops if not (Path(folder, top).is_dir() or Path(folder, f"{top}.py").exists())}
 
 
 def _unconditional(block: ast.AST) -> Iterator[ast.AST]:

@@ -2,7 +2,9 @@
 
 import contextlib
 import functools
+import itertools
 import os
+import re
 import shutil
 import sys
 import tempfile
@@ -11,22 +13,25 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from treefold._pack.packages import is_library_module, top_of
-from treefold._pack.working_folder import find
 from treefold._python.frames import callers
-from treefold._system.file_stamps import opened
+from treefold._system.accounts import NameService
+from treefold._system.file_stamps import digest_of_part, opened
 from treefold._worker.checks.unseen_looks import version_of
 
 _SYSTEMS_TOOLS = ("/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/")
 _CLOCK_TICK_S = 0.02
+_NUMBER = re.compile(r"[-+]?[\d.]+([eE][-+]?\d+)?")
+python_scripts: set[str] = set()
+"""The programs that this worker's Python runs, whose imports have yet to be compared."""
 _words: set[tuple[str, str, bool]] = set()
 """Since the last look, each with the path that was searched and whether a library started it."""
 
 
 def note(words: Iterable[str], folder: str, search_path: str) -> None:
-    """Any word of a command may be a program, as in `mpirun -n 4 solver`."""
+    """Any word of a command but a number may be a program, as in `mpirun -n 4 solver`."""
     others = (name for name, _ in callers() if top_of(name) not in sys.stdlib_module_names)
     is_a_librarys = is_library_module(next((name for name in others if top_of(name) != "treefold"), None))
-    for word in words:
+    for word in itertools.filterfalse(_NUMBER.fullmatch, words):
         _words.add((os.path.normpath(os.path.join(folder, word)) if "/" in word else word, search_path, is_a_librarys))
 
 
@@ -37,10 +42,19 @@ class ProgramBuilds:
         self._ask, self._agreed = ask, set[tuple[str, bytes]]()
 
     def difference(self) -> str:
+        if not _words:
+            return ""
+        with NameService.unwatched():  # A checkpoint depends only on what the command itself looks at.
+            return self._compare()
+
+    def _compare(self) -> str:
         for name, path in sorted(_take()):
             with contextlib.suppress(OSError):
                 changed_at = os.stat(path).st_ctime
-                if (digest := _digest(path, version_of(path), changed_at)) and (name, digest) not in self._agreed:
+                digest, is_for_this_python = _examine(path, version_of(path), changed_at)
+                if is_for_this_python:
+                    python_scripts.add(path)
+                if digest and (name, digest) not in self._agreed:
                     # Items may write or compile their own, so one that is younger than the call binds no other.
                     if self._ask("first_program", name, digest, changed_at < self._began_at)[0] != digest:
                         return f"the program {name} is another there than the job began with"
@@ -75,8 +89,13 @@ def _is_spared(path: str, is_a_librarys: bool) -> bool:
 
 
 @functools.lru_cache(maxsize=256)
-def _digest(path: str, *version: object) -> bytes:
-    """Nothing for data that only has the mode of a program."""
+def _examine(path: str, *version: object) -> tuple[bytes, bool]:
+    """Its digest, or nothing for data that only has the mode of a program, and whether it names this worker's Python.
+
+    That line is left out of the digest, since pip writes each environment's own path there.
+    """
     with opened(os.fsencode(path)) as file:
-        is_a_program = os.pread(file, 4, 0).startswith((b"#!", b"\x7fELF"))
-    return (is_a_program and find(path, "digest").detail) or b""
+        if not (line := os.pread(file, 256, 0).partition(b"\n")[0]).startswith((b"#!", b"\x7fELF")):
+            return b"", False
+        is_ours = os.fsdecode(line).rstrip(".0123456789") == f"#!{os.path.dirname(sys.executable)}/python"
+        return digest_of_part(file, len(line) if is_ours else 0, os.fstat(file).st_size).encode(), is_ours
