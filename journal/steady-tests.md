@@ -43,3 +43,9 @@ These make nodes suspected. Two of 406 tests failed.
 | Any with a checkpoint. One hung for good, in two runs of 661 tests. | **A bug.** Each such call asks `sys._current_frames()` for the main frame. Python 3.11.7 can begin a collection in there, under the lock on its list of threads, and freeing a `threading.local` takes that lock again ([gh-106883](https://github.com/python/cpython/issues/106883)). `py-spy dump --native` showed it. | The collector is held off for that call. Another thread could still turn it on in between. A test starts a collection at each allocation in turn, and hung before the change. |
 | A job of 500 items in which nothing succeeds | It had not failed, but took 85 to 252 s of its 300. Each item gets a new worker, which imported the test's module, and so pytest. | `fn` is `open`. It takes 14 s. |
 | A failed call resumes with the tree's bits, with `submit` | The test's progress function saw its flag, read the checkpoint, and then wrote the flag. Meanwhile the job had failed and the test had removed the flag, so the second call failed too. | It truncates the flag, which cannot bring it back. |
+
+## From a refused landing
+
+| Test | Cause | Change |
+|---|---|---|
+| Each of HDF5's own writes fails in turn | The test's. Its fault was an exception in a Python file object. h5py leaves that pending and calls `flush`, which Python finds only if its cache of methods happens to hold it. Otherwise the call raised `AttributeError`, which the test did not expect. `sys._clear_type_cache()` before the fault made it fail every time. | The fault is a failed `pwrite` on a real file, which is also the driver that users have. |

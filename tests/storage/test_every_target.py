@@ -335,42 +335,49 @@ def test_a_node_that_stages_into_a_copy_of_the_folder_has_refused(cluster, tmp_p
     assert (read() == 12).all() and [*tmp_path.glob("[0-9]*")]
 
 
+# The fault is in C, because h5py goes on calling a Python file object while that object's exception is pending.
+FAILING_DISK = """
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int writes_left;
+ssize_t pwrite(int file, const void *data, size_t size, off_t offset) {
+    return --writes_left ? syscall(SYS_pwrite64, file, data, size, offset) : (errno = EIO, -1);
+}
+ssize_t pwrite64(int, const void *, size_t, off_t) __attribute__((alias("pwrite")));
+"""
 FAILING_HDF5 = """
-import errno, io, itertools, os, h5py, numpy as np
+import ctypes, io, itertools, os, pathlib, h5py, numpy as np
 from treefold._storage import out, target
 
-class Disk(io.BytesIO):
-    left = 0
-
-    def write(self, data):
-        self.left -= 1
-        if not self.left:
-            raise OSError(errno.EIO, "injected")
-        return super().write(data)
-
+left = ctypes.c_int.in_dll(ctypes.CDLL(None), "writes_left")
 old, files, target.PAUSES_S = np.random.default_rng(0).random((8, 2000)).round(3), [], (0,)
 for compression, cache_bytes in itertools.product([None, "gzip"], [0, 20_000, 1 << 20]):
     for turn in itertools.count(1):
-        files.append(file := h5py.File(disk := Disk(), "w", rdcc_nbytes=cache_bytes))
+        files.append(file := h5py.File(path := pathlib.Path(f"{len(files)}.h5"), "w", rdcc_nbytes=cache_bytes))
         call = out.Out(file.create_dataset("a", data=old, chunks=(1, 2000), compression=compression), RuntimeError)
         call.open(is_submitted=False, is_in_an_item=False)
         file.flush()
-        disk.left = turn
+        left.value = turn
         try:
             call.finish(old.round(1))
         except (OSError, RuntimeError, SystemError):
             continue
-        assert np.array_equal(h5py.File(io.BytesIO(disk.getvalue()))["a"], old.round(1))
-        if disk.left > 0:
+        assert np.array_equal(h5py.File(io.BytesIO(path.read_bytes()))["a"], old.round(1))
+        if left.value > 0:
+            left.value = 0
             break
         print("retried", flush=True)
 os._exit(0)  # HDF5 cannot close a file whose flush has failed.
 """
 
 
-def test_each_of_hdf5s_own_writes_fails_in_turn():
+def test_each_of_hdf5s_own_writes_fails_in_turn(tmp_path):
     pytest.importorskip("h5py")
-    assert b"retried" in subprocess.check_output([sys.executable, "-c", FAILING_HDF5])
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "disk.so"]
+    subprocess.run(command, input=FAILING_DISK, text=True, check=True)
+    variables = os.environ | {"LD_PRELOAD": str(tmp_path / "disk.so")}
+    assert b"retried" in subprocess.check_output([sys.executable, "-c", FAILING_HDF5], cwd=tmp_path, env=variables)
 
 
 @pytest.mark.parametrize("kind", ["zarr", "wrapped zarr"])
