@@ -389,6 +389,13 @@ def test_the_users_own_lock_on_a_zarr_folder_is_no_rival(tmp_path, kind):
     assert (read() == 1).all() and not [*tmp_path.glob("a/a.npy/.treefold*")]
 
 
+def skip_without_attributes(path):
+    try:
+        os.setxattr(path, "user.survey", b"north")
+    except OSError:
+        pytest.skip("this file system has no extended attributes")
+
+
 def test_two_calls_do_not_mix_in_a_folder_that_they_cannot_write_to(tmp_path, monkeypatch):
     def forbid(*_):
         raise PermissionError(errno.EACCES, "not even for root")
@@ -400,10 +407,7 @@ def test_two_calls_do_not_mix_in_a_folder_that_they_cannot_write_to(tmp_path, mo
         assign(self, check)
 
     (array, read), assign = made("map", tmp_path / "a"), in_file.InMemory._assign
-    try:
-        os.setxattr(array.filename, "user.survey", b"north")
-    except OSError:
-        pytest.skip("this file system has no extended attributes")
+    skip_without_attributes(array.filename)
     monkeypatch.setattr(file_marks.Lock, "take", forbid)
     monkeypatch.setattr(file_marks, "open", forbid, raising=False)
     monkeypatch.setattr(in_file.InMemory, "_assign", overtaken)
@@ -515,6 +519,7 @@ def test_a_group_need_not_be_writable(zarr, tmp_path, monkeypatch):
 
 def test_a_map_needs_no_room_for_its_mark(tmp_path, monkeypatch):
     array, read = made("map", tmp_path / "a")
+    skip_without_attributes(array.filename)
     monkeypatch.setattr(file_marks, "open", lambda _, mode: open("/dev/full", mode), raising=False)  # noqa: SIM115
     store(ones(0), array)
     assert (read() == 1).all() and os.listdir(tmp_path / "a") == ["a.npy"]
@@ -526,7 +531,7 @@ def test_xarrays_in_memory_are_targets(cluster, tmp_path):
     survey = xarray.Dataset({"vp": ("x", np.ones(9)), "image": ("x", np.zeros(9))})
     survey.to_netcdf(tmp_path / "a.nc")
     with xarray.open_dataset(tmp_path / "a.nc") as stored:
-        (copy := stored["vp"].copy()).values[:] = 0
+        (copy := stored["vp"].copy().load()).values[:] = 0
     for image in (survey["image"], copy):
         cluster.map_reduce(lambda _: survey.vp.values * 1, np.add, range(3), out=image)
     assert (survey.image == 3).all() and (copy == 3).all()

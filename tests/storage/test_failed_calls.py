@@ -183,15 +183,14 @@ def test_neither_a_cancel_nor_a_timeout_stops_a_job_that_has_begun_to_publish(cl
     assert_holds(job.result(), expected())
 
 
-def test_a_passing_fault_of_the_store_is_retried_and_a_lasting_one_is_told(cluster, monkeypatch):
+def test_a_passing_fault_of_the_store_is_retried_and_a_lasting_one_is_told(cluster):
     def faulty(*faults):
         remote = Remote(*faults)
         return remote.numbers.view(type("Faulty", (np.ndarray,), {"__setitem__": remote.__setitem__}))
 
-    monkeypatch.setattr(target, "PAUSES_S", (0, 0, 0))
     store = faulty(ConnectionResetError(), KeyError(), None, TimeoutError())
     assert_holds(cluster.map_reduce(window, operator.add, SHOTS, out=store, retry_on=KeyError), expected())
-    for faults in ([OSError(errno.ENOSPC, "full")], [ConnectionResetError()] * 4):
+    for faults in ([OSError(errno.ENOSPC, "full")], [ConnectionResetError()] * 3):
         with pytest.raises(type(faults[0])) as raised:
             cluster.map_reduce(window, operator.add, SHOTS, out=faulty(None, *faults))
         assert "may hold parts of both" in raised.value.__notes__[-1]

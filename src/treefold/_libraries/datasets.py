@@ -1,13 +1,17 @@
 """Arrays in HDF5 and netCDF files as the targets of `out=`."""
 
+import contextlib
 import ctypes
+import functools
+import io
 import sys
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
-from treefold._libraries import netcdf_handles
+from treefold._libraries import hdf5_files, netcdf_handles
 
 WRITERS = "zarr, h5py or netCDF4"
 
@@ -20,6 +24,21 @@ class Dataset(ABC):
 
     @abstractmethod
     def is_open(self) -> bool: ...
+
+    @abstractmethod
+    def is_read_only(self) -> bool: ...
+
+    def with_its_sources(self) -> list["Dataset"]:
+        """All that an assignment to it changes. `ValueError` if one is missing."""
+        return [self]
+
+    def other_files(self) -> list[str]:
+        """The paths of those that hold its data beside `file`."""
+        return []
+
+    def takes_attributes(self) -> bool:
+        """Without moving other data."""
+        return True
 
     @abstractmethod
     def name(self) -> str:
@@ -39,23 +58,51 @@ class Dataset(ABC):
 
     @abstractmethod
     def set_attribute(self, name: str, text: str | None) -> None:
-        """If that moves no other data. None removes it."""
+        """None removes it."""
 
 
 class _OfH5py(Dataset):
     is_safe_in_threads = True  # It has one lock around all its calls.
 
+    def __init__(self, array: Any, object_at: Callable[[int], Any]) -> None:
+        super().__init__(array)
+        self._object_at = object_at
+
     def is_open(self) -> bool:
         return bool(self._array.id.valid)
+
+    def is_read_only(self) -> bool:
+        return bool(self._array.file.mode == "r")
+
+    def with_its_sources(self) -> list[Dataset]:
+        sources = (_OfH5py(each, self._object_at) for each in hdf5_files.sources_of(self._array))
+        return [self, *(each for source in sources for each in source.with_its_sources())]
+
+    def other_files(self) -> list[str]:
+        return hdf5_files.raw_files_of(self._array) + hdf5_files.members_of(self._array.file)
+
+    def takes_attributes(self) -> bool:
+        return not (self._array.file.swmr_mode or self._array.file.driver == "mpio")
 
     def name(self) -> str:
         return ascii(self._array.name)
 
     def file(self) -> int | str:
         file = self._array.file
-        return (
-            int(file.id.get_vfd_handle()) if file.driver == "sec2" else str(file.filename) * (file.driver != "fileobj")
+        if file.driver != "fileobj":
+            return int(file.id.get_vfd_handle()) if file.driver == "sec2" else str(file.filename)
+        if isinstance(self._file_object, io.BytesIO):
+            return ""
+        with contextlib.suppress(AttributeError, io.UnsupportedOperation):
+            return int(self._file_object.fileno())
+        raise ValueError(
+            f"the dataset {self.name()} lies in {file.filename}, which has no fileno(), so nothing can sync it. Open "
+            "the file by its path, or store into an io.BytesIO and copy that."
         )
+
+    @functools.cached_property
+    def _file_object(self) -> Any:
+        return self._object_at(hdf5_files.address_of_the_file_object(self._array.file))
 
     def has_filters(self) -> bool:
         return bool(self._array.is_virtual or self._array.id.get_create_plist().get_nfilters())
@@ -65,8 +112,6 @@ class _OfH5py(Dataset):
             self._array.file.flush()
 
     def set_attribute(self, name: str, text: str | None) -> None:
-        if self._array.file.swmr_mode or self._array.file.driver == "mpio":
-            return
         if text:
             self._array.attrs[name] = np.bytes_(text)
         elif name in self._array.attrs:
@@ -76,6 +121,12 @@ class _OfH5py(Dataset):
 class _OfNetcdf(Dataset):
     def is_open(self) -> bool:
         return bool(self._root().isopen())
+
+    def is_read_only(self) -> bool:
+        return netcdf_handles.is_opened_to_read(self._root())
+
+    def takes_attributes(self) -> bool:
+        return bool(self._root().disk_format == "HDF5")  # A longer header would move every variable.
 
     def name(self) -> str:
         return ascii(f"{self._array.group().path.rstrip('/')}/{self._array.name}")
@@ -91,8 +142,6 @@ class _OfNetcdf(Dataset):
         self._root().sync()
 
     def set_attribute(self, name: str, text: str | None) -> None:
-        if self._root().disk_format != "HDF5":  # A longer header would move every variable.
-            return
         if text:
             self._array.setncattr(name, text)
         elif name in self._array.ncattrs():
@@ -108,6 +157,9 @@ class _OfNetcdf(Dataset):
 class _OfPyTables(Dataset):
     def is_open(self) -> bool:
         return bool(self._array._v_isopen)
+
+    def is_read_only(self) -> bool:
+        return bool(self._array._v_file.mode == "r")
 
     def name(self) -> str:
         return ascii(self._array._v_pathname)
@@ -132,11 +184,11 @@ class _OfPyTables(Dataset):
             del self._array.attrs[name]
 
 
-def dataset_of(array: Any) -> Dataset | None:
+def dataset_of(array: Any, object_at: Callable[[int], Any]) -> Dataset | None:
     if _is_a(array, "h5netcdf.core", "BaseVariable"):
         array = array._h5ds
     if _is_a(array, "h5py", "Dataset"):
-        return _OfH5py(array)
+        return _OfH5py(array, object_at)
     if _is_a(array, "netCDF4", "Variable"):
         return _OfNetcdf(array)
     return _OfPyTables(array) if _is_a(array, "tables", "Leaf") else None
@@ -154,11 +206,8 @@ def behind(array: Any) -> Any:
     """What an assignment to it changes. None if that is only a copy of a store, or a graph."""
     if _is_a(array, "xarray", "DataArray") or _is_a(array, "xarray", "Variable"):
         held = getattr(array, "variable", array)._data
-        if _is_a(held, "xarray.core.indexing", "ExplicitlyIndexed"):
-            while hasattr(held, "array"):
-                held = held.array
-            return array if isinstance(held, np.ndarray) else None  # It has been read into memory.
-        if behind(held) is None:
+        # A mere look at its values leaves a copy in memory. Only `load` says that the user wants one.
+        if _is_a(held, "xarray.core.indexing", "ExplicitlyIndexed") or behind(held) is None:
             return None
         return held if isinstance(held, np.ndarray) else array
     return None if _is_a(array, "dask.array", "Array") else array

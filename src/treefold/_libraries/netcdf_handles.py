@@ -36,13 +36,10 @@ def descriptor_of(dataset: Any) -> int | None:
     return None
 
 
-def is_opened_to_read(variable: Any) -> bool:
-    """False for all but a netCDF4 variable."""
-    if type(variable) is not getattr(sys.modules.get("netCDF4"), "Variable", None):
-        return False
+def is_opened_to_read(dataset: Any) -> bool:
     import fcntl  # Other systems lack it.
 
-    descriptor = descriptor_of(variable.group())
+    descriptor = descriptor_of(dataset)
     return descriptor is not None and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
 
 

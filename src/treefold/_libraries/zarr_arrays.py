@@ -88,9 +88,13 @@ def root_behind(store: Any) -> str:
     return os.path.realpath(store.path) if "file" in ([protocols] if isinstance(protocols, str) else protocols) else ""
 
 
+def is_zipped(store: Any) -> bool:
+    return isinstance(_unwrapped(store), sys.modules["zarr.storage"].ZipStore)
+
+
 def sync_if_zipped(store: Any) -> None:
     """A zip cannot be read without its directory, which `zipfile` writes only as it closes."""
-    if isinstance(store := _unwrapped(store), sys.modules["zarr.storage"].ZipStore):
+    if is_zipped(store := _unwrapped(store)):
         with store._lock:
             store._zf.fp.seek(store._zf.start_dir)
             store._zf._write_end_record()

@@ -23,6 +23,11 @@ def instances_of(kind: type) -> list[Any]:
     return [each for each in gc.get_objects() if type(each) is kind]
 
 
+def object_at(address: int) -> Any:
+    """None if the collector knows of none there."""
+    return next((each for each in gc.get_objects() if id(each) == address), None)
+
+
 def instances_that(has_kind: Callable[[type], object]) -> list[Any]:
     everything = gc.get_objects()
     kinds = {id(kind) for kind in _types_of(everything) if has_kind(kind)}

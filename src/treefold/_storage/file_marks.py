@@ -73,8 +73,9 @@ _Mark = _Beside | _Attribute
 
 
 class FileMark:
-    def __init__(self, file: str, part: Region | str, name: str, lock: Lock) -> None:
-        """`name` is the target's, for errors."""
+    def __init__(self, file: str, part: Region | str, name: str, lock: Lock, *, is_needed: bool) -> None:
+        """`name` is the target's, for errors. One that has a mark and a lock of its own can do without this."""
+        self._is_needed = is_needed
         self._file, (self._folder, base) = file, os.path.split(file)
         self._stem = f"{os.fsdecode(os.fsencode(base)[:_LONGEST_STEM])}.{MARK}-"
         self._own, self._name, self._lock = _Part(ascii(base), part), name, lock
@@ -94,6 +95,12 @@ class FileMark:
             if isinstance(mark, _Beside) and is_locked(mark.path):
                 raise ValueError(f"another call is writing to {self._name}, as {mark.path} shows")
         return {mark: part for mark, part in found.items() if mark.read()}  # Its call may just have finished.
+
+    def check_has_a_place(self) -> None:
+        """Before the job. A wrong yes only puts the refusal off, and a no is tried out."""
+        is_sure = not self._is_needed or os.access(self._folder, os.W_OK, effective_ids=True)  # noqa: TID251
+        if not is_sure and (trial := self._write(None)):
+            trial.remove()
 
     def place(self) -> None:
         """It may be repeated."""
@@ -127,7 +134,7 @@ class FileMark:
         self._mark = None
         self._lock.release()
 
-    def _write(self, part: _Part, lock: Lock | None = None) -> _Mark | None:
+    def _write(self, part: _Part | None, lock: Lock | None = None) -> _Mark | None:
         token = secrets.token_hex(8)
         for mark in (
             _Beside(os.path.join(self._folder, self._stem + token)),
@@ -142,6 +149,12 @@ class FileMark:
                     raise
             else:
                 return mark
+        if self._is_needed:
+            raise ValueError(
+                f"{self._name} can be neither locked nor marked as unfinished, since {self._folder} is full or not "
+                "yours to write to, and its file takes no extended attributes. Use a file in another folder, or assign "
+                "the call's result yourself."
+            )
         return None
 
     def _all(self) -> Iterator[_Mark]:

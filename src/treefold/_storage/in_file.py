@@ -10,16 +10,22 @@ from abc import abstractmethod
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
+from treefold._core.grid import Box
 from treefold._libraries.datasets import Dataset
 from treefold._storage.assigned import Assigned
 from treefold._storage.file_marks import FileMark
 from treefold._storage.regions import Region, is_of_an_mmap, map_under
+from treefold._storage.staging import as_stored
 from treefold._storage.target import MARK, RetryOn
-from treefold._system import mapped_writes
+from treefold._system import mapped_writes, spared_locks
 from treefold._system.descriptors import open_paths
 from treefold._system.durable_files import is_file
 from treefold._system.memory_maps import memory_maps
 
+_MOST_PASSES = 16
 _shared_maps = functools.partial(memory_maps, only_shared=True)
 _turns = weakref.WeakValueDictionary[tuple[int, str], Any]()
 """One call at a time writes a file and flushes it, or one could be told of the failure that has cost another's data."""
@@ -27,6 +33,7 @@ _turns = weakref.WeakValueDictionary[tuple[int, str], Any]()
 
 class InFile(Assigned):
     is_safe_in_threads = True
+    has_its_own_mark = False
 
     def __init__(self, array: Any, name: str, retry_on: RetryOn, path: str, part: Region | str) -> None:
         """`path` is empty if there is no file."""
@@ -38,6 +45,7 @@ class InFile(Assigned):
     def open(self) -> None:
         if mark := self._new_mark():
             self.retrying(mark.rivals)
+            self.retrying(mark.check_has_a_place)
         super().open()
 
     def claim(self) -> None:
@@ -54,7 +62,7 @@ class InFile(Assigned):
             self._check_mark()
 
         with self._turn, self.naming(self._path):
-            self._write(functools.partial(self._assign, check_both))
+            self._write(check_both)
 
     def unmark(self) -> None:
         self._check_mark()
@@ -70,12 +78,35 @@ class InFile(Assigned):
             self._mark.let_go()
 
     @abstractmethod
-    def _write(self, assign: Callable[[], None]) -> None:
-        """For good. A cache may drop any earlier box when a write fails, so a retry must `assign` all again."""
+    def _write(self, check: Callable[[], None]) -> None:
+        """For good."""
+
+    def _assign(self, check: Callable[[], None]) -> None:
+        """A cache may drop any earlier box when a write fails. So all are then read back, until nothing fails."""
+        failures: list[Exception] = []
+
+        def put(box: Box, numbers: NDArray[Any], may_be_there: bool) -> None:
+            try:
+                if not may_be_there or as_stored(np.asarray(self.array[box.slices])).tobytes() != numbers.tobytes():
+                    self.array[box.slices] = numbers
+            except Exception as error:
+                failures[:] = [error]
+                raise
+
+        for turn in range(_MOST_PASSES):
+            failures.clear()
+            for box in self.grid:
+                numbers = self._staged_numbers(box)
+                check()
+                self.retrying(functools.partial(put, box, numbers, turn > 0), redo=check)
+            if not failures:
+                return
+        raise failures[0]
 
     def _new_mark(self) -> FileMark | None:
         has_a_name = self._path and self.retrying(functools.partial(is_file, self._path))
-        return FileMark(self._path, self._part, self.name, self.lock) if has_a_name else None
+        is_needed = not self.has_its_own_mark
+        return FileMark(self._path, self._part, self.name, self.lock, is_needed=is_needed) if has_a_name else None
 
     def _check_mark(self) -> None:
         if self._mark:
@@ -105,22 +136,22 @@ class InMemory(InFile):
                 reserve = functools.partial(mapped_writes.reserve, descriptor, start + self._shift, start, length)
                 self.retrying(reserve, self._path)
 
-    def _write(self, assign: Callable[[], None]) -> None:
-        def write() -> None:
-            assign()
-            if self._map:
-                mapped_writes.sync(self._region.start, self._region.stop - self._region.start)
-
-        self.retrying(write)
+    def _write(self, check: Callable[[], None]) -> None:
+        """After a failed sync the pages read as they were written, though the disk may lack them."""
+        self._assign(check)
+        if self._map:
+            sync = functools.partial(mapped_writes.sync, self._region.start, self._region.stop - self._region.start)
+            self.retrying(sync, redo=functools.partial(self._assign, check))
 
 
 class InDataset(InFile):
     def __init__(self, array: Any, name: str, retry_on: RetryOn, dataset: Dataset) -> None:
         self._dataset, self.is_safe_in_threads, self.name = dataset, dataset.is_safe_in_threads, name
         super().__init__(array, name, retry_on, self._find_path(), dataset.name())
+        self.has_its_own_mark = dataset.takes_attributes()
 
     def prepare(self) -> None:
-        self._path = self._find_path()
+        self._path, self.has_its_own_mark = self._find_path(), self._dataset.takes_attributes()
         super().prepare()
 
     def mark(self) -> None:
@@ -133,29 +164,38 @@ class InDataset(InFile):
 
     def _set_mark(self, token: str | None) -> None:
         with self._turn, self.naming(self._path):
-            self._dataset.set_attribute(MARK, token)
-            self._sync()
+            if self.has_its_own_mark:
+                self._dataset.set_attribute(MARK, token)
+            self._sync(self._dataset, is_written=not token)
 
     def _find_path(self) -> str:
         if not self._dataset.is_open():  # netCDF gives its number to the next file
             raise ValueError(f"the file of {self.name} has been closed")
-        file = self._dataset.file()
-        return os.readlink(f"/proc/self/fd/{file}") if isinstance(file, int) else file and os.path.realpath(file)
+        self._dataset.with_its_sources()  # It raises if one cannot be written.
+        return _path_of(self._dataset.file())
 
-    def _write(self, assign: Callable[[], None]) -> None:
-        if self._dataset.has_filters():  # HDF5 would free a chunk's old place twice, and give it to two others.
-            assign()
+    def _write(self, check: Callable[[], None]) -> None:
+        if self._dataset.has_filters():  # A retry would free a chunk's old place twice, and give it to two others.
+            Assigned._assign(self, check)
         else:
-            self.retrying(assign)
-        self._sync()
+            self._assign(check)
+        for dataset in self._dataset.with_its_sources():
+            self._sync(dataset, is_written=True)
 
-    def _sync(self) -> None:
+    def _sync(self, dataset: Dataset, *, is_written: bool) -> None:
         """With no retry. A failure may drop the file's index or the user's own writes, which nobody would repeat."""
-        self._dataset.flush()
-        file = self._dataset.file()
-        if (descriptor := file if isinstance(file, int) else _descriptor_of(self._path)) is not None:
-            with self.naming(self._path):
+        dataset.flush()
+        file = dataset.file()
+        if (descriptor := file if isinstance(file, int) else _descriptor_of(_path_of(file))) is not None:
+            with self.naming(_path_of(file)):
                 os.fsync(descriptor)
+        for path in (each for each in dataset.other_files() if is_written or is_file(each)):
+            with self.naming(path), spared_locks.opened(os.fsencode(path)) as descriptor:
+                os.fsync(descriptor)
+
+
+def _path_of(file: int | str) -> str:
+    return os.readlink(f"/proc/self/fd/{file}") if isinstance(file, int) else file and os.path.realpath(file)
 
 
 def _descriptor_of(path: str) -> int | None:

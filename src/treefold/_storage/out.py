@@ -12,9 +12,10 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import OutOfMemory
-from treefold._libraries import datasets, netcdf_handles, zarr_arrays
+from treefold._libraries import datasets, zarr_arrays
 from treefold._libraries.jax import is_jax_array
 from treefold._partials.splitting import replaced
+from treefold._python.collector import object_at
 from treefold._python.containers import children_of, container_kind, is_literal
 from treefold._python.notes import add_note
 from treefold._python.objects import reachable
@@ -198,7 +199,7 @@ class Out:
 def _target_for(array: Any, name: str, retry_on: RetryOn) -> Target:
     if zarr_arrays.is_zarr(array):
         return (ZarrFolder if zarr_arrays.folder_of(array) else ZarrStore)(array, name, retry_on)
-    if dataset := datasets.dataset_of(array):
+    if dataset := datasets.dataset_of(array, object_at):
         return InDataset(array, name, retry_on, dataset)
     return (InMemory if isinstance(array, np.ndarray) else Assigned)(array, name, retry_on)
 
@@ -210,9 +211,11 @@ def _check_target(array: Any, name: str) -> None:
         raise TypeError(f"{name} must have one of numpy's dtypes, not {array.dtype}") from None
     if dtype.hasobject or not dtype.itemsize:
         raise TypeError(f"{name} must have elements of a fixed size, not {dtype}")
-    is_opened_to_read = getattr(getattr(array, "file", None), "mode", "") == "r"  # as an HDF5 dataset's file can be
-    is_opened_to_read |= netcdf_handles.is_opened_to_read(array)
-    is_locked = isinstance(array, np.ndarray) and not array.flags.writeable
+    if dataset := datasets.dataset_of(array, object_at):
+        is_opened_to_read = dataset.is_open() and dataset.is_read_only()
+    else:
+        is_opened_to_read = getattr(getattr(array, "file", None), "mode", "") in ("r", "rb")
+    is_locked = getattr(getattr(array, "flags", None), "writeable", True) is False
     is_locked |= is_jax_array(array)  # its `__setitem__` only raises
     if is_locked or is_opened_to_read or getattr(array, "read_only", False) is True:
         raise ValueError(f"{name} is read-only")

@@ -33,6 +33,11 @@ class StageFolder:
                     raise ValueError(f"another call is writing to {self._name}, the Zarr array {self._array}")
                 _delete(self._fence(other))
 
+    def try_out(self) -> None:
+        """It raises if none can be made."""
+        os.mkdir(path := self._new_path())
+        _delete(path)
+
     def remove(self) -> None:
         path = self.path
         with contextlib.suppress(OSError):

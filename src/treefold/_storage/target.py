@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import secrets
 import time
 from abc import ABC, abstractmethod
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 
 from treefold._core.grid import Box, Grid, Index, grown
 from treefold._storage.locks import Lock
+from treefold._system.durable_files import open_folder, sync_and_close_folder
 
 MARK = "treefold_unfinished"
 """What a target has, as an attribute or in the name of a file beside it, while it may hold parts of two results."""
@@ -94,8 +96,8 @@ class Target(ABC):
     def close(self) -> None:
         """Removes all that was staged. It may be repeated."""
 
-    def retrying(self, step: Callable[[], _Result], path: str = "") -> _Result:
-        """`path` is named by an error that names none."""
+    def retrying(self, step: Callable[[], _Result], path: str = "", redo: Callable[[], None] = lambda: None) -> _Result:
+        """`path` is named by an error that names none. `redo` comes before each further try."""
         pauses = iter(PAUSES_S)
         while True:
             try:
@@ -106,6 +108,13 @@ class Target(ABC):
                 if is_lasting or (pause_s := next(pauses, None)) is None:
                     raise
             time.sleep(pause_s)
+            redo()
+
+    def sync_entries(self, folder: str) -> None:
+        """The sync itself gets no retry: a second one would succeed, although the first had dropped the entries."""
+        descriptor = self.retrying(functools.partial(open_folder, folder))
+        with self.naming(folder):
+            sync_and_close_folder(descriptor)
 
     @staticmethod
     @contextlib.contextmanager

@@ -23,7 +23,7 @@ from treefold._storage.locks import taking_a_turn
 from treefold._storage.stage_folder import StageFolder
 from treefold._storage.staging import is_zero, stage_box
 from treefold._storage.target import MARK, RetryOn, Target
-from treefold._system.durable_files import exchange, exists, is_folder, sync_and_close, sync_folder, write_new
+from treefold._system.durable_files import exchange, exists, is_folder, sync_and_close, write_new
 from treefold._system.threads import Threads
 
 _SYNCS_AT_ONCE = 16  # since they share the disk's flushes
@@ -114,7 +114,7 @@ class ZarrFolder(Target):
                         parent = os.path.dirname(parent)
                     self._rename(*((paths[number], path) if number in paths else (path, self._new_path())))
         with Threads(_SYNCS_AT_ONCE, "treefold-sync") as threads:
-            list(threads.map(self._sync, folders))
+            list(threads.map(self.sync_entries, folders))
 
     def close(self) -> None:
         self._stage.remove()
@@ -162,7 +162,7 @@ class ZarrFolder(Target):
                     while (displaced := self.retrying(functools.partial(_read, draft))) != old:
                         exchange(draft, document.key)
                         old, new = new, displaced
-                self._sync(os.path.dirname(document.key))
+                self.sync_entries(os.path.dirname(document.key))
 
     def _rename(self, source: str, target: str) -> None:
         attempts = itertools.count()
@@ -186,9 +186,6 @@ class ZarrFolder(Target):
                 f"what was staged for {self.name} has gone: the Zarr array {self._folder} has been removed or made"
                 " anew, or a later call is writing to it"
             ) from None
-
-    def _sync(self, folder: str) -> None:
-        self.retrying(functools.partial(sync_folder, folder), folder)
 
 
 def _read(path: str) -> bytes | None:

@@ -18,7 +18,7 @@ from treefold._storage.assigned import Assigned
 from treefold._storage.stage_folder import StageFolder
 from treefold._storage.staging import as_stored
 from treefold._storage.target import MARK, RetryOn
-from treefold._system.durable_files import sync_and_close, sync_folder
+from treefold._system.durable_files import sync_and_close
 from treefold._system.threads import Threads
 
 _WRITES_AT_ONCE = 10  # as in Zarr
@@ -36,6 +36,14 @@ class ZarrStore(Assigned):
         self._documents = functools.partial(documents, array.path, array.metadata.zarr_format, self._read)
         self._mark = Attribute(MARK)
         self._unsynced: set[PurePosixPath] = set()
+
+    def open(self) -> None:
+        """Only a write shows that the store takes any."""
+        if self._root:
+            self.retrying(self._stage.try_out)
+        elif not zarr_arrays.is_zipped(self.array.store):  # where it would stay, as a second entry
+            self.retrying(self._write_its_document_again)
+        super().open()
 
     def prepare(self) -> None:
         self._written = self.retrying(functools.partial(zarr_arrays.reopened, self.array))
@@ -91,6 +99,11 @@ class ZarrStore(Assigned):
         if zarr_arrays.unit_of(self.array):
             self._sync(zarr_arrays.key_of(self._written, unit.start))
 
+    def _write_its_document_again(self) -> None:
+        with editing.lock:
+            if data := self._read(key := next(self._documents()).key):
+                zarr_arrays.write_key(self.array.store, key, data)
+
     def _check_mark(self) -> None:
         """Most stores have no lock. So a call that finds that another has written meanwhile marks it again."""
         own = next(self._documents())
@@ -122,6 +135,5 @@ class ZarrStore(Assigned):
 
     def _flush(self) -> None:
         while self._unsynced:
-            folder = os.path.join(self._root, self._unsynced.pop())
-            self.retrying(functools.partial(sync_folder, folder), folder)
+            self.sync_entries(os.path.join(self._root, self._unsynced.pop()))
         zarr_arrays.sync_if_zipped(self.array.store)

@@ -92,7 +92,14 @@ def exchange(one: str, other: str) -> None:
 
 
 def sync_folder(path: AnyPath, folder: int | None = None) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY, dir_fd=folder)
+    sync_and_close_folder(open_folder(path, folder))
+
+
+def open_folder(path: AnyPath, folder: int | None = None) -> int:
+    return os.open(path, os.O_RDONLY | os.O_DIRECTORY, dir_fd=folder)
+
+
+def sync_and_close_folder(descriptor: int) -> None:
     try:
         sync_and_close(descriptor)
     except OSError as error:
