@@ -16,3 +16,5 @@ So one gap is left. Another thread may open and lock the file between our look a
 **Test.** `tests/usercode/test_users_locks.py`.
 
 **A bug of the fix.** The thread that closes spared descriptors looked ten times a second, in workers too. A node takes any use of the processor for a sign of work, so a hung item with an open file never counted as hung. `test_one_that_never_ends_its_item_fails_the_job` showed it. A worker now closes them after each task, and has no such thread.
+
+**The same mistake again,** found by reading. The sync of the caller's logs before each save opened and closed them plainly, so a script that locks its log lost that lock at the first save. It now goes through `spared_locks` too, and the same file has its test.

@@ -1,5 +1,6 @@
 """Closing any descriptor of a file drops the process's `fcntl` locks on it. treefold's reads must not."""
 
+import contextlib
 import fcntl
 import operator
 import os
@@ -43,3 +44,11 @@ def test_so_does_a_call_that_reads_the_files_memory_map(cluster, tmp_path):
         fcntl.lockf(file, fcntl.LOCK_EX)
         assert cluster.map_reduce(lambda shot: model[shot], operator.add, range(4)) == 4
         assert is_locked(path)
+
+
+def test_so_does_a_save_that_syncs_the_callers_log(cluster, tmp_path):
+    with open(path := tmp_path / "rows", "w") as file, contextlib.redirect_stdout(file):
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        assert cluster.map_reduce(lambda shot: print(shot) or 1, operator.add, range(4), checkpoint=tmp_path / "c") == 4
+        assert is_locked(path)
+    assert sorted(path.read_text().split()) == ["0", "1", "2", "3"]

@@ -5,7 +5,8 @@ import os
 from collections.abc import Iterable
 from pathlib import PurePath
 
-from treefold._system.durable_files import is_file, status_of, sync_and_close, sync_folder
+from treefold._system.durable_files import is_file, status_of, sync_folder
+from treefold._system.spared_locks import opened
 
 
 class Syncer:
@@ -19,7 +20,8 @@ class Syncer:
         for path in paths:
             try:
                 if is_file(path, follow=False):
-                    sync_and_close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+                    with opened(os.fsencode(path)) as descriptor:
+                        os.fsync(descriptor)
                 if (folder := os.path.dirname(path)) not in folders:
                     self._sync_the_way_to(folder)
                     folders.add(folder)
