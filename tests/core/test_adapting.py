@@ -6,7 +6,8 @@ from math import inf
 
 import pytest
 
-from treefold._core.adapting import Adapting, BatchJob, NodeUse, Unbegun
+from treefold._core.adapting import Adapting, BatchJob, NodeUse
+from treefold._core.demand import Need, cores_wanted
 from treefold._core.timings import IDLE_NODE_S, UNHEARD_S
 
 
@@ -41,7 +42,7 @@ class Site:
             job: BatchJob(True, self.limit_s, at + self.limit_s, job in self.suspended)
             for job, at in self.started.items()
         }
-        calls = [Unbegun(max(items - 32 * len(busy), 0), 1, 0)] * bool(items)
+        calls = [Need(max(items - 32 * len(busy), 0), 1, 0)] * bool(items)
         changes = self.adapting.decide(batch | dict.fromkeys(self.queued, BatchJob()), nodes, calls, self.now)
         if changes.submit and self.fails("sbatch"):
             changes.submit = 0
@@ -135,7 +136,7 @@ def test_nodes_hand_over_in_time_where_few_of_those_wanted_are_granted(machines)
 
 @pytest.mark.parametrize(("state", "after_s"), [(BatchJob(True, is_held=True), 1), (BatchJob(True), IDLE_NODE_S)])
 def test_a_node_that_is_suspended_or_silent_gets_a_successor(state, after_s):
-    adapting, calls = Adapting(0, 4, IDLE_NODE_S, 32), [Unbegun(8, 1, 0)]
+    adapting, calls = Adapting(0, 4, IDLE_NODE_S, 32), [Need(8, 1, 0)]
     assert not adapting.decide({"1": BatchJob(True)}, {"1": NodeUse(32, 0, True, 0, False)}, [], 0).submit
     assert adapting.decide({"1": state}, {}, calls, after_s).submit == 1
 
@@ -143,7 +144,7 @@ def test_a_node_that_is_suspended_or_silent_gets_a_successor(state, after_s):
 def test_a_site_that_holds_every_job_is_not_flooded():
     adapting, batch = Adapting(0, 4, IDLE_NODE_S, 32), {}
     for now in range(100):
-        for _ in range(adapting.decide(batch, {}, [Unbegun(10**6, 1, 0)], now).submit):
+        for _ in range(adapting.decide(batch, {}, [Need(10**6, 1, 0)], now).submit):
             batch[str(len(batch))] = BatchJob(is_held=True)
     assert len(batch) == 8
 
@@ -185,3 +186,25 @@ def test_after_a_day_of_faults_it_gets_what_is_wanted_and_gives_all_back(seed):
     assert min(site.run(4000, items=10**6)) >= 1 and not site.timed_out
     site.run(300)
     assert not site.started and not site.queued
+
+
+def test_a_node_that_cannot_serve_the_waiting_call_gets_a_successor_and_then_makes_room():
+    adapting, calls = Adapting(0, 1, IDLE_NODE_S, 32), [Need(8, 1, 0, unfit=["cn1"])]
+    batch, nodes = {"1": BatchJob(True)}, {"1": NodeUse(32, 0, False, 0, False, "cn1")}
+    first = adapting.decide(batch, nodes, calls, 0)
+    later = adapting.decide(batch | {"2": BatchJob()}, nodes, calls, IDLE_NODE_S)
+    assert [(each.submit, each.drain, each.withdraw) for each in (first, later)] == [(1, [], []), (0, ["1"], [])]
+
+
+@pytest.mark.parametrize(
+    ("calls", "cores"),
+    [
+        ([Need(6, 2, 0)], 4),
+        ([Need(6, 1, 0, unfit=["a"])], 2),
+        ([Need(4, 1, 0), Need(4, 1, 0, unfit=["b"])], 0),
+        ([Need(0, 1, 0, unfit=["a", "b"])], 1),
+        ([Need(100, 1, 0, waits_for_its_loop=True)], 0),
+    ],
+)
+def test_cores_are_wanted_only_for_items_that_could_begin_and_have_no_fit_node(calls, cores):
+    assert cores_wanted(calls, {"a": 4, "b": 4}) == cores

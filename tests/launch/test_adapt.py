@@ -229,7 +229,8 @@ def test_squeues_times():
 @pytest.mark.parametrize(("state", "stays"), [("ready", True), ("failed", False)])
 def test_a_silent_callers_results_keep_their_node_until_the_job_is_cancelled(state, stays):
     job = {"id": "a", "running": 0, "items_done": 48, "caller_silent": True, "state": state}
-    assert _use({"jobs": [job], "workers": 1, "gpus": 0, "idle_s": 90, "leaving": False}).is_in_use == stays
+    row = {"address": "cn1", "jobs": [job], "workers": 1, "gpus": 0, "idle_s": 90, "leaving": False}
+    assert _use(row).is_in_use == stays
 
 
 def test_a_node_that_was_taken_for_idle_stays_if_it_has_got_work(tmp_path):
@@ -252,3 +253,14 @@ def test_an_imap_whose_loop_is_behind_wants_no_more_nodes(start):  # noqa: F811
         [node] = [row for row in cluster.status() if row["workers"]]
         node["jobs"][0]["running"] = node["idle_s"] = 0
         assert _use(node).is_in_use and not _use(node, ahead={call["id"]}).is_in_use
+
+
+@pytest.mark.filterwarnings("ignore:.*the job out")
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_the_head_knows_which_nodes_cannot_serve_a_call(start, tmp_path, is_saved):  # noqa: F811
+    small, _ = start(head := start()), start(head, memory="3GB")
+    options = {"memory_per_item": "1.5GB", "checkpoint": tmp_path / "saved" if is_saved else None}
+    with treefold.Cluster(head.address, min_nodes=2) as cluster:
+        job = cluster.submit(Gates(tmp_path).enter, max, range(4), **options)
+        wait_until(lambda: [call.unfit for call in _unbegun(cluster.status())] == [[small.address]])
+        job.cancel()

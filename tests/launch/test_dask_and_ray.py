@@ -143,12 +143,9 @@ def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system, tm
         lost, _ = nodes = nodes_on(bed, 1) + nodes_on(bed, 2)
         lost.parent().kill()
         assert psutil.wait_procs([lost], 60)[1] == []
-        if system.module == "ray":
-            assert caller.run(run_a_job) == {bed.hostname(2)}
-        else:
-            assert bed.hostname(2) in caller.run(run_a_job)  # The other host may have a new node by its end.
-            assert caller.run(meet_on_two_hosts, tmp_path) == ({bed.hostname(1), bed.hostname(2)}, [3, 3])
-            assert len(nodes_on(bed, 1)) == 1 and nodes_on(bed, 2) == nodes[1:]
+        assert bed.hostname(2) in caller.run(run_a_job)  # The other host may have a new node by its end.
+        assert caller.run(meet_on_two_hosts, tmp_path) == ({bed.hostname(1), bed.hostname(2)}, [3, 3])
+        assert len(nodes_on(bed, 1)) == 1 and nodes_on(bed, 2) == nodes[1:]
 
         started = [each for node in (*nodes_on(bed, 1), nodes[1]) for each in (node, *node.children(recursive=True))]
         caller.process.kill()
@@ -394,3 +391,26 @@ def test_a_job_finishes_on_dask_after_losing_its_only_node(fault, tmp_path):
     pytest.importorskip("distributed")
     with fresh_site(1) as site:
         assert site.driver().run(lose_the_only_node, fault, tmp_path) == 7
+
+
+def lose_all_nodes_and_then_the_connection(system, folder):
+    def end_the_node_once(item):
+        if not (mark := folder / socket.gethostname()).exists():
+            mark.touch()
+            next(each for each in psutil.Process().parents() if "--supervised" in each.cmdline()).kill()
+            signal.pause()
+        return item
+
+    with system.cluster(workers=1) as cluster:
+        total = cluster.map_reduce(end_the_node_once, operator.add, range(8), timeout=100)
+        kept()["ray"].shutdown()
+        system.join()
+    return total
+
+
+def test_a_job_finishes_on_ray_after_losing_all_nodes(tmp_path):
+    pytest.importorskip("ray")
+    with fresh_site(3) as site:
+        (system := Ray()).start(site)
+        (caller := site.driver()).run(system.join)
+        assert caller.run(lose_all_nodes_and_then_the_connection, system, tmp_path) == 28

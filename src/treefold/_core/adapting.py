@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from math import ceil, inf
 from typing import Any, NamedTuple
 
+from .demand import Need, is_of_no_use
 from .node.gpus import slots_of
 from .timings import FIRST_RESUBMIT_S, MOST_NOTICE_S, MOST_RESUBMIT_S, UNHEARD_S
 
@@ -32,19 +33,12 @@ class NodeUse(NamedTuple):
     idle_s: float
     """Since it last had a job, however short."""
     is_leaving: bool
+    address: str = ""
 
 
 def has_work(job: Mapping[str, Any]) -> bool:
     """Whether a node runs items of this job, as its status has it, or has finished any."""
     return bool(job["state"] != "failed" and (job["running"] or job["items_done"]))
-
-
-class Unbegun(NamedTuple):
-    """A call's items that no node has begun."""
-
-    items: int
-    threads: int
-    gpus: float
 
 
 @dataclass
@@ -75,6 +69,7 @@ class Adapting:
         self._joined: set[BatchId] = set()
         self._given_up: set[BatchId] = set()
         """Those that are on their way out. For a node that answers, only its own word counts."""
+        self._useless_since: dict[BatchId, float] = {}
         self._called_at = self._submit_at = -inf
         self._pause_s = FIRST_RESUBMIT_S
 
@@ -82,17 +77,19 @@ class Adapting:
         self._submit_at, self._pause_s = now + self._pause_s, min(2 * self._pause_s, MOST_RESUBMIT_S)
 
     def decide(
-        self, batch: Mapping[BatchId, BatchJob], nodes: Mapping[BatchId, NodeUse], calls: Sequence[Unbegun], now: float
+        self, batch: Mapping[BatchId, BatchJob], nodes: Mapping[BatchId, NodeUse], calls: Sequence[Need], now: float
     ) -> Changes:
         """`nodes` are those that answer."""
         nodes = {job: node for job, node in nodes.items() if job in batch}
         changes = self._review(batch, nodes, now)
         self._called_at = now if calls else self._called_at
+        useless = [job for job, node in nodes.items() if not node.is_in_use and is_of_no_use(node.address, calls)]
+        self._useless_since = {job: self._useless_since.get(job, now) for job in useless}
         kept = sorted(batch.keys() - self._given_up, key=lambda job: (batch[job].ends_at, job))
         # If every new job stalls too, no more are asked for.
         stalled = [job for job in kept if self._is_stalled(job, batch[job], now)][: self._most]
         lasting = [job for job in kept if batch[job].notices_left(now) > 2 and job not in stalled]
-        staying = [job for job in kept if job in nodes]
+        staying = [job for job in kept if job in nodes and job not in useless]
         level = self._level(sum(nodes[job].is_in_use for job in staying), calls, len(kept), now)
         if now >= self._submit_at:
             # After a failure it tries few, but not just one, which might always get the same bad machine.
@@ -105,7 +102,9 @@ class Adapting:
         # Calls that are too short to be seen keep one node.
         needed = max(self._peak(), any(nodes[job].idle_s < self._idle_s for job in staying))
         idle = [job for job in staying if not nodes[job].is_in_use][: max(len(staying) - needed, 0)]
-        changes.drain, changes.idle = changes.drain + idle, idle
+        # Until then it keeps its successor off its machine. After that, a quota may be what that one waits for.
+        unfit = [job for job in kept if now >= self._useless_since.get(job, inf) + self._idle_s]
+        changes.drain, changes.idle = changes.drain + idle + unfit, idle + unfit
         # A place in the queue costs nothing, and the next call of a loop will want it.
         if idle or now >= self._called_at + self._idle_s:
             queued = [job for job in lasting if not batch[job].is_running and job not in self._joined]
@@ -116,7 +115,8 @@ class Adapting:
         return changes
 
     def _is_stalled(self, job: BatchId, state: BatchJob, now: float) -> bool:
-        return state.is_held or (job in self._joined and now >= self._heard_at[job] + self._idle_s)
+        is_silent = job in self._joined and now >= self._heard_at[job] + self._idle_s
+        return state.is_held or is_silent or job in self._useless_since
 
     def _review(self, batch: Mapping[BatchId, BatchJob], nodes: Mapping[BatchId, NodeUse], now: float) -> Changes:
         changes = Changes(failed=sorted(self._heard_at.keys() - batch.keys() - self._joined - self._given_up))
@@ -137,7 +137,7 @@ class Adapting:
         self._given_up = ((self._given_up & batch.keys()) - nodes.keys()) | {*changes.unheard, *leaving}
         return changes
 
-    def _level(self, in_use: int, calls: Sequence[Unbegun], present: int, now: float) -> int:
+    def _level(self, in_use: int, calls: Sequence[Need], present: int, now: float) -> int:
         """It at most doubles at each look, so a call that ends in seconds does not start hundreds of nodes."""
         workers, gpus = self._size
         more = sum(call.items / max(slots_of(workers, gpus, call.threads, call.gpus), 1) for call in calls)

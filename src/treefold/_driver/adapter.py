@@ -9,7 +9,8 @@ from collections import Counter
 from collections.abc import Container
 from typing import Any, NoReturn
 
-from .._core.adapting import Adapting, BatchId, BatchJob, Changes, NodeUse, Unbegun, has_work
+from .._core.adapting import Adapting, BatchId, BatchJob, Changes, NodeUse, has_work
+from .._core.demand import Need, could_begin
 from .._core.timings import IDLE_NODE_S
 from .._errors import ClusterUnreachable
 from .._launch.commands import say, say_how_to_connect
@@ -128,19 +129,21 @@ def _use(row: _Row, ahead: Container[str] = ()) -> NodeUse:
     """A job's results keep a node, unless it is `ahead` of its loop. A silent caller's persisted values do not."""
     is_in_use = any(has_work(job) and (job["running"] or job["id"] not in ahead) for job in row["jobs"])
     is_in_use |= any(not held["caller_silent"] for held in row.get("persisted", ()))
-    return NodeUse(row["workers"], row["gpus"], is_in_use, row["idle_s"], row["leaving"])
+    return NodeUse(row["workers"], row["gpus"], is_in_use, row["idle_s"], row["leaving"], row["address"])
 
 
-def _unbegun(rows: list[_Row]) -> list[Unbegun]:
+def _unbegun(rows: list[_Row]) -> list[Need]:
     running = Counter[str]()
     for job in (job for row in rows for job in row.get("jobs", ())):
         running[job["id"]] += job["running"]
-    least = not any(row.get("workers") for row in rows)  # A call whose items are all done may yet need a merge.
-    return [
-        Unbegun(max(call["items"] - call["items_done"] - running[call["id"]], least), call["threads"], call["gpus"])
+    needs = (
+        Need(
+            call["items"] - call["items_done"] - running[call["id"]],
+            *(call[name] for name in ("threads", "gpus", "unfit", "waits_for_its_loop")),
+        )
         for call in _calls(rows)
-        if least or not call["waits_for_its_loop"]
-    ]
+    )
+    return could_begin(needs, [row["address"] for row in rows if row.get("workers")])
 
 
 def _calls(rows: list[_Row]) -> list[_Row]:

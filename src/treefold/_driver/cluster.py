@@ -27,6 +27,7 @@ from .._core.job.waves import StreamUse
 from .._core.messages import Names
 from .._core.timings import SEEDS_REFUSE_S
 from .._errors import NotSerializable
+from .._launch.growth import System, growing
 from .._launch.hosted import checked_request
 from .._launch.key import find_key
 from .._launch.local import LocalNodes
@@ -161,10 +162,7 @@ class Cluster:
         from .._launch.dask_growth import DaskGrowth
 
         request = checked_request(secrets.token_hex(32), workers, memory, ports)
-        growth = DaskGrowth(client, request)
-        cluster = cls._owning(growth.first_nodes(connect_timeout), request.key, connect_timeout)
-        cluster._resources.enter_context(growth.growing(Shortage(cluster._session, cluster._loop)))
-        return cluster
+        return cls._on(DaskGrowth(client, request), request.key, connect_timeout)
 
     @classmethod
     def from_ray(
@@ -176,10 +174,17 @@ class Cluster:
         connect_timeout: float = 60.0,
     ) -> Self:
         """Start a node on each machine of the Ray cluster, and hold `workers` of its CPUs, or all, until `close`."""
-        from .._launch.ray import ray_nodes
+        from .._launch.ray import RayNodes
 
         request = checked_request(secrets.token_hex(32), workers, memory, ports)
-        return cls._owning(ray_nodes(request, connect_timeout), request.key, connect_timeout)
+        return cls._on(RayNodes(request), request.key, connect_timeout)
+
+    @classmethod
+    def _on(cls, system: System, key: str, connect_timeout: float) -> Self:
+        cluster = cls._owning(system.first_nodes(connect_timeout), key, connect_timeout)
+        cluster._resources.enter_context(growing(system, Shortage(cluster._session, cluster._loop)))
+        cluster._resources.callback(_cancel_all, cluster._jobs)  # or they would see their nodes go
+        return cluster
 
     @classmethod
     def _owning(cls, nodes: contextlib.AbstractContextManager[list[str]], key: str, connect_timeout: float) -> Self:

@@ -6,6 +6,8 @@ import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from .._core.demand import Need
+from .._core.job.coordinator import Coordinator
 from .._core.node.gpus import slots_of
 from .._core.timings import DIAL_S, PING_S
 from .._errors import JobCancelled
@@ -31,8 +33,10 @@ class Extent(NamedTuple):
 class Heads:
     """Lives on the session's event loop."""
 
-    def __init__(self, links: Links, warn: Callable[[str], None], waits_for_its_loop: Callable[[str], bool]) -> None:
-        self._waits_for_its_loop = waits_for_its_loop
+    def __init__(
+        self, links: Links, warn: Callable[[str], None], coordinator_of: Callable[[str], Coordinator | None]
+    ) -> None:
+        self._coordinator_of = coordinator_of
         self._links, self._warn, self._loop = links, warn, asyncio.get_running_loop()
         self._calls: dict[Job[Any], CallsNeed] = {}
         self._has_warned = False
@@ -72,9 +76,17 @@ class Heads:
                 why = f"the job was stopped with `treefold cancel`: it was cancelled by {message.by}"
                 fail(job, JobCancelled(why))
 
-    def cores_needed(self) -> int:
-        """From any thread. A call whose items are all done may yet need a merge."""
-        return sum(max(need.items - _items_done(job), 1) * need.threads for job, need in self._calls.copy().items())
+    def needs(self) -> list[Need]:
+        """From any thread."""
+        calls = itertools.starmap(self._updated, self._calls.copy().items())
+        return [Need(it.items - it.items_done, it.threads, it.gpus, it.unfit, it.waits_for_its_loop) for it in calls]
+
+    def _updated(self, job: Job[Any], need: CallsNeed) -> CallsNeed:
+        run, links = self._coordinator_of(need.id), self._links.by_node.copy()
+        need.items_done = job._progress.items_done if job._progress else 0
+        need.waits_for_its_loop = bool(run and run.in_order and run.in_order.is_ahead)
+        need.unfit = [link.facts.address for node, link in links.items() if not run.could_use(node)] if run else []
+        return need
 
     @property
     def are_alone(self) -> bool:
@@ -83,15 +95,10 @@ class Heads:
 
     def _tell(self) -> None:
         calls = [*itertools.islice(self._calls.copy().items(), MOST_CALLS_TOLD)] if self._links.heads else []
-        for job, need in calls:
-            need.items_done, need.waits_for_its_loop = _items_done(job), self._waits_for_its_loop(need.id)
+        needs = [*itertools.starmap(self._updated, calls)]
         for head in self._links.heads.values():
-            head.send(Demand([need for _, need in calls]))
+            head.send(Demand(needs))
         is_waiting = bool(calls) and self.are_alone
         if is_waiting and not self._has_warned:
             self._warn("the cluster has only its head at present, so jobs wait for nodes to join it")
         self._has_warned = is_waiting
-
-
-def _items_done(job: Job[Any]) -> int:
-    return job._progress.items_done if job._progress else 0

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
-from .._core.job.coordinator import ASSUMED_LINK_RATE
+from .._core.job.coordinator import ASSUMED_LINK_RATE, Coordinator
 from .._core.job.crews import Crews
 from .._core.job.uplink import Uplink
 from .._core.messages import Admit, Beat, JobId, Names, NodeId, Peer, Ping, Status
@@ -83,7 +83,7 @@ class Session:
         self._early_names: dict[JobId, list[Names]] = {}
         self.link_rate: float | None = None
         self.links = Links(seeds, keys, self)
-        self.heads = Heads(self.links, self.warn, self._waits_for_its_loop)
+        self.heads = Heads(self.links, self.warn, self._coordinator_of)
         self.witnesses = Witnesses(self.links)
         self.node_states = NodeStates(self.links)
         self.custody = Custody(self.links)
@@ -198,9 +198,8 @@ class Session:
             self._uplink_poll = self._uplink_poll or self._loop.call_later(UPLINK_POLL_S, poll)
         return waits
 
-    def _waits_for_its_loop(self, job: JobId) -> bool:
-        in_order = (run := self.runs.get(job)) and run.coordinator.in_order
-        return bool(in_order and in_order.is_ahead)
+    def _coordinator_of(self, job: JobId) -> Coordinator | None:
+        return run.coordinator if (run := self.runs.get(job)) else None
 
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]

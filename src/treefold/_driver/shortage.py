@@ -1,5 +1,6 @@
 """What a launcher in the caller's own process needs to know, to add nodes and replace them. It has its own thread."""
 
+from .._core.demand import cores_wanted
 from .links import Link
 from .loop import LoopThread
 from .session import Session
@@ -11,10 +12,8 @@ class Shortage:
 
     def cores_wanted(self) -> int:
         """Beyond those that the jobs can use now."""
-        jobs = [run.coordinator for run in [*self._session.runs.values()] if not run.ended]
-        nodes = (link.facts for link in self._links() if not link.is_leaving)
-        usable = sum(node.workers for node in nodes if all(job.could_use(node.node) for job in jobs))
-        return max(self._session.heads.cores_needed() - usable, 0)
+        workers = {link.facts.address: link.facts.workers for link in self._links() if not link.is_leaving}
+        return cores_wanted(self._session.heads.needs(), workers)
 
     def answering(self) -> set[str]:
         return {link.facts.address for link in self._links()}

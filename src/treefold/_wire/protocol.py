@@ -201,6 +201,8 @@ class CallsNeed(Struct, array_like=True):
     items_done: int = 0
     waits_for_its_loop: bool = False
     """It is an `imap` whose loop has values that it has yet to take, so more nodes would not help."""
+    unfit: list[str] = []
+    """The addresses of the nodes that cannot serve it."""
 
 
 class Demand(Message):
