@@ -7,5 +7,8 @@
 - **Cost:** The script's bytecode is read once.
 - **Test:** `tests/answers/test_state_of_libraries.py`, "inner alias"
 
-A name in a string counts too, for `setattr`, `vars` and `mock.patch` (the row "by its text"). Nothing records who assigned a global, and libraries patch each other, so comparing all of them would refuse right programs (reasoned).
-A patch under a computed name, or by a module that is not running, is left to condition B.
+That missed a computed name, a patch by a module that had finished its import, and another library's function of the same name, as in `np.fft.fft = scipy.fft.fft`.
+Now the assignment is not looked for. Every function under another name, or from another library, is compared with the worker's in each module that running code names or a module of the user's holds.
+With 50 modules imported, among them torch, JAX and Devito, one differed without a patch: bz2's name for `open`, which a worker wraps. Wrappers are now looked through. A job that uses numpy sends 700 bytes more.
+
+Data put into a library stays under condition B. [Comparing it failed](cached-array-comes-without-its-effects.md).

@@ -100,6 +100,14 @@ PROGRAMS = {
             return statistics.tau * i
         fn(0)
     """,
+    "libraries' own names for open": """
+        import bz2, tarfile, tokenize
+        pathlib.Path("gain.bz2").write_bytes(bz2.compress(b"3"))
+        tarfile.open("empty.tar", "w").close()
+        def fn(i):
+            with bz2.open("gain.bz2") as file, tarfile.open("empty.tar"), tokenize.open(__file__):
+                return i * int(file.read())
+    """,
     "filecmp": """
         import filecmp
         def program(run):
@@ -246,6 +254,8 @@ PATCHES = {
     "ufunc of either": ("numpy", "np.log = lambda x: 7", "numpy.log", "(np if i else math).log(i + 1)"),
     "inner alias": ("statistics", "statistics.fsum = max", "statistics.fsum", "statistics.fmean([i, 2])"),
     "by its text": ("statistics", "vars(statistics)['fsum'] = max", "statistics.fsum", "statistics.fmean([i, 2])"),
+    "computed name": ("statistics", "setattr(statistics, 'musf'[::-1], max)", "sum", "statistics.fmean([i, 2])"),
+    "namesake": ("statistics", "statistics.median = np.median", "median", "type(statistics.median([i])).__name__"),
     "inner function": ("statistics", "statistics._convert = lambda *_: 7", "_convert", "statistics.mean([i])"),
 }
 
@@ -253,6 +263,11 @@ PATCHES = {
 @table({key: PATCHED.format(needs=a, patch=b, name=c, use=d) for key, (a, b, c, d) in PATCHES.items()})
 def test_a_patch_of_a_library_is_refused_until_setup_repeats_it(script, program):
     script(program)
+
+
+def test_so_is_an_alias_that_a_finished_import_has_made(script):
+    text = PATCHED.format(needs="statistics", patch="import fixes", name="sum", use="statistics.fmean([i, 2])")
+    script(Program(f"{text}# file: fixes.py\nimport statistics\nstatistics.fsum = max"))
 
 
 def test_a_patch_does_not_refuse_the_same_name_in_another_module(script):

@@ -10,6 +10,7 @@ import importlib
 import mimetypes
 import operator
 import os
+import secrets
 import sqlite3
 import subprocess
 import tempfile
@@ -96,6 +97,18 @@ def test_a_lone_worker_may_not_make_up_a_folder_either(one_worker, tmp_path):
     assert one_worker.map_reduce(fixed, max, [True, False]) == tmp_path / "True"
 
 
+DRAWN = {"name": lambda: uuid.uuid4().hex, "id": lambda: [uuid.uuid4()], "seed": lambda: secrets.randbits(64)}
+
+
+@pytest.mark.parametrize("draw", [*DRAWN.values(), OF_A_PROCESS["array"]], ids=[*DRAWN, "array"])
+def test_nor_a_value_from_the_systems_entropy(one_worker, draw):
+    made_up, unused = functools.cache(lambda: draw()), functools.cache(lambda shot: (draw(), [shot])[1])
+    with refused(match=r"(?s)is cached.*`value = .*scratch="):
+        one_worker.map_reduce(lambda i: (made_up(), i)[1], max, [1])
+    assert one_worker.map_reduce(lambda i: (made_up(), i)[1], max, [1], scratch=[made_up]) == 1
+    assert one_worker.map_reduce(unused, operator.add, range(3)) == [0, 1, 2]
+
+
 def test_the_message_has_the_call_and_both_values(on_both):
     @functools.cache
     def label(line, *, gain):
@@ -105,7 +118,9 @@ def test_the_message_has_the_call_and_both_values(on_both):
         on_both(lambda i: label("north", gain=[2, 2.0][i]))
 
 
-def test_a_late_entry_is_compared_too(on_both):
+@pytest.mark.parametrize("allowance", [256, 65_536])
+def test_a_late_entry_is_compared_too(on_both, monkeypatch, allowance):
+    monkeypatch.setattr("treefold._call.inputs.most_told_by_each", lambda workers: allowance)
     gain = functools.cache(lambda station: station == 3000 and os.getpid())
     with refused(match="different values"):
         on_both(lambda i: sum(map(gain, range(i, 3001))))

@@ -16,6 +16,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.memory.gauge import wait_until
 
 C_SOURCE = """
 #include <stdlib.h>
@@ -98,6 +99,44 @@ def test_a_read_only_file_and_its_parts(cluster, tmp_path, kind, part_of, read):
     with opened(write(tmp_path / "a")) as file:
         part = part_of(file)
         same_as_the_loop(cluster, lambda i: read(part, i))
+
+
+def link_to(part, file, how):
+    """Gives the function that writes it."""
+    h5py = pytest.importorskip("h5py")
+    if how == "raw":
+        file.create_dataset("shots", (4, 3), "f8", external=str(part))
+        return lambda path, scale=1: (scale * np.arange(12.0)).tofile(path) or path
+    if how == "virtual":
+        (layout := h5py.VirtualLayout((4, 3), "f8"))[:] = h5py.VirtualSource(part.name, "line/shots", (4, 3))
+        file.create_virtual_dataset("shots", layout)
+    elif how == "link":
+        file["shots"] = h5py.ExternalLink(part.name, "line/shots")
+    else:
+        file["shots"] = h5py.ExternalLink("/moved/between", "shots")
+        with open_hdf5(part.with_name("between"), "w") as between:
+            link_to(part, between, "virtual")
+    return write_hdf5
+
+
+@pytest.mark.parametrize("how", ["link", "virtual", "raw", "through another"])
+def test_a_file_that_an_hdf5_file_links_to_may_not_be_replaced(one_worker, tmp_path, how):
+    def fn(i):
+        (tmp_path / "begun").touch()
+        wait_until((tmp_path / "go").exists)
+        return file["shots"][i]
+
+    with open_hdf5(tmp_path / "whole", "w") as file:
+        write = link_to(tmp_path / "part", file, how)
+    write(tmp_path / "part")
+    with open_hdf5(tmp_path / "whole") as file:
+        job = one_worker.submit(fn, operator.add, range(4))
+        wait_until((tmp_path / "begun").exists)
+        write(tmp_path / "next", 2).replace(tmp_path / "part")
+        (tmp_path / "go").touch()
+        with pytest.raises(treefold.InputChanged, match="part, which the job has open"):
+            job.result()
+        same_as_the_loop(one_worker, fn)
 
 
 def test_a_part_of_an_hdf5_file_that_cannot_be_opened_again(cluster, tmp_path):

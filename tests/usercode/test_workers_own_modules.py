@@ -1,6 +1,7 @@
 """Modules that only `fn` imports, which bind a worker to its call and must give one set of values."""
 
 import contextlib
+import functools
 import importlib
 import operator
 import os
@@ -159,3 +160,14 @@ def test_an_import_may_not_undo_what_the_script_has_set_since_the_first(alone, w
         alone.map_reduce(look, max, ["solver"])
     with np.printoptions(precision=5), pytest.raises(treefold.InputChanged, match="a setting of numpy"):
         alone.map_reduce(look, max, ["printing"])
+
+
+@pytest.mark.parametrize("value", ["5", "five"])
+def test_nor_what_it_has_set_to_the_same_value_again(alone, write_module, monkeypatch, value):
+    write_module("solver.py", "import os\nos.environ['SOLVERS_GAIN'] = '2'\nGAIN = 1")
+    job = functools.partial(alone.map_reduce, lambda name: look(name) and os.environ["SOLVERS_GAIN"], max, ["solver"])
+    monkeypatch.setenv("SOLVERS_GAIN", value)
+    assert job() == job() == "2"
+    monkeypatch.setenv("SOLVERS_GAIN", value)
+    with pytest.raises(treefold.InputChanged, match=r"SOLVERS_GAIN.*Import it in your script"):
+        job()

@@ -5,6 +5,7 @@ import threading
 import time
 from typing import Any, NamedTuple
 
+from treefold._call import first_imports
 from treefold._call.globals_at_submit import LARGEST_UNNAMED_BYTES, GlobalsAtSubmit, left_out, own_spaces
 from treefold._call.inputs import PackedInputs, kept_outputs
 from treefold._call.item_answers import ItemAnswers
@@ -28,9 +29,6 @@ from treefold._python.objects import is_larger
 from treefold._system import appending
 from treefold._system.accounts import has_code, owners_of
 from treefold._system.file_changes import WRITTEN, Runs, SetUpCall, Writer
-
-_first_imports: dict[bytes, tuple[tuple[str, bytes], ...]] = {}
-"""For all calls, since a loop's import would have lasted as long as this process."""
 
 _IMPORTED_AT = time.monotonic()
 
@@ -139,9 +137,10 @@ class Answers:
         self._shipment.reach.strings.add(name)  # A checkpoint then depends on it.
         return (capture_variables([name]).get(name),)
 
-    def first_import(self, source: bytes, digests: tuple[tuple[str, bytes], ...]) -> str:
-        """For a module that only workers import: a variable to which its first import gave another value, or ""."""
-        return min(dict({*_first_imports.setdefault(source, digests)} ^ {*digests}), default="")
+    def first_import(self, source: bytes, digests: first_imports.Digests, replaced: tuple[str, ...]) -> str:
+        """For a module that only workers import: a variable that would not be as its only import left it, or ""."""
+        again = [name for name in replaced if first_imports.was_set_again(source, name, self._called_at)]
+        return f"os.environ[{again[0]!r}]" if again else first_imports.differing_name(source, digests)
 
     def first_to_write(self, path: str, place: str, writer: object) -> object:
         return self._first_writers.setdefault((path, place), writer)

@@ -13,9 +13,10 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries.hdf5_links import linked_paths
 from treefold._libraries.row import InstancesOf, OpenFile
 from treefold._system.descriptors import open_paths
-from treefold._system.file_stamps import stamp_of
+from treefold._system.file_stamps import stamp_at, stamp_of
 from treefold._system.memory_maps import memory_maps
 
 _WRITABLE = (
@@ -46,6 +47,7 @@ def reopen_hdf5(group_or_dataset: Any, _: InstancesOf) -> Any:
     if os.path.realpath(path) != (real_path := os.readlink(f"/proc/self/fd/{descriptor}")):
         path = real_path
     whole = _open_file(path, os.fstat(descriptor), _open_hdf5, file.id.get_access_plist().get_cache()[1:])
+    whole = whole._replace(linked=tuple((each, stamp_at(os.fsencode(each))) for each in linked_paths(file, path)))
     return operator.getitem, ((whole,), 0) if type(group_or_dataset) is type(file) else (whole, group_or_dataset.name)
 
 

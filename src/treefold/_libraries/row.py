@@ -49,6 +49,8 @@ class OpenFile(NamedTuple):
     stamp: str
     open: Callable[..., Any]
     arguments: tuple[Any, ...]
+    linked: tuple[tuple[str, str], ...] = ()
+    """The paths and stamps of the files that its library opens as it reads."""
 
 
 class Library(NamedTuple):

@@ -10,7 +10,7 @@ _MOST_KEPT, _LEAST_TOLD, _MOST_TOLD = 1 << 21, 256, 1 << 16
 
 
 def most_told_by_each(workers: int) -> int:
-    """Of one cached function's entries. The driver keeps about 100 bytes for each."""
+    """Of one cached function's entries, beyond those that it still has. The driver keeps about 100 bytes for each."""
     return min(max(_MOST_KEPT // max(workers, 1), _LEAST_TOLD), _MOST_TOLD)
 
 

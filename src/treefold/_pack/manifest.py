@@ -29,7 +29,7 @@ class Manifest(NamedTuple):
     check_op: bool
     check_fn: bool
     most_fills_told: int
-    """How many of a cached function's entries a worker has compared with the others'."""
+    """How many of a cached function's entries a worker has compared with the others', beyond those that it keeps."""
     verified: list[int]
     patches: list[Patch]
     unsent_classes: Descriptions

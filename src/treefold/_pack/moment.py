@@ -17,7 +17,7 @@ _current: contextvars.ContextVar["Moment | None"] = contextvars.ContextVar("mome
 class Moment:
     def __init__(self, in_callers_thread: InThread | None = None) -> None:
         """`in_callers_thread` is for a caller that waits."""
-        self.environment, self._in_callers_thread = _live_environment().copy(), in_callers_thread
+        self.environment, self._in_callers_thread = live_environment().copy(), in_callers_thread
         self._thread, self._context = threading.get_ident(), contextvars.copy_context()
         self._context.run(decimal.setcontext, decimal.getcontext().copy())
 
@@ -37,10 +37,10 @@ class Moment:
 
 def environment() -> dict[bytes, bytes]:
     """The variables as they were at the call that this thread works for, or else as they are."""
-    return moment.environment if (moment := _current.get()) else _live_environment()
+    return moment.environment if (moment := _current.get()) else live_environment()
 
 
-def _live_environment() -> dict[bytes, bytes]:
+def live_environment() -> dict[bytes, bytes]:
     return os.environ._data  # type: ignore[attr-defined, no-any-return]  # os.environ decodes every entry.
 
 

@@ -15,7 +15,7 @@ from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, top_of
 from treefold._pack.reach import Reach
 from treefold._python.frames import running_code
-from treefold._python.mentions import attributes_set_in, mentions, owners_of
+from treefold._python.mentions import mentions, owners_of, words_in
 from treefold._python.objects import HEAP_TYPE
 
 USERS = "your "
@@ -43,13 +43,22 @@ class Patch(NamedTuple):
     """Whether the job's code names it, and does not assign it."""
 
 
-def describe(value: Any) -> str:
-    """What another process can compare. It is empty for data that may be a machine's own."""
+def describe(value: Any, module: str) -> str:
+    """What another process can compare of that module's value. It is empty for data that may be a machine's own."""
     if users := _users_code_in(value):
         return USERS + users
     if issubclass(type(value), float):
         return repr(float(value))
-    return str(getattr(value, "__name__", "a partial")) if type(value) in _ROUTINES else ""
+    if top_of(str(type(value).__module__)) == "treefold":  # A worker has wrapped it, as it does `open`.
+        value = getattr(value, "__wrapped__", None)
+    if type(value) not in _ROUTINES:
+        return ""
+    name, home = str(getattr(value, "__name__", "a partial")), getattr(value, "__module__", None) or module
+    return name if _library_of(home) == _library_of(module) else f"{_library_of(home)}'s {name}"
+
+
+def _library_of(module: object) -> str:
+    return "Python" if (top := top_of(str(module))) in sys.stdlib_module_names else top
 
 
 def _users_code_in(value: Any) -> str:
@@ -82,7 +91,8 @@ class _Package:
         self._values: list[Any] = []
         self._patches: list[Patch] = []
 
-    def patches(self) -> list[Patch]:
+    def patches(self, named: set[str]) -> list[Patch]:
+        """Libraries keep thousands of functions under other names. Those count only in the modules that are `named`."""
         now = itertools.chain.from_iterable(self._views)
         is_same = sum(map(len, self._views)) == len(self._values) and all(map(operator.is_, now, self._values))
         if not (is_same and self.modules == self._searched):
@@ -91,13 +101,18 @@ class _Package:
             views = [each.values() for each in owners.values()]
             values = list(itertools.chain.from_iterable(views))
             patches = [
-                Patch(*owner, name, USERS + code)
+                Patch(*owner, name, description)
                 for owner, held in owners.items()
                 for name, value in list(held.items())
-                if type(name) is str and (code := _users_code_in(value))
+                if type(name) is str and ((type(value) in _ROUTINES and not owner[1]) or _users_code_in(value))
+                if (description := describe(value, owner[0])) != name
             ]
             self._patches, self._views, self._values, self._searched = patches, views, values, modules
-        return self._patches
+        return [
+            each
+            for each in self._patches
+            if each.description.startswith(USERS) or each.module in named or named.issuperset(each.module.split("."))
+        ]
 
 
 def _namespaces_of(name: str) -> Iterator[tuple[tuple[str, str], Mapping[str, Any]]]:
@@ -128,31 +143,36 @@ def _modules_by_package(count: int) -> dict[str, list[str]]:
     return found
 
 
-def _aliases_in(modules: list[str], running: list[tuple[frozenset[str], frozenset[str]]]) -> Iterator[Patch]:
-    """A library's function under another name. Libraries make those too, so the running program must name it."""
-    for stored, names in (each for each in running if each[0]):
-        for module in (each for each in modules if each.rpartition(".")[2] in names and each in sys.modules):
-            for name in sorted(stored & (held := globals_of(sys.modules[module])).keys()):
-                if type(held[name]) in _ROUTINES and (description := describe(held[name])) != name:
-                    yield Patch(module, "", name, description)
+@functools.lru_cache(maxsize=1)
+def _users_modules(count: int) -> list[str]:
+    return [name for names in _modules_by_package(count).values() for name in names if _is_users(name)]
+
+
+def _names_of_modules() -> set[str]:
+    """Of all that the program may have assigned to: its running code's words, and the modules among its globals."""
+    names = {name for module, code in running_code() if _is_users(module) for name in words_in(code)}
+    for module in filter(None, map(sys.modules.get, _users_modules(len(sys.modules)))):
+        held = (each for each in [*globals_of(module).values()] if type(each) is types.ModuleType)
+        names.update(str(globals_of(each).get("__name__")) for each in held)
+    return names
 
 
 def patches_in_reach(reach: Reach, dependencies: Iterable[str]) -> list[Patch]:
     """The user's code in the job's libraries, and what its code names there that may have been assigned."""
     found: dict[tuple[str, str, str], Patch] = {}
     loaded = _modules_by_package(len(sys.modules))
-    running = [attributes_set_in(code) for module, code in running_code() if _is_users(module)]
+    named = _names_of_modules()
     for top in sorted({*map(top_of, reach.modules), *dependencies} - _ONLY_REPORT):
         if top in loaded and is_library_module(top):
             package = _packages.setdefault(top, _Package())
             package.modules = loaded[top]
             with contextlib.suppress(RuntimeError):  # Another thread is importing a part of it.
-                found |= {each[:3]: each for each in (*_aliases_in(package.modules, running), *package.patches())}
+                found |= {each[:3]: each for each in package.patches(named)}
     assigned = {name for _, code in reach.visited for name in mentions(code).assigned}  # A worker repeats that.
     for space in reach.as_objects:
         if isinstance(space, str) and is_library_module(space) and top_of(space) not in _ONLY_REPORT:
             for name in sorted(reach.names.intersection(held := reach.spaces[space])):
-                if (description := describe(held[name])) not in ("", name):
+                if (description := describe(held[name], space)) not in ("", name):
                     is_named = name not in assigned and not _is_only_other_modules(name, held[name], reach)
                     found[space, "", name] = Patch(space, "", name, description, is_named)
     return list(found.values())

@@ -1,15 +1,15 @@
 """The only worker's cached function makes up a name, and the script another. With --control the script is first."""
 
 import functools
+import os
 import sys
-import uuid
 
 import treefold
 
 
 @functools.cache
 def run_name():
-    return uuid.uuid4().hex
+    return f"run-{os.getpid()}"
 
 
 if "--control" in sys.argv:

@@ -17,6 +17,7 @@ from treefold._libraries.numba import loop_listeners
 from treefold._pack import caches
 from treefold._pack.cache_entries import CacheEntry, all_parts, entries_of, key_of
 from treefold._pack.cache_refusals import LOOPS, Cached, shown
+from treefold._pack.fingerprints import Fingerprinter
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.packages import is_library_module
 from treefold._pack.variables import Telling
@@ -24,7 +25,7 @@ from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit, callers_globals
 from treefold._python.objects import ATOMS, needs_a_token
 from treefold._system.file_changes import name_of_a_cache
-from treefold._worker.checks import generators, import_guard, new_folders, rival_writers
+from treefold._worker.checks import generators, import_guard, made_up, rival_writers
 from treefold._worker.checks.fills import FillLog
 from treefold._worker.loading.repeated_calls import RepeatedCalls
 
@@ -54,6 +55,7 @@ class CachedValues:
         self._listed: dict[int, set[Any]] = {}
         """The keys that a cache had at the last look, if it tells nobody of a fill."""
         self._refusal: Exception | None = None
+        self._drawing: set[int] = set()
         self._of_functions: dict[int, dict[int, _Entry]] = {}
         """By the ids of the cache and the value."""
         self._of_properties: dict[tuple[int, str], _Entry] = {}
@@ -78,14 +80,21 @@ class CachedValues:
         if name := self._names.get(id(cache)):
             arguments, keywords, value = entry
             key = key_of(cache, arguments, keywords)
-            own = self.fills.add(name, key, value, lambda: Cached.of(cache, arguments, keywords))
+            own = self.fills.add(name, key, value, lambda: Cached.of(cache, arguments, keywords), _size_of(cache))
             if own and needs_a_token(value) and not _is_plain(value):
                 self.fills.names[id(value)] = own
 
-    def compute_again(self, cache: Any, entry: CacheEntry, compute: Callable[[], Any]) -> None:
-        """As a second worker would, or the script after the job."""
-        with contextlib.suppress(OSError):  # The same name may be taken by now.
-            if id(cache) in self._names and (again := compute()) != entry.value:
+    def compute_again(self, cache: Any, entry: CacheEntry, call: made_up.Call, compute: Callable[[], Any]) -> None:
+        """As a second worker would, or the script after the job. Of a cache's calls that draw, only the first."""
+        if id(cache) not in self._names:
+            return
+        if id(cache) not in self._drawing and call.may_have_drawn(entry.value):
+            self._drawing.add(id(cache))
+        elif not call.named_a_new_folder(entry.value):
+            return
+        with contextlib.suppress(Exception):  # The same name may be taken by now.
+            again, digest = compute(), Fingerprinter(self._name_of).take
+            if digest(again) != digest(entry.value):
                 refusal = Cached.of(cache, *entry[:2]).differs_between_workers(shown(entry.value), shown(again), True)
                 self._refusal = self._refusal or refusal
 
@@ -140,8 +149,7 @@ class CachedValues:
 
     def _forget_dropped(self, cache: Any) -> None:
         """They must not stay in memory."""
-        size = cache.cache_info().currsize if type(cache) is caches.CACHE else len(caches.store_of(cache))
-        if 4 * len(entries := self._of_functions[id(cache)]) > 5 * size:
+        if 4 * len(entries := self._of_functions[id(cache)]) > 5 * _size_of(cache):
             for key in entries.keys() - map(id, caches.results_in(cache)):
                 self.fills.names.pop(key, None)
                 self._check(entries.pop(key, None))
@@ -173,6 +181,10 @@ class CachedValues:
             self._changed[entry.name] = entry.value
 
 
+def _size_of(cache: Any) -> int:
+    return int(cache.cache_info().currsize) if type(cache) is caches.CACHE else len(caches.store_of(cache))
+
+
 def _entries_by_key(cache: Any) -> dict[Any, CacheEntry]:
     if type(cache) is caches.CACHE:
         return {key_of(cache, each.arguments, each.keywords): each for each in entries_of(cache)}
@@ -198,9 +210,9 @@ def _compute(cache: Any, function: Any, arguments: tuple[Any, ...], keywords: di
         rival_writers.in_a_set_up(name_of_a_cache(cache), cache, (*arguments, *keywords.items())),
         generators.filling(getattr(cache, "__name__", ""), (*arguments, *keywords.values())),
     ):
-        before, value = new_folders.last(), function(*arguments, **keywords)
-        if CachedValues.current and new_folders.is_named_by(value, before):
-            CachedValues.current.compute_again(cache, CacheEntry(arguments, keywords, value), compute)
+        call, value = made_up.Call(), function(*arguments, **keywords)
+        if CachedValues.current:
+            CachedValues.current.compute_again(cache, CacheEntry(arguments, keywords, value), call, compute)
     if CachedValues.current:
         CachedValues.current.computed(cache, CacheEntry(arguments, keywords, value))
     return value
@@ -273,7 +285,7 @@ def install() -> None:
         return listen(made) if type(made) is caches.CACHE else lambda function: listen(made(function))
 
     functools.lru_cache = lru_cache
-    new_folders.install()
+    made_up.install()
     caches.fill_listeners.append(_function_filled)
     loop_listeners.append(_loop_compiled)
     caches.compute = _compute

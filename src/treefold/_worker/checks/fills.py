@@ -1,6 +1,7 @@
 """Digests of what a worker has cached. They go to the driver with a task's result, and it compares the workers."""
 
 import bisect
+import sys
 import threading
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
@@ -64,7 +65,7 @@ class _OfACache:
 
 class FillLog:
     def __init__(self, of_inputs: Callable[[Any], object], most: int) -> None:
-        """`of_inputs` names the objects that all workers have. It keeps the `most` first entries of each cache."""
+        """`of_inputs` names the objects that all workers have. It logs a cache until that has dropped `most`."""
         self._most, self._thread = most, threading.local()
         names = self.names = dict[int, bytes]()
         """Those of the entries whose values may be arguments in their turn, by the values' ids."""
@@ -72,9 +73,11 @@ class FillLog:
         self._caches: dict[object, _OfACache] = {}
         self._lock = threading.Lock()
 
-    def add(self, cache: object, key: Any, value: Any, describe: Callable[[], Cached]) -> bytes:
+    def add(
+        self, cache: object, key: Any, value: Any, describe: Callable[[], Cached], size: int = sys.maxsize
+    ) -> bytes:
         """`cache` is its name in all workers. It gives the entry's, or nothing if no other worker can have that."""
-        if (log := self._caches.get(cache)) and len(log.keys) >= self._most:
+        if (log := self._caches.get(cache)) and len(log.keys) - size >= self._most:
             return b""
         # Reading a value may fill another cache, which must not find this one in use.
         of_keys, of_values = vars(self._thread).pop("spare", None) or map(Fingerprinter, self._tokens)

@@ -2,7 +2,7 @@
 
 import contextlib
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from blake3 import blake3
@@ -14,7 +14,7 @@ from treefold._pack.variables import Variables, quoted
 from treefold._python.contexts import around_users_code
 
 _ask: Callable[..., Any] | None = None
-_untold: dict[tuple[str, bytes, tuple[tuple[str, bytes], ...]], None] = {}
+_untold: dict[tuple[str, bytes, tuple[tuple[str, bytes], ...], tuple[str, ...]], None] = {}
 _compared: dict[int, Any] = {}
 _refusals: list[JobError] = []
 
@@ -43,17 +43,17 @@ def noting_a_refusal() -> Iterator[None]:
 
 
 def compare_with_the_first(
-    module: types.ModuleType, source: bytes, variables: Variables, replaced: dict[str, str]
+    module: types.ModuleType, source: bytes, variables: Variables, replaced: dict[str, str], in_environ: Iterable[str]
 ) -> None:
     """`source` tells its file and text from any other's. It has `replaced` these values of the caller's.
 
-    If the caller has changed one of those since the first import, a loop would keep that change.
+    If the caller has changed one since the first import, or has set one `in_environ` again, a loop would keep that.
     """
     for name, value in replaced.items():
         digest = ((name, blake3(ascii(value).encode()).digest()),)
-        _untold[module.__name__, blake3(source + name.encode()).digest(), digest] = None
+        _untold[module.__name__, blake3(source + name.encode()).digest(), digest, ()] = None
     digests = tuple((name, _digest(module, value)) for name, value in variables)
-    _untold[module.__name__, blake3(source).digest(), digests] = None
+    _untold[module.__name__, blake3(source).digest(), digests, (*sorted(in_environ),)] = None
     _compared.update({id(each): each for each in vars(module).values() if type(each) in (dict, list, set)})
     with contextlib.suppress(LookupError):  # No task is running, so the next one asks.
         _tell()
@@ -74,8 +74,8 @@ def _digest(module: types.ModuleType, value: Any) -> bytes:
 def _tell() -> None:
     for entry in [*_untold]:
         assert _ask
-        module, source, digests = entry
-        name = _ask("first_import", source, digests)[0]
+        module, *facts = entry
+        name = _ask("first_import", *facts)[0]
         _untold.pop(entry, None)
         if name:
             raise InputChanged(

@@ -93,7 +93,7 @@ def _stand_in_for(patch: Patch, job: LoadedJob, stack: contextlib.ExitStack) -> 
         return
     name = patch.name
     own = inspect.getattr_static(owner, name, _ABSENT) if patch.kind else getattr(owner, name, _ABSENT)
-    description = describe(own)
+    description = describe(own, patch.module)
     if description == patch.description or (job.roots["setup"] and description.startswith(USERS)):
         return
     refuse: Any = job.unavailable(

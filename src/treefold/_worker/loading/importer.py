@@ -67,7 +67,7 @@ class _SentTextLoader(importlib.abc.SourceLoader):
             source = os.fsencode(f"{module.__name__} {self._file.path} ") + self._file.content
             with import_checks.noting_a_refusal():
                 import_checks.compare_with_the_first(
-                    module, source, namespaces.note_workers_own(module), before.replaced()
+                    module, source, namespaces.note_workers_own(module), before.replaced(), before.changed_variables()
                 )
 
 

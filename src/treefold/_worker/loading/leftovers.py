@@ -70,20 +70,20 @@ class ProcessState:
         now = capture_settings()
         return [name for name in now if name in self._settings and _differ(now[name], self._settings[name])]
 
-    def _changed_variables(self) -> dict[str, str | None]:
+    def changed_variables(self) -> dict[str, str | None]:
         """One that has come from the caller meanwhile is no change."""
         before = self._variables | {name: reads.callers[name] for name in reads.callers.keys() - self._had_come}
         return {name: before.get(name) for name in {*os.environ, *before} if os.environ.get(name) != before.get(name)}
 
     def replaced(self) -> dict[str, str]:
         """What the job had brought of all that has changed since. Any library's import may add a warning's filter."""
-        variables = {f"os.environ[{name!r}]": repr(reads.callers.get(name)) for name in self._changed_variables()}
+        variables = {f"os.environ[{name!r}]": repr(reads.callers.get(name)) for name in self.changed_variables()}
         names = (name for name in self._changed_settings() if name in self._jobs and name != "warnings")
         texts = {name: repr(pickle.loads(self._jobs[name])) for name in names}
         return variables | {f"a setting of {name}": _ADDRESS.sub("", text) for name, text in texts.items()}
 
     def restore(self) -> None:
-        changed = self._changed_variables()
+        changed = self.changed_variables()
         # No job brings these, and the module may have chosen them for fn.
         standing = {name for name in changed if name == "TMPDIR" or name.endswith("_VISIBLE_DEVICES")}
         counts = {name: os.environ[name] for name in THREAD_VARIABLES if name in changed and name in os.environ}
