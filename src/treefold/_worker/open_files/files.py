@@ -81,6 +81,7 @@ def install() -> None:
     vars(tempfile)["_mkstemp_inner"] = make_and_note
 
 
+@functools.wraps(_open)
 def _open_for_bz2(file: Any, mode: str) -> Any:
     return (builtins.open if "a" in mode else _open)(file, mode)
 
