@@ -22,12 +22,21 @@ from treefold._storage.locks import Lock
 
 @pytest.mark.parametrize(
     ("command", "resumes"),
-    [('cp model "$TMPDIR/copy"', True), ("if [ model -nt / ]; then echo; fi; cat model", False)],
+    [
+        ('cp model "$TMPDIR/copy"', True),
+        ("test -f model && cat model; true", True),
+        ("bash -c '(test -s model) && cat model; true'", True),
+        ("if [ model -nt / ]; then echo; fi; cat model", False),
+        (". ./compare; cat model", False),
+        ("cat compare | sh; cat model", False),
+        ("stat -c %Y model; cat model", False),
+    ],
 )
 def test_a_programs_look_at_a_file_that_it_then_reads_is_no_use_of_its_times(call, command, resumes):
     def fn(shot):
         return len(subprocess.check_output(command, shell=True))
 
+    Path("compare").write_text("if [ model -nt / ]; then echo; fi")
     for run in range(2):
         Path("model").write_text("the same")
         os.utime("model", (run, run))

@@ -13,8 +13,8 @@ _MOST_LINKS = 40
 
 class OwnFiles:
     def __init__(self, worker: int, temporary: tuple[str, ...]) -> None:
-        """All paths that it keeps are real ones."""
-        self._temporary = tuple({*temporary, *(entry_of(each) for each in temporary)})
+        """All paths that it keeps are real ones. `temporary` has its paths both with links and without."""
+        self._temporary = temporary
         self._has_the_pid = re.compile(rf"(?<!\d){worker}(?!\d)").search
         self._has_worked = False
         self.links: set[str] = set()

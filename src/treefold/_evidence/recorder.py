@@ -1,25 +1,22 @@
 """In a worker's tracer: turns system calls into a log of what was done to which file, and of its state just before."""
 
 import contextlib
-import ctypes
 import errno
 import functools
 import os
 import re
-import struct
-import sys
-import sysconfig
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from importlib.machinery import ModuleSpec
-from pathlib import Path, PurePath
+from pathlib import PurePath
 
 from treefold._evidence.child_pythons import ChildPythons
+from treefold._evidence.installed_files import InstalledFiles
 from treefold._evidence.made_files import MadeFiles, takes_what_is_there
 from treefold._evidence.obstacles import Obstacles
 from treefold._evidence.own_files import OwnFiles
 from treefold._evidence.paths import exists, is_a_pipe, is_file, is_folder, is_link
+from treefold._evidence.programs import Dates, variables_of
 from treefold._evidence.states import (
     ATTRIBUTES,
     BLANK,
@@ -29,7 +26,6 @@ from treefold._evidence.states import (
     FOLDER,
     FOLDERS_TIME,
     IN_MEMORY,
-    INSTALLED,
     LEFT,
     LISTINGS,
     MISSING,
@@ -39,11 +35,9 @@ from treefold._evidence.states import (
     SPECIAL,
     TEMPORARY,
     TIMED,
-    VARIABLES,
     Event,
     contents_before_a_link,
     entry_of,
-    is_beside_a_database,
     is_blank,
     is_of_a_file,
     look_at,
@@ -51,16 +45,10 @@ from treefold._evidence.states import (
     state_of,
 )
 from treefold._evidence.temporary_paths import leading_to
+from treefold._evidence.updated_files import UpdatedFiles
 from treefold._evidence.whereabouts import (
-    PLAIN_TOOLS_VARIABLES,
-    is_a_machines_file,
     is_a_machines_socket,
-    is_a_plain_tool,
-    is_a_sessions_variable,
 )
-from treefold._libraries.cache_folders import is_made_on_first_use
-from treefold._pack.packages import is_user_spec, top_of
-from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import is_in_memory, with_any_ctime
 from treefold._tracing.late_cut import LateCut
 from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
@@ -85,15 +73,9 @@ _HOWS = {
     "moved": "rename renameat renameat2",
 }
 _HOW = {call: how for how, calls in _HOWS.items() for call in calls.split()}
-_WAS_READ, _ONCE, _OVERFLOWED = 0x1, 0x80000000, 0x4000
 _MODE_OF_MKSTEMP = 0o600
 _CLOCK_TICK_S = 0.05
-_OF_A_SYSTEM = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec")
-_NOTICE = struct.Struct("iIII")
-_IN_A_SITE = re.compile(r"(.*/(?:site|dist)-packages)/([^/]+)(/?)")
-_NO_DATA = re.compile(r"(/__pycache__|\.(dist|egg)-info)(/|$)|^/dev/(?!shm/(?!sem\.)|std)|^[^/]")
 _DESCRIPTOR, _NO_FOLLOW = re.compile(r"/proc/\w+/fd/\d+"), 0x100
-_libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Recorder:
@@ -104,22 +86,12 @@ class Recorder:
         self._log, self._worker, self._passing = log, worker, ("/proc/", "/dev/std", *temporary)
         self._littered = ""
         """The name of the node's folder of $TMPDIRs, once the worker has left a file there."""
-        self._sites = {*sys.path, *map(os.path.realpath, sys.path)}
-        tops = {"", "/usr", sys.prefix.rstrip("/"), sys.base_prefix.rstrip("/")}
-        folders = [f"{top}/{each}" for top in tops for each in _OF_A_SYSTEM]
-        folders += [f"{top}/{each}" for top in tops if top for each in ("include", "share", "pyvenv.cfg")]
-        self._versioned = _prefixes(sys.executable, sysconfig.get_path("stdlib"), str(PurePath(__file__).parents[1]))
-        """The versions of Python and treefold stand for these."""
-        self._system = _prefixes("/sys", *folders) + self._versioned
-        """These differ from one cluster to the next, so only what is read or run there counts."""
-        self._above = {str(each) for folder in (*self._system, *temporary) for each in PurePath(folder).parents}
+        self._installed, self._updated = InstalledFiles(temporary, self._note_once), UpdatedFiles(self._write)
         self._seen: set[tuple[object, ...]] = set()
         self._unwatched: set[int] = set()
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
-        self._pythons, self._obstacles, self._may_meet_an_obstacle = ChildPythons(), Obstacles(), False
-        self._first_change = ""
-        """The path that the call at hand is to make or remove, if the task has at most looked at it so far."""
+        self._pythons, self._obstacles, self._dates = ChildPythons(), Obstacles(), Dates()
         self._own, self._made = OwnFiles(worker, temporary), MadeFiles(worker)
         self._effects: list[Callable[[], object]] = []
         """What is to be noted if the call at hand succeeds. One that fails makes nothing the task's own."""
@@ -134,18 +106,13 @@ class Recorder:
         """The real paths that this task has looked for in vain."""
         self._folders: dict[int, set[str]] = {}
         """Those that this task has looked at, by their inodes."""
-        self._daters, self._dates = defaultdict[str, set[int]](set), dict[str, Event]()
-        """By path, the threads of this task's programs that have looked at a file and not read it, and the look."""
         self._pipes = defaultdict[str, set[str]](set)
         """How the worker has used each named pipe."""
         self._devices: dict[int, bool] = {}
-        self._inotify: int | None = None
-        self._updating: dict[int, Event] = {}
-        """By their inotify watch, the files that are open for updating and have not been read."""
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
-        self._effects, self._targets, self._late_cut, self._first_change = [], [], None, ""
-        self._may_meet_an_obstacle = call.startswith(("mkdir", "link", "symlink"))
+        self._effects, self._targets, self._late_cut = [], [], None
+        self._obstacles.begin(call)
         if thread in self._unwatched:
             if call in _HOW and path_in(thread, arguments[: width_of_a_path(call)]) == SIGNS + LOOK_AGAIN:
                 self._unwatched.remove(thread)
@@ -158,9 +125,7 @@ class Recorder:
         elif call == "ftruncate":
             self._effects += self._made.cutting(path_of(thread, arguments[0])).effects
         elif call == "mmap":
-            real = self._updating and path_of(thread, arguments[4])
-            for watch in [watch for watch, each in self._updating.items() if each.real == real]:
-                self._was_read(watch)
+            self._updated.mapping(thread, arguments[4])
         elif call.startswith("getdents"):
             if thread not in self._importing:
                 folder = path_of(thread, arguments[0])
@@ -174,16 +139,18 @@ class Recorder:
                 self._write(Event(REMOTE, peer, SPECIAL))
         else:
             self.lose_sight(f"fn used {call}")
-        if not (self._effects or (self._first_change and self._may_meet_an_obstacle)):
+        if not (self._effects or self._obstacles.may_be_met):
             return None
-        returned = functools.partial(self._returned, call, self._targets, self._effects)
+        returned = functools.partial(self._returned, call, self._obstacles.first_change, self._targets, self._effects)
         return LateCut(self._late_cut, returned) if self._late_cut else returned
 
-    def _returned(self, call: str, targets: list[str], effects: list[Callable[[], object]], error: int) -> None:
+    def _returned(
+        self, call: str, first_change: str, targets: list[str], effects: list[Callable[[], object]], error: int
+    ) -> None:
         removes = call.startswith(("unlink", "rmdir"))
         is_so_already = error == (errno.ENOENT if removes else errno.EEXIST) and _HOW.get(call) != "moved"
-        met = self._first_change if is_so_already or error == errno.EISDIR else ""
-        if met and not (f"{entry_of(met)}/".startswith(self._passing) or self._is_covered("wrote", met)):
+        met = first_change if is_so_already or error == errno.EISDIR else ""
+        if met and not (f"{entry_of(met)}/".startswith(self._passing) or self._installed.cover("wrote", met)):
             self._obstacles.met(met)
         if not error or is_so_already:
             for effect in effects:
@@ -204,21 +171,14 @@ class Recorder:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             self._note("read", program := os.readlink(f"/proc/{thread}/exe"))
             self._pythons.executed(thread, program)
-            if is_a_plain_tool(program):
-                for variable in PLAIN_TOOLS_VARIABLES:
-                    self._note_once("variable", variable)
-                return
-            self._note_once(VARIABLES, "")
-            for entry in Path(f"/proc/{thread}/environ").read_bytes().split(b"\0"):
-                name, _, value = entry.partition(b"=")
-                # Any other value has come from the caller or the job's code, and is a fact of the job.
-                if VARIABLES_AT_START.get(name) == value and not is_a_sessions_variable(os.fsdecode(name)):
-                    self._note_once("variable", os.fsdecode(name))
+            self._dates.executed(thread, program)
+            for how, name in variables_of(thread, program):
+                self._note_once(how, name)
 
     def _note_once(self, how: str, name: str) -> None:
         if (how, name) not in self._seen:
             self._seen.add((how, name))
-            self._write(Event(how, name, state_of(how, name)))
+            self._write(Event(how, name, SPECIAL if how == PACKAGE else state_of(how, name)))
 
     def lose_sight(self, why: str) -> None:
         if ("unwatched", why) not in self._seen:
@@ -232,8 +192,8 @@ class Recorder:
         self._note_pythons_listings()
         was_only_seen = self._obstacles.named(path, is_a_look=how == "looked")
         changed = path_in(thread, rest[:width]) if how in ("moved", "linked") else path
-        if (was_only_seen if changed == path else self._obstacles.named(changed, is_a_look=False)) is not False:
-            self._first_change = changed
+        if changed != path:
+            self._obstacles.named(changed, is_a_look=False)
         if path.startswith(SIGNS):
             self._heed(thread, path.removeprefix(SIGNS))
         elif _DESCRIPTOR.fullmatch(path) and _looks_only_at_a_link(call, rest):
@@ -252,7 +212,7 @@ class Recorder:
         else:
             if how == "opened":
                 flags = flags_of_an_open(thread, call, arguments)
-                self._may_meet_an_obstacle = bool(flags & os.O_EXCL)
+                self._obstacles.is_exclusive = bool(flags & os.O_EXCL)
                 if flags & os.O_EXCL and rest[1] & 0o777 != _MODE_OF_MKSTEMP:
                     self._note("looked", path)
                 how, may_create = _how_opened(flags), bool(flags & os.O_CREAT)
@@ -265,10 +225,10 @@ class Recorder:
                 if exists(f"/proc/{self._worker}/task/{thread}"):
                     how = "source" if is_source else how
                 elif how == "looked":
-                    how = "dated"  # As `make` does, it may go by the time of a file that another reads.
-                    self._daters[path].add(thread)
-            elif how == "read" and path in self._daters:  # As `cp` does, a reader looks first.
-                self._daters[path].discard(thread)
+                    how = "dated"
+                    self._dates.looked(thread, path)
+            elif how == "read":
+                self._dates.read(thread, path)
             self._note(how, path, may_create, flags)
             if call in ("creat", "truncate") or flags & (os.O_CREAT | os.O_TRUNC):
                 self._cutting(call, path, os.O_TRUNC if call == "creat" else flags)
@@ -291,14 +251,13 @@ class Recorder:
             self._effects.append(functools.partial(self._own.links.discard, entry_of(path)))
 
     def _linked(self, path: str) -> None:
-        if self._obstacles.named(path, is_a_look=False) is not False:
-            self._first_change = path
+        self._obstacles.named(path, is_a_look=False)
         if not exists(path, follow=False):
             self._note_link("wrote", path, MISSING)
             self._effects.append(functools.partial(self._own.links.add, entry_of(path)))
 
     def _note_link(self, how: str, path: str, state: str) -> None:
-        if not (real := entry_of(path)).startswith(self._passing) and not self._is_covered(how, real):
+        if not (real := entry_of(path)).startswith(self._passing) and not self._installed.cover(how, real):
             self._made.named(how, self._own.behind_links(os.path.dirname(path)) + real[real.rfind("/") :], real, state)
             self._effects.append(functools.partial(self._made.changed, real, is_emptied=True))
             if state == MISSING:
@@ -333,44 +292,46 @@ class Recorder:
         elif sign.startswith(GROUP):
             self._write(Event(PLUG_INS, name := sign.removeprefix(GROUP), state_of(PLUG_INS, name)))
         else:
-            self._take_reads()
-            self._pythons.end_task()
-            self._note_pythons_listings()
-            for path in filter(self._daters.get, self._dates):
-                self._write(self._dates[path])
-            for real, hows in self._pipes.items():
-                if "read" in hows and hows.isdisjoint(("wrote", "emptied", "updating")):  # Another process feeds it.
-                    self._write(Event(REMOTE, real, SPECIAL))
-            self._daters.clear()
-            self._dates.clear()
-            self._seen.clear()
-            self._not_found.clear()
-            self._folders.clear()
-            descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank or self._unwritten else ()
-            still_open = {path_of(thread, int(each)) for each in descriptors}  # A later task may fill those.
-            blank = [real for real in self._blank if not self._tell_if_filled(real)]
-            self._blank = {real: self._blank[real] for real in blank if real in still_open}
-            for real, event in self._unwritten.items():  # No call that it stops at shows who asks for their sizes.
-                is_written = real in still_open or look_at(real)[0] != event.state.partition(" -> ")[0]
-                self._write(event._replace(how="wrote" if is_written else "looked"))
-            self._unwritten.clear()
-            for event in self._obstacles.end_task():
-                self._write(event)
-            for event in (made := self._made.end_task(thread)) + self._made.sync(filter(is_file, self._made_temporary)):
-                self._write(event)
-            while self._made_temporary:
-                if is_of_a_file(state := look_at(real := self._made_temporary.pop())[0]):
-                    self._littered = PurePath(self._temporary[0]).name
-                    self._write(Event(TEMPORARY, real, f"{state}\0{self._littered}"))
-            for event in leading_to(self._littered, made) if self._littered else ():
-                self._write(event)
-            self._own.end_task()
-            self._write(Event("wrote", sign))
+            self._end_task(thread)
+
+    def _end_task(self, thread: int) -> None:
+        self._updated.take_reads()
+        self._pythons.end_task()
+        self._note_pythons_listings()
+        for event in self._dates.that_count():
+            self._write(event)
+        for real, hows in self._pipes.items():
+            if "read" in hows and hows.isdisjoint(("wrote", "emptied", "updating")):  # Another process feeds it.
+                self._write(Event(REMOTE, real, SPECIAL))
+        self._dates = Dates()
+        self._seen.clear()
+        self._not_found.clear()
+        self._folders.clear()
+        descriptors = os.listdir(f"/proc/{thread}/fd") if self._blank or self._unwritten else ()
+        still_open = {path_of(thread, int(each)) for each in descriptors}  # A later task may fill those.
+        blank = [real for real in self._blank if not self._tell_if_filled(real)]
+        self._blank = {real: self._blank[real] for real in blank if real in still_open}
+        for real, event in self._unwritten.items():  # No call that it stops at shows who asks for their sizes.
+            is_written = real in still_open or look_at(real)[0] != event.state.partition(" -> ")[0]
+            self._write(event._replace(how="wrote" if is_written else "looked"))
+        self._unwritten.clear()
+        for event in self._obstacles.end_task():
+            self._write(event)
+        for event in (made := self._made.end_task(thread)) + self._made.sync(filter(is_file, self._made_temporary)):
+            self._write(event)
+        while self._made_temporary:
+            if is_of_a_file(state := look_at(real := self._made_temporary.pop())[0]):
+                self._littered = PurePath(self._temporary[0]).name
+                self._write(Event(TEMPORARY, real, f"{state}\0{self._littered}"))
+        for event in leading_to(self._littered, made) if self._littered else ():
+            self._write(event)
+        self._own.end_task()
+        self._write(Event("wrote", TASK_ENDED))
 
     def _note(self, how: str, path: str, may_create: bool = False, flags: int = 0, listing: str = "") -> None:
         named, path = path, self._own.behind_links(path)
         key, keeps = (how, path, may_create, flags & os.O_APPEND), takes_what_is_there(flags)
-        if key in self._seen or not path.startswith("/") or ("/.." not in path and self._is_covered(how, path)):
+        if key in self._seen or not path.startswith("/") or ("/.." not in path and self._installed.cover(how, path)):
             return
         self._seen.add(key)
         state, real = look_at(path)
@@ -382,9 +343,9 @@ class Recorder:
             return
         if state.startswith(SPECIAL) and is_a_pipe(real):
             self._pipes[real].add(how)
-        if state.startswith(SPECIAL) or self._is_covered(how, real):
+        if state.startswith(SPECIAL) or self._installed.cover(how, real):
             is_a_link = real.startswith("/") and real != (plain := os.path.normpath(path))
-            if is_a_link and how not in ("emptied", "wrote") and not self._is_covered(how, plain):
+            if is_a_link and how not in ("emptied", "wrote") and not self._installed.cover(how, plain):
                 self._write(Event("link", path, state_of("link", path), path))
             return
         if how == "looked" and state.startswith(FOLDER):
@@ -422,16 +383,20 @@ class Recorder:
                 self._write(Event(kind, path, content, real))
         event = Event(how, path, (listing or state_of(how, path)) if how in LISTINGS else state, real)
         if how == "dated" and is_of_a_file(state) and named == path:
-            self._dates[path], event = event, event._replace(how="looked")
+            self._dates.looks[path], event = event, event._replace(how="looked")
         if how == "updating" and is_of_a_file(state):
             if may_create or _is_fresh(real):
                 self._write(event._replace(how="wrote"))
             else:
                 self._unwritten.setdefault(real, event)
-        self._write(event._replace(how="read") if how == "updating" and not self._awaits_a_read(event) else event)
+        self._write(
+            event._replace(how="read") if how == "updating" and not self._updated.awaits_a_read(event) else event
+        )
 
     def _note_a_fact(self, how: str, path: str) -> None:
-        if not f"{(real := os.path.realpath(path))}/".startswith(self._passing) and not self._is_covered(how, real):
+        if not f"{(real := os.path.realpath(path))}/".startswith(self._passing) and not self._installed.cover(
+            how, real
+        ):
             self._write(Event(how, path, state_of(how, path), real))
 
     def _changed(self, event: Event, key: tuple[object, ...], is_sure: bool) -> None:
@@ -439,8 +404,7 @@ class Recorder:
         self._own.is_news(event.how, event.real, event.state, is_sure=is_sure)
         self._made.changed(event.real, is_emptied=event.how == "emptied")
         if event.how == "emptied":
-            self._take_reads()
-            self._updating = {watch: each for watch, each in self._updating.items() if each.real != event.real}
+            self._updated.emptied(event.real)
         self._write(event)
 
     def _note_pythons_listings(self) -> None:
@@ -459,54 +423,6 @@ class Recorder:
             self._write(Event(BLANK, self._blank[real], FILLED))
         return is_filled
 
-    def _is_covered(self, how: str, path: str) -> bool:
-        """By another fact: a library's version, or the source of a cached module. It logs which library."""
-        if _NO_DATA.search(path) or (path in self._above and how not in LISTINGS) or is_beside_a_database(path, "-shm"):
-            return True
-        if how not in LISTINGS and is_made_on_first_use(path):
-            return True
-        if not (found := _IN_A_SITE.match(path)):
-            is_the_systems = f"{path}/".startswith(self._system)
-            if is_the_systems and how == "read" and self._may_be_an_input(path):
-                self._note_once(INSTALLED, path)
-            return is_the_systems
-        site, name, is_deeper = found.groups()
-        is_there = bool(is_deeper) or exists(path, follow=False)
-        is_a_librarys = is_there and site in self._sites and not _is_the_users(site, top := top_of(name))
-        if is_a_librarys and (PACKAGE, top) not in self._seen:
-            self._seen.add((PACKAGE, top))
-            self._write(Event(PACKAGE, top, SPECIAL))
-        return is_a_librarys
-
-    def _may_be_an_input(self, installed: str) -> bool:
-        names = installed, look_at(installed)[1]
-        return not any(f"{each}/".startswith(self._versioned) or is_a_machines_file(each) for each in names)
-
-    # To stop at every `read` would be slow, so inotify tells which of the files that are open for updating are inputs.
-
-    def _awaits_a_read(self, event: Event) -> bool:
-        if self._inotify is None:
-            self._inotify = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
-        self._take_reads()
-        watch = _libc.inotify_add_watch(self._inotify, os.fsencode(event.real), ctypes.c_uint(_WAS_READ | _ONCE))
-        if watch >= 0:
-            self._updating.setdefault(watch, event)
-        return bool(watch >= 0)
-
-    def _take_reads(self) -> None:
-        with contextlib.suppress(BlockingIOError):
-            while self._updating and self._inotify is not None:
-                data, at = os.read(self._inotify, 1 << 16), 0
-                while at < len(data):
-                    watch, mask, _, name_bytes = _NOTICE.unpack_from(data, at)
-                    at += _NOTICE.size + name_bytes
-                    for each in [*self._updating] if mask & _OVERFLOWED else [watch] * (mask & _WAS_READ):
-                        self._was_read(each)
-
-    def _was_read(self, watch: int) -> None:
-        if event := self._updating.pop(watch, None):
-            self._write(event._replace(how="read"))
-
     def _write(self, event: Event) -> None:
         os.write(self._log, event.line())
         if event.how == "read" and is_of_a_file(event.state) and self._is_in_memory(event.real):
@@ -520,10 +436,6 @@ class Recorder:
         if status.st_dev not in self._devices:
             self._devices[status.st_dev] = is_in_memory(status)
         return self._devices[status.st_dev]
-
-
-def _prefixes(*paths: str) -> tuple[str, ...]:
-    return tuple({f"{name}/" for each in paths for name in (each, os.path.realpath(each))})
 
 
 def _is_fresh(path: str) -> bool:
@@ -545,10 +457,3 @@ def _how_opened(flags: int) -> str:
     if flags & os.O_TRUNC:
         return "emptied"
     return {os.O_RDONLY: "read", os.O_WRONLY: "wrote"}.get(flags & os.O_ACCMODE, "updating")
-
-
-@functools.cache
-def _is_the_users(site: str, top: str) -> bool:
-    spec = ModuleSpec(top, None, origin=f"{site}/{top}")
-    spec.has_location = True
-    return is_user_spec(spec)
