@@ -1,6 +1,7 @@
 """Whatever could change a value is an input, and what only says where a job runs is none."""
 
 import os
+import shutil
 import signal
 import socketserver
 import subprocess
@@ -64,6 +65,28 @@ def test_a_programs_variables_are_inputs_unless_they_say_where_it_runs(run):
     assert [restart(1), restart(2)] == [(9, 0), (9, 9)]
     assert restart(3, SOLVER_GAIN="2") == (18, 0) and "$SOLVER_GAIN" in run.said
     assert restart(4, SOLVER_GAIN="3") == (27, 0) and "$SOLVER_GAIN" in run.said
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize("folder", ["build", "site-packages"])
+def test_so_are_the_variables_that_compiled_code_in_the_worker_names(run, tmp_path, folder):
+    (tmp_path / folder).mkdir()
+    source = '#include <stdlib.h>\nint gain(void) { char *it = getenv("SOLVER_GAIN"); return it ? atoi(it) : 1; }'
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / folder / "solver.so"]
+    subprocess.run(command, input=source, text=True, check=True)
+    body = f"fn = lambda shot: ctypes.CDLL('{folder}/solver.so').gain()"
+    assert run(body, **OWN_NODE) == (9, 0)
+    assert run(body, **OWN_NODE, SOLVER_GAIN="2") == (18, 0) and "$SOLVER_GAIN" in run.said
+    assert run(body, **OWN_NODE, SOLVER_GAIN="2", TICKET="7") == (18, 9)
+    assert run(body, **OWN_NODE, SOLVER_GAIN="3") == (27, 0)
+
+
+@pytest.mark.parametrize(("asked", "then"), [("extra", (9, 0)), ("other", (0, 9))])
+def test_a_folder_of_the_search_path_is_an_input_if_fn_asks_for_it(run, tmp_path, asked, then):
+    body, path = f"fn = lambda shot: int(os.path.isdir({asked!r}))", str(tmp_path / "extra")
+    assert run(body, **OWN_NODE, PYTHONPATH=path) == (0, 0)
+    os.mkdir(path)
+    assert run(body, **OWN_NODE, PYTHONPATH=path) == then
 
 
 def test_a_plain_tools_variables_and_a_linked_tmpdir_cost_no_save(run, tmp_path):

@@ -1,5 +1,7 @@
 """A restart with nothing changed resumes, and a checkpoint takes nothing else from its script."""
 
+import functools
+import gc
 import operator
 import os
 import subprocess
@@ -14,6 +16,7 @@ from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa
 from treefold._checkpoint import contents
 from treefold._checkpoint.folder import CheckpointFolder
 from treefold._evidence.states import BYTES, PENDING, Use
+from treefold._python.main_frame import MainFrame
 from treefold._storage.file_marks import FileMark
 from treefold._storage.locks import Lock
 
@@ -128,3 +131,17 @@ def test_a_link_may_lead_to_the_temporary_folder(tmp_path):
     for resumed in "04":
         done = run_by_itself(tmp_path, PLOTS.replace("matplotlib.font_manager", "os"), TMPDIR=f"{tmp_path}/scratch/me")
         assert done.stdout.split() == [resumed], done.stderr
+
+
+def test_no_thread_can_turn_the_collector_on_as_the_main_frame_is_taken(monkeypatch):
+    """Python 3.11 could then deadlock. The profiler runs wherever another thread could."""
+    states = {}
+    notes = map(states.setdefault, ["is on"], iter(gc.isenabled, None))
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "_current_frames", functools.partial(dict.fromkeys, notes))
+        sys.setprofile(lambda *_: gc.enable())
+        try:
+            MainFrame()
+        finally:
+            sys.setprofile(None)
+    assert states == {"is on": False} and gc.isenabled()

@@ -37,8 +37,8 @@ print(open("trace").read())
 """.replace("../", "")
 
 
-@pytest.mark.parametrize("wakes", [False, True])
-def test_an_output_that_an_earlier_runs_worker_spoils_is_named(start_script, nodes, tmp_path, wakes):
+@pytest.mark.parametrize(("wakes", "is_linked"), [(False, False), (True, False), (True, True)])
+def test_an_earlier_runs_worker_is_shut_out_or_its_damage_is_named(start_script, nodes, tmp_path, wakes, is_linked):
     (tmp_path / "job.py").write_text(JOB)
     others = {*psutil.Process().children()}
     with contextlib.closing(LocalNodes(1, 1, None, nodes["TREEFOLD_KEY"])) as earlier, contextlib.ExitStack() as stack:
@@ -49,6 +49,8 @@ def test_an_output_that_an_earlier_runs_worker_spoils_is_named(start_script, nod
         stack.callback(node.resume)
         first.kill()
         first.wait()
+        if is_linked:  # No other file can then take its place.
+            os.link(tmp_path / "trace", tmp_path / "backup")
         second = start_script()
         wait_until((tmp_path / "second waits").exists)
         if wakes:
@@ -58,7 +60,22 @@ def test_an_output_that_an_earlier_runs_worker_spoils_is_named(start_script, nod
             wait_until((tmp_path / "spoiler waits").exists)
         (tmp_path / "second goes on").touch()
         printed, said = second.communicate()
-    assert (not printed and "trace changed after its item" in said) if wakes else printed == "whole\n", said
+    assert (not printed and "trace changed after its item" in said) if is_linked else printed == "whole\n", said
+
+
+def test_what_it_writes_while_the_new_task_has_the_file_open_or_later_goes_nowhere(tmp_path):
+    (earlier := Task(path := tmp_path / "out")).made.begin_task("earlier")
+    (later := Task(path)).made.begin_task("later", "earlier")
+    with earlier.open() as paused:
+        path.chmod(0o660)
+        os.setxattr(path, "user.survey", b"north")
+        with later.open() as file:
+            file.write(b"whole")
+            paused.write(b"dra")
+        saved = later.save()
+        paused.write(b"ft")
+    assert path.read_bytes() == b"whole" and not data_files().obstacle(saved)
+    assert (path.stat().st_mode & 0o777, os.getxattr(path, "user.survey")) == (0o660, b"north")
 
 
 def test_a_task_of_a_job_array_resumes_only_its_own_work(call, monkeypatch):  # noqa: F811

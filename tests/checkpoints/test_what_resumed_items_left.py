@@ -3,12 +3,15 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
+import gzip
 import itertools
 import logging
 import operator
 import os
 import socket
 import socketserver
+import sqlite3
 import subprocess
 import tempfile
 import threading
@@ -224,11 +227,16 @@ def test_a_repeat_empties_an_output_that_no_close_is_seen_of_and_dies(tmp_path, 
     assert data_files().obstacle(task.save()) and path.read_bytes() != b"image"
 
 
-def test_a_repeat_that_puts_back_all_that_was_written_costs_no_save(tmp_path):
+is_taken_for_torn = pytest.mark.xfail(strict=True, reason="nothing shows how far the task had written")
+
+
+@pytest.mark.parametrize("is_a_close_seen", [True, pytest.param(False, marks=is_taken_for_torn)])
+def test_a_repeat_that_puts_back_all_that_was_written_costs_no_save(tmp_path, is_a_close_seen):
     for task in (first := Task(tmp_path / "out"), Task(first.path)):
         with task.open() as file:
             file.write(b"image")
-            task.made.closing(os.getpid(), file.fileno())
+            if is_a_close_seen:
+                task.made.closing(os.getpid(), file.fileno())
     assert not data_files().obstacle(first.save())
 
 
@@ -236,6 +244,15 @@ def test_a_repeat_that_leaves_the_same_empty_marker_costs_no_save(tmp_path):
     for task in (Task(tmp_path / "done"), repeat := Task(tmp_path / "done")):
         task.open().close()
     assert not data_files().obstacle(repeat.save())
+
+
+def test_nor_does_a_lock_that_other_tasks_take_too(tmp_path):
+    for task in (first := Task(tmp_path / "lock"), Task(first.path)):
+        with task.open() as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            task.made.closing(os.getpid(), file.fileno())
+    next(Task(first.path).steps_of_an_open())
+    assert not data_files().obstacle(first.save())
 
 
 def steps_of_an_item(task, files, *, removes):
@@ -306,6 +323,22 @@ def test_without_extended_attributes_only_a_private_file_is_safe_from_repeats(tm
     assert (data_files().obstacle(task.save()) is None) == (flags == os.O_EXCL and renames)
 
 
+def test_the_empty_folders_that_saved_items_left_are_made_again(call):
+    def fn(shot):
+        with contextlib.suppress(FileExistsError):
+            os.mkdir("work")
+        os.makedirs(f"done/{shot}")
+        os.mkdir(f"passing{shot}")
+        return os.rmdir(f"passing{shot}") or 0
+
+    os.mkdir("done")
+    call(fn)
+    restart()
+    subprocess.run("rmdir work done/*", shell=True, check=True)
+    assert call(fn, ignore_files=["done/3"])[1]
+    assert (sorted(os.listdir()), sorted(os.listdir("done"))) == (["done", "saved", "work"], [*"012"])
+
+
 def temporary(_):
     Path(path := tempfile.mkdtemp(), "image").write_text("shot")
     return path
@@ -325,7 +358,24 @@ def test_temporary_files_count_if_a_value_has_their_paths(call, form):
         call(fn)
 
 
+def note_in_a_database(note, path):
+    for statement in ("create table notes (path)", f"insert into notes values ('{path}')"):
+        with contextlib.closing(sqlite3.connect(note, isolation_level=None)) as database:
+            database.execute(statement)
+
+
+def note_amid_bulk_data(note, path):
+    with open(note, "wb") as file:
+        if note == "note0":
+            file.truncate(65 << 20)
+            os.pwrite(file.fileno(), path.encode(), 9 << 20)
+
+
 NOTES = {
+    "gzip": lambda note, path: Path(note).write_bytes(gzip.compress(9 * path.encode())),
+    "compressed arrays": lambda note, path: np.savez_compressed(note, [path] * 9),
+    "a database": note_in_a_database,
+    "bulk data": note_amid_bulk_data,
     "text": lambda note, path: Path(note).write_text(path),
     "a row": lambda note, path: subprocess.run(f"echo {path} >>notes", shell=True),
     "an array": lambda note, path: np.save(note, path),

@@ -13,15 +13,18 @@ from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, flush_ma
 from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among
 from treefold._checkpoint.earlier_workers import EarlierWorkers
 from treefold._checkpoint.left_files import LeftFiles
+from treefold._checkpoint.left_folders import is_only_a_nodes, make_again, missing_folders
 from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._errors import InputChanged
 from treefold._evidence.states import (
+    ADDED,
     AT_THE_END,
     ATTRIBUTES,
     BLANK,
     BYTES,
+    COMPILED,
     CONTENT_OF,
     CONTESTED,
     DATE,
@@ -35,6 +38,7 @@ from treefold._evidence.states import (
     JOB,
     LEADS_TO,
     LEFT,
+    LEFT_FOLDER,
     LOGGED,
     MADE,
     MISSING,
@@ -81,6 +85,7 @@ _WORDS = {
     PLUG_INS: "the plug-ins in the group {}",
     "variable": "${}",
     VARIABLES: "${}",
+    COMPILED: "${}",
     "library": "the version of {}",
 }
 _DOUBTS = {
@@ -149,6 +154,9 @@ class DataFiles:
     def note_job(self, job_id: str) -> None:
         self._add([Use(JOB, job_id, SPECIAL)])
 
+    def outputs(self) -> list[str]:
+        return [use.name for use in self._known.copy() if use.how in (LEFT, ADDED, LEFT_FOLDER)]
+
     def check_outputs(self, entry: Path) -> None:
         """As the call ends, and before its last save."""
         if paths := [path for path in self.earlier_workers.spoilt() if not self._ignored.matches(path)]:
@@ -187,7 +195,7 @@ class DataFiles:
         saved = ranges.union(done)
         for task, made in [self._of_tasks.get() for _ in range(self._of_tasks.qsize())]:
             if ranges.touching(saved, task):
-                uses += made
+                uses += (use for use in made if use in self._known or not is_only_a_nodes(use))
             else:
                 self._of_tasks.put((task, made))
         needed = (use for use in uses if not (use.how == "source" and use.name in sources))
@@ -208,6 +216,7 @@ class DataFiles:
         self._want(self._add(_uses_in(lists)))
         if not self._is_vouched_for:
             self.added_to = self._left_files.added_to(_uses_in(lists))
+            make_again(missing_folders([*_uses_in(lists)], self._ignored))
             self.earlier_workers.adopt(_uses_in(lists))
             self.skipped_writes.adopt([*_uses_in(lists)], entry)
 
@@ -260,6 +269,7 @@ class DataFiles:
             if ("read", use[1]) not in states:
                 del states[use]
         left = {name for how, name, _ in uses if how == LEFT}
+        left |= {use.name for use in missing_folders(uses, self._ignored) if use.state == MADE}
         for _, name in [use for use in states if use[0] == FOUND]:
             if name in left or self._ignored.matches(name):
                 del states[FOUND, name]
@@ -281,7 +291,7 @@ class DataFiles:
         changed = self._first_with_other_content(states, differing, {} if reads_times else contents)
         changed = changed or self._first_changed_in_memory(uses, differing)
         changed = changed or self._first_changed_here(doubts, states, present, contents)
-        if changed and changed[0] == VARIABLES:
+        if changed and changed[0] in (VARIABLES, COMPILED):
             names = [{*each.split()} for each in states[changed] | present[changed]]
             changed = VARIABLES, min(set.union(*names) - set.intersection(*names), default="")
         return _WORDS[changed[0]].format(changed[1]) if changed else ""
@@ -378,6 +388,8 @@ def _without_looks_at_outputs(uses: Collection[Use], ignored: set[str]) -> Itera
 
 def _is_same(how: str, then: set[str], now: set[str]) -> bool:
     """Some nodes may lack what was there, as they may in any run."""
+    if how == COMPILED:  # Those that were set are compared by themselves.
+        return {*" ".join(now).split()} <= {*" ".join(then).split()}
     if how == MADE:
         return now - {MISSING, OUT_OF_REACH} <= then
     return then == now or (how != "variable" and then == now - {MISSING, OUT_OF_REACH})

@@ -6,22 +6,31 @@ from collections.abc import Iterable
 from treefold._checkpoint.contents import StatesOnNodes
 from treefold._evidence.states import JOB, LEFT, REMOVED, TAKEN_OVER, Use, is_of_a_file
 
+_MOST_JOBS = 32
+"""A worker gives their ids to its tracer as one path."""
+
 
 class EarlierWorkers:
     def __init__(self, states_on_nodes: StatesOnNodes) -> None:
         self._states_on_nodes = states_on_nodes
-        self.jobs: set[str] = set()
-        """The ids of their jobs."""
+        self._jobs: list[str] = []
+        """The ids of their jobs, the latest first."""
         self._taken_over: dict[str, str] = {}
         """Outputs that they had begun, with their times after this run's task had written them."""
         self._tasks = defaultdict[str, set[object]](set)
 
+    def note_abandoned(self, jobs: Iterable[str]) -> None:
+        self._jobs += jobs
+
     def adopt(self, uses: Iterable[Use]) -> None:
-        self.jobs.update(use.name for use in uses if use.how == JOB)
+        self._jobs += reversed([use.name for use in uses if use.how == JOB and use.name not in self._jobs])
+
+    def latest_jobs(self) -> tuple[str, ...]:
+        return tuple(self._jobs[:_MOST_JOBS])
 
     def note(self, uses: list[Use], task: object) -> None:
-        for how, path, state in uses if self.jobs else ():
-            if how == TAKEN_OVER and (both := state.split("\0"))[0] in self.jobs:
+        for how, path, state in uses if self._jobs else ():
+            if how == TAKEN_OVER and (both := state.split("\0"))[0] in self._jobs:
                 self._taken_over[path] = both[1]
             elif how == REMOVED or (how == LEFT and is_of_a_file(state)):
                 self._tasks[path].add((task, state))

@@ -98,6 +98,8 @@ class Admit(Message):
     box_bytes: int = 0
     """The most that a box takes, if the result goes to storage. Otherwise 0."""
     rebalance: bool = True
+    earlier_jobs: tuple[JobId, ...] = ()
+    """Those of killed runs with the same checkpoint, whose workers may only be paused."""
 
     @property
     def stores(self) -> bool:

@@ -59,7 +59,7 @@ class Checkpointing(Purpose):
             for entry, dead, copied in self._folder.abandoned():  # first, since they may be changing their outputs
                 self._stop(dead)
                 self._stop(copied, only_if_silent=True)
-                packed.data_files.earlier_workers.jobs.update(dead, copied)
+                packed.data_files.earlier_workers.note_abandoned(dead | copied)
                 entry.forget_jobs(*dead, *copied)
             saver = Saver.resuming(self._folder, packed, {processor for processor, _ in packed.instructions.nodes})
             call.unless_launched = saver.work.close
@@ -67,6 +67,7 @@ class Checkpointing(Purpose):
             saver.work.note_job(admit.job)
             packed.data_files.note_job(admit.job)
         admit.environment += self._warm.token_for(call.job, (admit.kind, admit.evidence, packed.folder))
+        admit.earlier_jobs = packed.data_files.earlier_workers.latest_jobs()
         save_before_signals(self._session, call.job)
         launch.taker, launch.policy = saver, replace(launch.policy, agenda=saver.agenda(), cadence=SAVES)
         admit.items_resumed = call.tally.items_resumed = saver.items_resumed

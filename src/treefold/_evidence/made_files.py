@@ -17,7 +17,10 @@ from treefold._evidence.states import (
     ADDED,
     BYTES,
     CONTESTED,
+    FOLDER,
+    FOUND,
     LEFT,
+    LEFT_FOLDER,
     MADE,
     MISSING,
     OUTPUTS_LINK,
@@ -79,6 +82,8 @@ class MadeFiles:
         """Those that the task may have changed, with whether it has made, emptied or removed them."""
         self._written_to: dict[str, int] = {}
         """How far the task had written those that it has made or emptied, when it last closed them."""
+        self._locks: set[str] = set()
+        """Those that it has locked, and closed without writing. Other tasks empty them too, and destroy nothing."""
         self._let_go: dict[str, tuple[str, str]] = {}
         """The times and bytes of those that it has taken over, when it last had them open."""
         self._inodes: dict[str, int] = {}
@@ -88,9 +93,10 @@ class MadeFiles:
         """A name, a state and that content."""
         self._began, self._digested_bytes = time.monotonic(), 0
         self._syncer = Syncer()
+        self._earlier_runs: tuple[str, ...] = ()
 
-    def begin_task(self, job: str) -> None:
-        self._signatures.job = job
+    def begin_task(self, job: str, *earlier_runs: str) -> None:
+        self._signatures.job, self._earlier_runs = job, earlier_runs
 
     def named(self, how: str, path: str, real: str, state: str, flags: int = 0) -> None:
         """Before the call, with its flags if it opens. If it would keep a file that is there, it has not "emptied"."""
@@ -112,10 +118,13 @@ class MadeFiles:
         if not (self._changed and self._changed.get(real := path_of(thread, descriptor))):
             return
         with contextlib.suppress(OSError), open(f"/proc/{thread}/fdinfo/{ctypes.c_int(descriptor).value}") as file:
-            _, position, _, flags, *_ = file.read().split()
+            _, position, _, flags, *rest = file.read().split()
             if int(flags, 8) & os.O_ACCMODE:  # One that reads too, as HDF5 does, may cut the file behind its position.
                 self._written_to[real] = max(os.stat(real).st_size, int(position) * (int(flags, 8) & os.O_WRONLY))
                 self._let_go.pop(real, None)
+                self._locks.discard(real)
+                if "lock:" in rest and int(flags, 8) & os.O_WRONLY and not self._written_to[real]:
+                    self._locks.add(real)
                 if self._earlier_job(real) and not _has_another_hold(thread, descriptor, real):
                     times = _times_once_written(real)
                     self._let_go[real] = times, self._whole_content(real, times)
@@ -128,6 +137,7 @@ class MadeFiles:
         if self._written_to:
             self._written_to.pop(real := os.path.realpath(path), None)
             self._let_go.pop(real, None)
+            self._locks.discard(real)
 
     def unlinking(self, path: str) -> list[Callable[[], object]]:
         cut = self._signatures.cut
@@ -145,6 +155,10 @@ class MadeFiles:
         else:
             is_cut = bool(flags & os.O_TRUNC or not flags & os.O_APPEND)
         if is_cut and is_there:
+            file = self._files[real]
+            may_be_open = file.is_read or file.is_added_to or real in self._signatures.cut
+            if flags and self._earlier_runs and not may_be_open:
+                self._signatures.shut_out(real, self._earlier_runs)
             self._before_cutting(real)
         late = functools.partial(self._cut_late, real, flags) if flags and not is_there else None
         sign = functools.partial(self._signatures.after_cutting, real, bool(flags & os.O_EXCL))
@@ -178,7 +192,7 @@ class MadeFiles:
                 if real in self._signatures.cut:  # The task has not removed it.
                     events.append(Event(LEFT, real, CONTESTED))
                 # Another task may have left it.
-                if is_of_a_file(file.state) or file.state == SPECIAL or file.is_added_to:
+                if is_of_a_file(file.state) or file.state in (SPECIAL, FOLDER) or file.is_added_to:
                     events.append(Event(REMOVED, real, _times_above(real)))
                 continue
             state, first = look_at(real)[0], len(events)
@@ -207,10 +221,16 @@ class MadeFiles:
                 kept[real] = replace(file, state=state, is_added_to=False, is_overwritten=False)
             elif is_emptied and not file.is_updated:
                 events += self._digests(events[first:])
-        events += self.sync(self._changed)
+        events += self._empty_folders() + self.sync(self._changed)
         self._files, self._changed, self._written_to = kept, dict.fromkeys(kept, False), {}
         self._signatures, self._inodes, self._let_go = Signatures(self._worker), {}, {}
+        self._locks.clear()
         return events
+
+    def _empty_folders(self) -> list[Event]:
+        left = [real for real in self._changed if exists(real, follow=False)]
+        folders = (real for real in {*left} - {*map(os.path.dirname, left)} if is_folder(real) and not is_link(real))
+        return [Event(LEFT_FOLDER, real, MADE if self._changed[real] else FOUND) for real in folders]
 
     def sync(self, paths: Iterable[str]) -> list[Event]:
         """After their states have been taken. No save vouches for a file that its disk has not taken."""
@@ -235,13 +255,14 @@ class MadeFiles:
             return True
         if real not in self._signatures.cut:
             return False
-        if self._signatures.others_marks(real):  # A rival signs before it takes its mark off, so this goes first.
+        # A rival signs before it takes its mark off, so this goes first.
+        if self._signatures.others_marks(real) and (size_in(state) or real not in self._locks):
             return True
         return (destroyed := self._signatures.rivals(real)) is not None and not self._holds(real, state, destroyed)
 
     def _is_contested(self, real: str, state: str) -> bool:
         signatures = self._signatures
-        if real not in signatures.cut:
+        if real not in signatures.cut or (real in self._locks and not size_in(state)):
             return False
         if not size_in(state):  # A rival may have removed it, and died as it made another.
             return not (signatures.has_signed_last(real) and self._inodes.get(real) == _inode_at(real))

@@ -59,7 +59,7 @@ TASK_ENDED, IMPORT_LISTS, VARIABLE, GROUP = "task ended", "import lists", "varia
 LOOK_AWAY, LOOK_AGAIN = "look away", "look again"
 """Around what a thread does for treefold itself."""
 TASK_OF = "task of "
-"""Before the id of a job."""
+"""Before the id of a job, and those of its call's earlier runs."""
 ATTRIBUTES_OF, TIME_OF = "attributes of ", "time of "
 """Before a path, and before the number of a folder's inode."""
 
@@ -286,7 +286,7 @@ class Recorder:
             for path in self._folders.get(int(sign.removeprefix(TIME_OF)), ()):
                 self._note_a_fact(FOLDERS_TIME, path)
         elif sign.startswith(TASK_OF):
-            self._made.begin_task(sign.removeprefix(TASK_OF))
+            self._made.begin_task(*sign.removeprefix(TASK_OF).split())
         elif sign.startswith(VARIABLE):
             self._write(Event("variable", name := sign.removeprefix(VARIABLE), state_of("variable", name)))
         elif sign.startswith(GROUP):

@@ -10,13 +10,17 @@ signed, a task *marks* the file with an attribute of its own.
 import contextlib
 import functools
 import os
+import stat
+import time
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from treefold._evidence.paths import is_folder
+from treefold._evidence.states import rights_to
 from treefold._system.file_stamps import boot_id, opened
 
 _ATTRIBUTE = "user.treefold"
+_BEING_REPLACED, _LONGEST_REPLACEMENT_S = "user.treefold-replaced", 10.0
 
 
 class Signatures:
@@ -32,6 +36,29 @@ class Signatures:
         self.taken_over: dict[str, str] = {}
         """Those that it has signed after a task which may yet write to them, each with that one's job."""
         self.job = ""
+
+    def shut_out(self, real: str, jobs: Container[str]) -> None:
+        """Of a file that is to be emptied. If a worker of those jobs may have it open, another takes its place."""
+        with contextlib.suppress(OSError), opened(os.fsencode(real)) as old:
+            (signer, _, job), status = _signature_of(real), os.fstat(old)
+            if job not in jobs or _is_dead(signer) or status.st_nlink != 1 or status.st_uid != os.geteuid():
+                return
+            if not (status.st_mode & stat.S_IWUSR and rights_to(os.path.dirname(real)) & os.W_OK):
+                return
+            self.taken_over[real] = job  # It may still open the file by its name.
+            try:
+                os.setxattr(old, _BEING_REPLACED, b"", os.XATTR_CREATE)
+            except FileExistsError:  # Tasks that lock it must all get the same file.
+                deadline = time.monotonic() + _LONGEST_REPLACEMENT_S
+                while os.path.samestat(status, os.stat(real)) and time.monotonic() < deadline:
+                    time.sleep(0.01)
+            if os.path.samestat(status, os.stat(real)):
+                os.unlink(real)
+                os.close(os.open(real, os.O_WRONLY | os.O_CREAT, stat.S_IMODE(status.st_mode)))
+                os.chmod(real, stat.S_IMODE(status.st_mode))
+                for name in (each for each in os.listxattr(old) if not each.startswith(_ATTRIBUTE)):
+                    os.setxattr(real, name, os.getxattr(old, name))
+                os.chown(real, -1, status.st_gid)
 
     def before_cutting(self, real: str, content: Callable[[], str]) -> None:
         self._set_mark(real)
@@ -106,6 +133,10 @@ class Signatures:
     def _sign(self, real: str, flags: int = 0) -> None:
         signature = f"{self._token}/{self.job} {os.stat(real).st_ino} {self.cut[real]}"
         os.setxattr(real, _ATTRIBUTE, signature.encode(), flags)
+
+
+def job_that_signed(real: str) -> str:
+    return _signature_of(real)[2]
 
 
 def _signature_of(real: str) -> tuple[str, str, str]:

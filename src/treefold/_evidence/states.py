@@ -16,6 +16,7 @@ from collections.abc import Iterable
 from concurrent.futures import Future
 from typing import NamedTuple, Protocol, Self
 
+from treefold._evidence.compiled_code import variables_named_by
 from treefold._evidence.paths import exists, is_file, is_link
 from treefold._evidence.whereabouts import is_a_sessions_variable
 from treefold._system.environment import VARIABLES_AT_START
@@ -23,7 +24,7 @@ from treefold._system.file_stamps import digest_at, digest_of_part, opened, time
 from treefold._system.machine import core_versions, installs, versions_in
 from treefold._system.threads import Threads
 
-VERSION = 3
+VERSION = 4
 """Of what is noted, and what it means. A save of another is not resumed, even if its build has the same name."""
 MISSING, OUT_OF_REACH, FOLDER, SPECIAL = "", "out of reach", "a folder", "no file"
 LISTINGS = ("listed", "searched")
@@ -36,6 +37,8 @@ REWRITTEN = "rewritten"
 """The real path of a file that a task found and changed. It is an output, whichever task made it or looked at it."""
 LEFT = "left"
 """The real path of an output, with its state as the task ended."""
+LEFT_FOLDER = "left folder"
+"""The real path of one that a task has `MADE`, or has `FOUND` as it tried to, and has put nothing in."""
 UPDATED = "updated"
 """A further state of one that was open for reading too."""
 UNSIGNED = "unsigned"
@@ -49,7 +52,7 @@ A_LINK = "a link, "
 ADDED = "added"
 """The real path of an output that a task has only made longer. The state is an `Addition`."""
 REMOVED = "removed"
-"""The real path of a file that a task has removed, with the times of its folder, which say when."""
+"""The real path of a file or folder that a task has removed, with the times of its folder, which say when."""
 TEMPORARY = "temporary"
 """A file that a task has left in a worker's $TMPDIR. The state is its own, a NUL and the name of the node's folder."""
 LEADS_TO = "leads to"
@@ -61,7 +64,7 @@ The state is that job's id, a NUL, and the file's times after the task's last wr
 """
 JOB = "job"
 """The id of one that has been run for the call."""
-OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY, LEADS_TO, TAKEN_OVER)
+OUTPUTS = (LEFT, LEFT_FOLDER, ADDED, REMOVED, MADE, TEMPORARY, LEADS_TO, TAKEN_OVER)
 LOGGED = "logged"
 """The real path of a file to which the caller has written workers' records or prints. The state is an `Addition`."""
 REMOTE = "remote"
@@ -72,6 +75,8 @@ INSTALLED = "installed"
 """A file in the system's folders was read or run. Each machine has a copy of its own, so the state is a digest."""
 VARIABLES = "variables"
 """A program was run, which may ask for any. The state has the names of those that count."""
+COMPILED = "compiled"
+"""A shared library that reads variables is loaded. The state has the names of those that are set, and that it names."""
 OUTPUTS_LINK = "output's link"
 """The name by which a task has reached an output or its folder, if that has a link. The state is where it leads."""
 DENIED = "denied"
@@ -109,7 +114,7 @@ class Use(NamedTuple):
     how: str
     """One of `LISTINGS`, `OUTPUTS`, `BLANK`, `REWRITTEN`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
     "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", `OUTPUTS_LINK`, "variable", "library",
-    `PLUG_INS`, `REMOTE`, `FOUND`, `INSTALLED`, `VARIABLES`, and "unwatched", whose name says why.
+    `PLUG_INS`, `REMOTE`, `FOUND`, `INSTALLED`, `VARIABLES`, `COMPILED`, and "unwatched", whose name says why.
 
     With `BYTES` or `DATE`, the state is a file's, a NUL and that content."""
     name: str
@@ -299,8 +304,10 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
         except RuntimeError:  # No thread is to be had.
             return ""
         return content.result() if content.done() else PENDING
-    if how in ("variable", VARIABLES):
+    if how in ("variable", VARIABLES, COMPILED):
         variables = python.environment() if python else VARIABLES_AT_START
+        if how == COMPILED:
+            return " ".join(variables_named_by(name, variables))
         if how == VARIABLES:
             return " ".join(sorted(each for each in map(os.fsdecode, variables) if not is_a_sessions_variable(each)))
         return MISSING if (value := variables.get(os.fsencode(name))) is None else _digest(value)

@@ -1,35 +1,79 @@
 """In a tracer: which of a task's outputs lead to its node's temporary files, so that those are no litter."""
 
 import contextlib
+import importlib
+import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from typing import IO
 
-from treefold._evidence.states import A_LINK, ADDED, LEADS_TO, LEFT, UPDATED, Addition, Event, is_of_a_file
+from treefold._evidence.states import A_LINK, ADDED, BYTES, LEADS_TO, LEFT, UPDATED, Addition, Event, is_of_a_file
 from treefold._system.file_stamps import opened
 
 _BLOCK_BYTES, _MOST_BYTES = 1 << 20, 64 << 20
-"""A larger file is bulk data, which every task may fill a part of."""
+"""Every task may fill a part of a larger file."""
+_CODECS = {b"\x1f\x8b": "gzip", b"BZh": "bz2", b"\xfd7zXZ": "lzma", b"PK\3\4": "zipfile"}
 
 
 def leading_to(folder: str, events: list[Event]) -> Iterator[Event]:
-    """`folder` is the last part of a path. A file that is open for updating is not read: see `made_files`."""
+    """`folder` is the last part of a path."""
     updated = {each.name for each in events if each.state == UPDATED}
+    whole = {each.name for each in events if each.how in (BYTES, ADDED)}
     for how, real, state, _ in events:
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, ValueError):
             if how == LEFT and state.startswith(A_LINK):
                 is_found = f"/{folder}/" in os.path.realpath(real)
-            elif how == ADDED or (how == LEFT and is_of_a_file(state) and real not in updated):
-                is_found = _has(real, Addition.parse(state).start if how == ADDED else 0, folder)
+            elif how == ADDED or (how == LEFT and is_of_a_file(state)):
+                start = Addition.parse(state).start if how == ADDED else 0
+                with opened(os.fsencode(real)) as file:
+                    is_found = _has(_blocks(file, start, is_whole=real in whole), folder)
+                    is_found = is_found or (real in whole and real not in updated and _unpacks_to(file, start, folder))
             else:
                 continue
             if is_found:
                 yield Event(LEADS_TO, real, folder)
 
 
-def _has(real: str, start: int, text: str) -> bool:
+def _has(blocks: Iterable[bytes], text: str) -> bool:
     forms = os.fsencode(text), text.encode("utf-32-le", "replace")  # numpy's arrays of text have the second.
-    with opened(os.fsencode(real)) as file:
-        stop = os.fstat(file).st_size
-        starts = range(start, stop, _BLOCK_BYTES) if stop - start <= _MOST_BYTES else (start, stop - _BLOCK_BYTES)
-        blocks = (os.pread(file, _BLOCK_BYTES + len(forms[1]), at) for at in starts)
-        return any(form in block for block in blocks for form in forms)
+    last = b""
+    for block in blocks:
+        last = last[-len(forms[1]) :] + block
+        if any(form in last for form in forms):
+            return True
+    return False
+
+
+def _blocks(file: int, start: int, *, is_whole: bool) -> Iterator[bytes]:
+    """Through a map, since a worker that is updating the file would take a `read` for its own.
+
+    The kernel makes the copy, so a file that is cut meanwhile gives an error and no SIGBUS.
+    """
+    stop = os.fstat(file).st_size
+    starts = range(start, stop, _BLOCK_BYTES) if is_whole or stop <= _MOST_BYTES else (start, stop - _BLOCK_BYTES)
+    with (
+        mmap.mmap(file, stop, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapped,
+        open(os.memfd_create("block"), "rb", buffering=0) as copy,
+    ):
+        for at in starts:
+            with memoryview(mapped)[at : at + _BLOCK_BYTES] as block:
+                size = os.pwrite(copy.fileno(), block, 0)
+            yield os.pread(copy.fileno(), size, 0)
+
+
+def _unpacks_to(descriptor: int, start: int, text: str) -> bool:
+    head = os.pread(descriptor, 8, start)
+    for codec in (name for magic, name in _CODECS.items() if head.startswith(magic)):
+        # Each codec has errors of its own for a file that only begins like one of its kind, or is unfinished.
+        with contextlib.suppress(Exception), open(descriptor, "rb", closefd=False) as file:
+            file.seek(start)
+            return _has(_unpacked(codec, file), text)
+    return False
+
+
+def _unpacked(codec: str, file: IO[bytes]) -> Iterator[bytes]:
+    module = importlib.import_module(codec)
+    streams = map((it := module.ZipFile(file)).open, it.infolist()) if codec == "zipfile" else [module.open(file)]
+    for stream in streams:
+        while block := stream.read(_BLOCK_BYTES):
+            yield block

@@ -31,6 +31,7 @@ _OF_A_SERVICE = re.compile(
     """,
     re.VERBOSE,
 )
+_OF_A_PROFILE = re.compile(r"PATH|LD_.*|PYTHON.*|VIRTUAL_ENV|CONDA_.*|LANG(UAGE)?|LC_.*")
 _PLAIN_TOOL = re.compile(r"(/usr)?/bin/(uname|hostname|lscpu|nproc|cat|cp|ln|mkdir|mv|rm|rmdir|sleep|true)")
 PLAIN_TOOLS_VARIABLES = ("POSIXLY_CORRECT", "SIMPLE_BACKUP_SUFFIX", "VERSION_CONTROL")
 
@@ -43,6 +44,11 @@ def is_a_plain_tool(program: str) -> bool:
 def is_a_sessions_variable(name: str) -> bool:
     """The user's own code may compute with one, and then it counts."""
     return bool(_OF_A_SESSION.fullmatch(name)) or is_the_nodes_own(name)
+
+
+def is_a_search_path_or_locale(name: str) -> bool:
+    """Many installed libraries name these. What is found by a search counts by itself."""
+    return bool(_OF_A_PROFILE.fullmatch(name))
 
 
 def is_a_machines_file(path: str) -> bool:

@@ -37,6 +37,7 @@ from treefold._pack.reach import Reach
 from treefold._pack.records import is_only_its_dict
 from treefold._python.mentions import mentions, parts_of_code
 from treefold._python.objects import HEAP_TYPE, walk
+from treefold._python.wrapped_calls import WrappedCall
 from treefold._system.file_stamps import times_at
 from treefold._values.arrays import Array, memory_order
 
@@ -193,6 +194,8 @@ class Digester:
             return "cache", (*recipe, *extras)
         if (essence_of := essence_for(kind)) and (essence := essence_of(obj)) is not NotImplemented:
             return "essence", (kind, essence)
+        if issubclass(kind, WrappedCall):
+            return self._open(obj.function, seen, outer)
         if kind is operator.attrgetter:
             self.library_names.update(obj.__reduce__()[1])
         if kind is OpenFile:

@@ -10,7 +10,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from treefold._python.collector import no_collections
+from treefold._python.frames import frames_of_threads
 from treefold._python.users_code import is_installed, is_users_source
 
 _IDLE_POOL = ("concurrent.futures.thread", "_worker")
@@ -52,8 +52,7 @@ class Company:
 def _programs_threads() -> set[threading.Thread | None]:
     """The others, but for those that only serve a library. None stands for any that `threading` does not know."""
     threads = {each.ident: each for each in threading.enumerate()}
-    with no_collections():  # In Python 3.11, one that begins inside this call can deadlock (gh-106883).
-        frames = sys._current_frames()
+    frames = frames_of_threads()
     del frames[threading.get_ident()]
     return {threads.get(ident) for ident, frame in frames.items() if not _only_serves(threads.get(ident), frame)}
 

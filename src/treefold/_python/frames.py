@@ -3,7 +3,9 @@
 import contextlib
 import fnmatch
 import functools
+import gc
 import inspect
+import operator
 import os
 import sys
 import traceback
@@ -16,6 +18,21 @@ def callers() -> Iterator[tuple[str, str]]:
     """The module and the name of each function that led to the one that asks, nearest first."""
     frames = traceback.walk_stack(sys._getframe(2))
     return ((str(frame.f_globals.get("__name__")), frame.f_code.co_name) for frame, _ in frames)
+
+
+def frames_of_threads() -> dict[int, types.FrameType]:
+    """In Python 3.11, a collection that begins inside `_current_frames` can deadlock (gh-106883).
+
+    The three steps are one call, so no other thread can turn the collector on between them.
+    """
+    steps: list[Callable[[], Any]] = [gc.isenabled, gc.disable, sys._current_frames]
+    outcomes: list[Any] = []
+    try:
+        outcomes.extend(map(operator.call, steps))
+        return dict(outcomes.pop())  # It has this frame, which must not keep it.
+    finally:
+        if outcomes and outcomes[0]:
+            gc.enable()
 
 
 def glob_under_way() -> Callable[[str], object]:

@@ -2,12 +2,11 @@
 
 import contextlib
 import io
-import sys
 import traceback
 import types
 from typing import Any
 
-from treefold._python.collector import no_collections
+from treefold._python.frames import frames_of_threads
 from treefold._python.objects import referents
 
 _DEPTH, _BREADTH = 3, 32  # as from a tee to its attributes, their list, and its files
@@ -15,8 +14,7 @@ _DEPTH, _BREADTH = 3, 32  # as from a tee to its attributes, their list, and its
 
 def modules_in(thread: int) -> list[str]:
     """Of its frames, the innermost first. Empty if it has ended."""
-    with no_collections():  # In Python 3.11, one that begins inside this call can deadlock (gh-106883).
-        frame = sys._current_frames().get(thread)
+    frame = frames_of_threads().get(thread)
     return [str(each.f_globals.get("__name__")) for each, _ in traceback.walk_stack(frame)] if frame else []
 
 

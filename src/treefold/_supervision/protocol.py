@@ -49,6 +49,7 @@ class LoadJob(Message):
     evidence: Evidence = "none"
     arrivals: Extent | None = None
     """If the job has streams: each block's state, and then a byte for each that workers set when they want it."""
+    earlier_jobs: tuple[JobId, ...] = ()
 
 
 class Store(Message):

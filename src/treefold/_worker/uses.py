@@ -11,6 +11,7 @@ has used data serves no later call, whose saves would then depend on another's f
 import contextlib
 import functools
 import os
+import posix
 import re
 import stat
 import sys
@@ -21,6 +22,7 @@ from typing import Any
 
 from treefold._core.position import POSITION_BYTES, item_at
 from treefold._core.tree import Span
+from treefold._evidence.compiled_code import reads_variables
 from treefold._evidence.notes import notes_of
 from treefold._evidence.recorder import (
     ATTRIBUTES_OF,
@@ -38,6 +40,7 @@ from treefold._evidence.recorder import (
 from treefold._evidence.states import (
     ALL_PACKAGES,
     BYTES,
+    COMPILED,
     FOLDER,
     INSTALLED,
     MISSING,
@@ -55,13 +58,15 @@ from treefold._evidence.states import (
     inputs_among,
     state_of,
 )
-from treefold._evidence.whereabouts import is_a_sessions_variable
+from treefold._evidence.whereabouts import is_a_machines_file, is_a_sessions_variable
 from treefold._pack.packages import is_library_module, top_of
 from treefold._pack.settings import LIBRARIES, missing_folder
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
+from treefold._python.wrapped_calls import WrappedCall
 from treefold._system.accounts import NameService
 from treefold._system.libc import punch_hole
+from treefold._system.memory_maps import memory_maps
 from treefold._tracing.tracing import watch_from_birth
 from treefold._worker.checks.builds import builds_of
 from treefold._worker.loading.environ import reads
@@ -71,11 +76,14 @@ from treefold._worker.open_files.files import flush_all
 
 _IMPORT_SYSTEM = {"importlib", "importlib_metadata", "_frozen_importlib", "_frozen_importlib_external", "treefold"}
 _PASS_ON = re.compile(r"genericpath|pathlib(\..*)?")
+_ANOTHER_WRAPPER = "treefold._worker.checks.looks", "__call__"
 _LIST_FOR_OTHERS = re.compile(r"(glob|os|pathlib|importlib\.resources)(\..*)?")
 _WALK_FOR_OTHERS = re.compile(r"(pathlib|importlib\.metadata|treefold\._worker\.files)(\..*)?")
-_NO_DATA = ("variable", VARIABLES, "library", TIMED)
+_NO_DATA = ("variable", VARIABLES, COMPILED, "library", TIMED)
 _AUDITED = frozenset({"open", "os.listdir", "os.scandir", "os.getxattr", "os.listxattr"})
 _asks_for_a_group = ContextVar("asks_for_a_group", default=False)
+_asked_after: set[str] = set()
+"""The folders of the search path that the user's own code has looked at."""
 
 
 class Uses:
@@ -92,6 +100,7 @@ class Uses:
         self._is_bound = False
         """Whether it has done something of which a later call could not be told."""
         self._library_files: set[Use] = set()
+        self._mapped_files: set[str] = set()
         self._inherited: list[Use] | None = None
         self.has_untold = False
         """Whether a failed task may have left what it read in a cache. The worker must then map no more."""
@@ -115,19 +124,24 @@ class Uses:
             metadata.entry_points = _telling_of_groups(metadata.entry_points)
             discover = _telling_of_walks(vars(metadata.Distribution)["discover"].__func__)
             setattr(metadata.Distribution, "discover", classmethod(discover))  # noqa: B010
+            for name in ("access", "lstat", "stat"):
+                vars(os)[name] = vars(posix)[name] = _Look(getattr(os, name))
             for name in ("__getitem__", "__iter__"):
                 setattr(os.stat_result, name, _telling_of_times(getattr(tuple, name)))
             for name in ("st_mtime", "st_mtime_ns"):
                 setattr(os.stat_result, name, _telling_of_folders(getattr(os.stat_result, name)))
 
     @around_users_code
-    def during_a_task(self, ask: Ask, job: str, span: Span, position: memoryview, copied_folder: str) -> Iterator[None]:
+    def during_a_task(
+        self, ask: Ask, jobs: list[str], span: Span, position: memoryview, copied_folder: str
+    ) -> Iterator[None]:
         """What a failed one has used counts only if `on_error` replaces its item.
 
         The caller has to look at once at its own files in `copied_folder`, of which this node may have only a copy.
+        `jobs` has the id of the task's, and those of the call's earlier runs.
         """
         if self._is_watched:
-            _sign(TASK_OF + job)
+            _sign(TASK_OF + " ".join(jobs))
         if self._refusal:  # The user is warned now, and not when the first item has ended.
             ask("used", span, [Use("unwatched", self._refusal, SPECIAL)], [], None)
             self._refusal, self._is_bound = "", True
@@ -179,7 +193,12 @@ class Uses:
         return tuple(notes)
 
     def _tell(self, ask: Ask, span: Span, copied_folder: str) -> None:
+        module_count = self._module_count
         uses, modules = self._new_uses(), self._new_modules()
+        if module_count != self._module_count or any(
+            use.how in ("read", INSTALLED) and ".so" in use.name for use in uses
+        ):
+            uses += self._uses_of_compiled_code()
         if not (modules or (copied_folder and any(f"{use.name}/".startswith(f"{copied_folder}/") for use in uses))):
             self._notes += notes_of(uses, span)
             self._told.update(uses)
@@ -200,7 +219,7 @@ class Uses:
         self._read_bytes += log.rfind(b"\n") + 1
         punch_hole(self._log, POSITION_BYTES, self._read_bytes - POSITION_BYTES)
         uses = inputs_among(events_in(log), self._written, is_complete=True)
-        searched = {Use("read", folder, state) for folder in sys.path for state in (FOLDER, MISSING)}
+        searched = {Use("read", folder, state) for folder in {*sys.path} - _asked_after for state in (FOLDER, MISSING)}
         of_children = [use.name for use in uses if use.how == PACKAGE and use.name not in sys.modules]
         uses = [use for use in uses if use not in searched and use.how != PACKAGE]  # Every import looks at those.
         uses += (Use("library", *each) for top in of_children for each in builds_of(top).items())
@@ -214,6 +233,16 @@ class Uses:
         self._module_count, names = count, list(sys.modules)
         tops = (name for name in names if "." not in name and name not in sys.stdlib_module_names)
         return [*{*filter(is_library_module, tops), *filter(finder.has, names), *LIBRARIES.keys() & names} - self._told]
+
+    def _uses_of_compiled_code(self) -> list[Use]:
+        if not self._is_watched:
+            return []
+        with _unwatched():
+            new = {each.path for each in memory_maps() if ".so" in each.path} - self._mapped_files
+            libraries = (each for each in new if not is_a_machines_file(each) and reads_variables(each))
+            uses = [Use(COMPILED, each, state_of(COMPILED, each)) for each in libraries]
+        self._mapped_files |= new
+        return uses + [Use("variable", name, state_of("variable", name)) for use in uses for name in use.state.split()]
 
     def _uses_of_library(self, top: str) -> list[Use]:
         """For one whose version the caller does not know. If it has none, its files stand for it."""
@@ -256,6 +285,15 @@ def _tell_of_imports_listings(frames: Iterator[tuple[str, str]]) -> None:
     lister = next((module for module, _ in frames if not _LIST_FOR_OTHERS.fullmatch(module)), "")
     if top_of(lister) in _IMPORT_SYSTEM and not lister.startswith(("treefold._ops", "treefold._libraries")):
         _sign(IMPORT_LISTS)
+
+
+class _Look(WrappedCall):
+    def __call__(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        with contextlib.suppress(OSError, TypeError, ValueError):
+            folder = os.path.abspath(os.fsdecode(path))
+            if folder in sys.path and _is_for_the_user(each for each in callers() if each != _ANOTHER_WRAPPER):
+                _asked_after.add(folder)
+        return self.function(path, *arguments, **options)
 
 
 def _telling_of_times(method: Callable[..., Any]) -> Callable[..., Any]:

@@ -25,6 +25,7 @@ from treefold._pack.settings import NOWHERE, missing_folder, with_its_stranger
 from treefold._pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, glob_under_way
+from treefold._python.wrapped_calls import WrappedCall
 from treefold._system.accounts import account_name
 from treefold._system.file_stamps import server_of
 from treefold._tracing import tracing
@@ -442,25 +443,14 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
         Looks.notice(arguments[0], "list")
 
 
-class _Noticed:
-    """An object, because a function would become a method if a class kept it."""
-
-    def __init__(self, function: Callable[..., Any]) -> None:
-        self._function = function
-        functools.update_wrapper(self, function)
-        for supported in (os.supports_dir_fd, os.supports_effective_ids, os.supports_fd, os.supports_follow_symlinks):
-            supported.update([self] * (function in supported))
-
-    def __reduce__(self) -> str:
-        return self._function.__name__
-
+class _Noticed(WrappedCall):
     def __call__(self, path: Any, *arguments: Any, **options: Any) -> Any:
         if options.get("dir_fd") is not None:
             with Looks.unnoticed():
-                return self._function(path, *arguments, **options)
-        if Looks._in_force and self._function.__name__ != "open":
-            follows = self._function.__name__ not in ("lstat", "readlink") and options.get("follow_symlinks", True)
+                return self.function(path, *arguments, **options)
+        if Looks._in_force and self.function.__name__ != "open":
+            follows = self.function.__name__ not in ("lstat", "readlink") and options.get("follow_symlinks", True)
             mode = arguments[0] if arguments else options.get("mode", 0)
             for look in [each for bit, each in _ACCESS.items() if mode & bit] or ["stat" if follows else "lstat"]:
                 Looks.notice(path, look)
-        return self._function(path, *arguments, **options)
+        return self.function(path, *arguments, **options)
