@@ -1,6 +1,6 @@
-"""EXPECTED: an inversion resumes although $TOLD, which `cp` inherits but never reads, differs in each run.
+"""EXPECTED: an inversion resumes although $TOLD, which `install` inherits but never reads, differs by run.
 
-Each round writes model.txt, and each shot copies it into a work folder with `cp`. No code takes a file's times.
+Each round writes model.txt, and each shot copies it into a work folder with `install`. No code takes a file's times.
 Every run is killed after it has mapped two rounds, as by a time limit, so six rounds should take three runs. In the
 control the shot copies the file with shutil.
 """
@@ -12,7 +12,7 @@ import shutil, subprocess, tempfile
 
 def gradient(shot):
     with tempfile.TemporaryDirectory() as work:
-        {'shutil.copy("model.txt", work)' if CONTROL else 'subprocess.run(["cp", "model.txt", work], check=True)'}
+        {'shutil.copy("model.txt", work)' if CONTROL else 'subprocess.run(["install", "model.txt", work])'}
         return np.loadtxt(work + "/model.txt") / (shot + 1)
 
 model, resumed = np.ones(10), []

@@ -50,6 +50,7 @@ with folder() as place, node(key) as one, node(key) as other:
     try:
         send(machine, signal.SIGSTOP)
         first.kill()
+        (place / "backup").hardlink_to(output)  # So no other file can take its place.
         second = Run(job, other.address, TREEFOLD_KEY=key)
         until(lambda: output.read_bytes()[:1] == bytes([100]))
         time.sleep(0.5)

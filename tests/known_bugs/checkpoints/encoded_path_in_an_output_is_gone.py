@@ -1,16 +1,16 @@
-"""Items note a $TMPDIR path in a gzip file, and that is cleared before the restart. --control: in a plain file."""
+"""Items note a $TMPDIR path in hexadecimal, and that is cleared before the restart. --control: as it is."""
 
 import shutil
 
 import _saving as runs
 
 BODY = """
-    import gzip, tempfile
+    import tempfile
 
     def fn(item):
         np.save((work := tempfile.mkdtemp()) + "/gather", item)
-        with (open if os.environ["IS_PLAIN"] == "True" else gzip.open)(f"note{item}", "wt") as note:
-            note.write(work * 9)
+        with open(f"note{item}", "wt") as note:
+            note.write(work if os.environ["IS_PLAIN"] == "True" else work.encode().hex())
         return 1
 """
 with runs.folder() as place:
