@@ -120,7 +120,7 @@ def test_the_mark_that_out_leaves_beside_a_file_is_no_change_of_its_folder(call)
     Path("survey/image.h5").touch()
     call(fn)
     restart()
-    (mark := FileMark(os.path.abspath("survey/image.h5"), "image", "the image", Lock())).place()
+    (mark := FileMark(os.path.abspath("survey/image.h5"), "image", "the image", Lock(), is_needed=True)).place()
     mark.let_go()
     assert os.listdir("survey") and call(fn) == (0, True)
 
