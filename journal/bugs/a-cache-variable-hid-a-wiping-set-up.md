@@ -8,7 +8,7 @@ With `XDG_CACHE_HOME` set to a folder above the output, a cached header wiped 18
 
 **Fix.** There only what processes do to share a cache is spared: renames, tries to remove a folder that is in use, and JAX's `-atime` files. To spare nothing would refuse two workers that compile one kernel.
 
-**Still open.** A set-up that replaces an output by a rename in such a folder: `tests/known_bugs/output/cache_variable_hides_a_replacing_set_up.py`.
+That still hid a set-up that renamed a header over the output, and all of `~/.cache`. Now a set-up's renames of files count everywhere. What is spared instead is an *item's* rename in a cache: libraries replace their entries whole, while an output is opened for writing.
 
 **Cost.** A worker whose set-up fills such a cache has its later writes watched.
 

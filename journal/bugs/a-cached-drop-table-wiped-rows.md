@@ -14,7 +14,7 @@ A cached function dropped and created a SQLite table, and items inserted into it
 | Compare the header's count of schema changes | Not built. It refuses a set-up that renews another table, and tells only after the loss. |
 | Replace `sqlite3.connect` | Tried. After `from sqlite3 import connect`, a job's pickle names `_sqlite3`. |
 
-**Still open.** `DELETE`, since the authorizer does not tell whether it takes all rows. Other programs, URIs, and connections that threads share or that have the user's own authorizer. See `tests/known_bugs/output/cached_delete_wipes_rows.py`.
+`DELETE`, and connections with no authorizer of ours, [came later](a-cached-delete-wiped-rows.md).
 
 **Cost.** Python is called for each table and column of a statement as it is prepared.
 

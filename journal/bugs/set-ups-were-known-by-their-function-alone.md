@@ -15,7 +15,9 @@ The caller's cache stays empty, so its counters do not show `cache_clear()`. But
 | Spare every removal by a call with arguments | Not built. A cached `sweep(folder)` loses rows. |
 | Spare all paths of a function in `scratch=` | Not built. A connection is listed there, and its database is an output. |
 
-**Still refused.** In a later call: arguments that differ only in an object that is not plain, an entry that a bounded cache would have dropped, and a library's cache that was cleared.
+An entry of a bounded `lru_cache` counts as dropped if more items of the earlier call had one each than the cache keeps, and the same item now makes it again. To be sure would take every hit of all earlier items, and waiting for those. Overflow alone will not do: a batch that begins with the last one's line would wipe it.
+
+**Still refused.** In a later call: arguments that differ only in an object that is not plain, a dropped entry whose item has another place, and a library's cache that was cleared.
 
 **Cost.** A worker asks the caller once for each of a function's first 16 calls, if that names any file.
 

@@ -272,6 +272,22 @@ def test_other_arguments_or_a_cleared_cache_renew_a_folder_as_in_a_loop(one_work
         run(1, 4)
 
 
+def test_and_so_does_an_entry_that_its_cache_has_dropped(cluster, one_worker, out):
+    @functools.lru_cache(1)
+    def start(line):
+        shutil.rmtree(folder := out / str(line), ignore_errors=True)
+        folder.mkdir()
+
+    def run(on, lines):
+        on.map_reduce(lambda line: start(line) or add_a_row(out / str(line), line) or line, max, lines)
+
+    for _ in range(3):
+        run(cluster, range(20))
+    with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+        run(one_worker, [19, 20])
+    assert all((out / f"{line}/table").read_text() == f"{line}\n" for line in range(20))
+
+
 def test_a_process_may_renew_its_own_scratch_folder(one_worker, out):
     @functools.cache
     def work():
@@ -293,12 +309,22 @@ def test_a_memoized_items_rows_count_as_output(cluster, tmp_path, out):
         cluster.map_reduce(in_turns(process, tmp_path), operator.add, range(2))
 
 
-@pytest.mark.parametrize("wipe", [write_a_header, renew_the_folder])
-def test_outputs_are_kept_in_a_folder_that_has_libraries_caches_too(tmp_path, out, monkeypatch, wipe):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+@pytest.mark.parametrize("variable", ["XDG_CACHE_HOME", "HOME"])
+@pytest.mark.parametrize("wipe", [write_a_header, renew_the_folder, replace_the_table])
+def test_outputs_are_kept_in_a_folder_that_has_libraries_caches_too(tmp_path, monkeypatch, wipe, variable):
+    monkeypatch.setenv(variable, str(tmp_path))
+    (out := tmp_path / ".cache/out").mkdir(parents=True)
     start = functools.cache(lambda: wipe(out))
     with treefold.Cluster.local(workers=2) as cluster, pytest.raises(treefold.ImpureFunction, match=str(out)):
         cluster.map_reduce(in_turns(lambda _, shot: start() or add_a_row(out, shot), tmp_path), operator.add, range(4))
+
+
+def test_set_ups_and_items_may_replace_one_entry_of_a_cache(tmp_path, out, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(out))
+    start = functools.cache(lambda: replace_the_table(out))
+    with treefold.Cluster.local(workers=2) as cluster:
+        fn = in_turns(lambda *_: start() or replace_the_table(out), tmp_path)
+        assert [cluster.map_reduce(fn, operator.add, range(4)) for _ in range(2)] == [6, 6]
 
 
 def test_items_may_stage_an_hdf5_input_where_locks_are_off(tmp_path, out, monkeypatch):
@@ -339,3 +365,45 @@ def test_an_earlier_calls_table_is_kept(one_worker, out):
     with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
         one_worker.map_reduce(fn, max, [3], on_error=lambda *_: 0)
     assert sorted(query(out, "select shot from picks")) == [(0,), (1,), (2,)]
+
+
+def test_and_so_are_its_rows(one_worker, out):
+    start = functools.cache(lambda: query(out, "create table if not exists picks (shot)", "delete from picks"))
+    one_worker.map_reduce(lambda shot: start() or query(out, f"insert into picks values ({shot})"), max, range(3))
+    with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+        one_worker.map_reduce(lambda _: start(), max, [3])
+    assert sorted(query(out, "select shot from picks")) == [(0,), (1,), (2,)]
+
+
+def by_a_uri(out, text):
+    with contextlib.closing(sqlite3.connect(f"file:{out}/db", uri=True, timeout=60)) as database:
+        database.executescript(text)
+
+
+def after_many_calls(out, text):
+    scan(3000)
+    by_a_uri(out, text)
+
+
+def by_a_program(out, text):
+    program = "import sqlite3, sys; sqlite3.connect(sys.argv[1], timeout=60).executescript(sys.argv[2])"
+    subprocess.run([sys.executable, "-ISc", program, out / "db", text], check=True)
+
+
+@pytest.mark.parametrize("journal", ["delete", "wal"])
+@pytest.mark.parametrize("execute", [by_a_uri, after_many_calls, by_a_program])
+def test_a_set_up_may_change_a_database_but_delete_none_of_items_rows(tmp_path, out, execute, journal):
+    def run(text):
+        start = functools.cache(lambda: execute(out, text))
+        fn = in_turns(lambda _, shot: start() or query(out, f"insert into picks values ({shot})"), folder)
+        return cluster.map_reduce(fn, max, range(4))
+
+    by_a_uri(out, f"pragma journal_mode={journal}; create table picks (shot)")
+    with treefold.Cluster.local(workers=2) as cluster:
+        (folder := tmp_path / "sound").mkdir()
+        renewal = "drop table if exists lines; create table lines (name); insert into lines values (random())"
+        assert run(f"{renewal}; delete from picks where shot < 0") == 3
+        assert query(out, "select sum(shot) from picks") == [(6,)]
+        (folder := tmp_path / "wiping").mkdir()
+        with pytest.raises(treefold.ImpureFunction, match=f"has removed rows of {out}/db/picks"):
+            run("delete from picks where shot >= 0")

@@ -1,11 +1,11 @@
-"""SQLite drops a table by writes within its file, which look like any others to a tracer. Its authorizer tells more."""
+"""SQLite drops a table by writes within its file, so a tracer learns of it too late. Its authorizer tells before."""
 
 import functools
 import os
 from typing import Any
 
 from treefold._libraries.row import WorkerFacts
-from treefold._system.file_changes import DESTROYED, MADE, WRITTEN
+from treefold._system.file_changes import DESTROYED, MADE, THINNED, WRITTEN
 
 _PARAMETERS = ("database", "timeout", "detect_types", "isolation_level", "check_same_thread")
 
@@ -22,7 +22,7 @@ class _Connect(functools.partial[Any]):
 
 def adapt_sqlite(sqlite: Any, worker: WorkerFacts) -> None:
     connect = sqlite.connect
-    effects = {sqlite.SQLITE_CREATE_TABLE: MADE, sqlite.SQLITE_DROP_TABLE: DESTROYED}
+    effects = {sqlite.SQLITE_CREATE_TABLE: MADE, sqlite.SQLITE_DROP_TABLE: DESTROYED, sqlite.SQLITE_DELETE: THINNED}
     effects |= dict.fromkeys((sqlite.SQLITE_INSERT, sqlite.SQLITE_UPDATE), WRITTEN)
 
     def authorize(path: str, action: int, table: str, _: object, schema: str, __: object) -> Any:

@@ -4,6 +4,8 @@ from typing import Any, NamedTuple
 
 MADE, DESTROYED, WRITTEN = 1, 2, 4
 """A path is destroyed by a call that empties, removes or replaces it, even if it happens not to be there yet."""
+THINNED = 8
+"""A table from which some rows may be deleted."""
 
 
 class Writer(NamedTuple):

@@ -1,6 +1,7 @@
 """In a tracer: what a cached call or `setup` does to files. See `_worker/checks/set_ups`."""
 
 import contextlib
+import fcntl
 import os
 import stat
 from collections.abc import Iterator, Sequence
@@ -8,34 +9,50 @@ from collections.abc import Iterator, Sequence
 from treefold._system.file_changes import DESTROYED, MADE, WRITTEN
 from treefold._tracing.any_write import AnyWrite
 from treefold._tracing.damage import HOLDS_NO_DATA, WRITES, entry_in
-from treefold._tracing.system_calls import flags_of_an_open, width_of_a_path
+from treefold._tracing.database_rows import DatabaseRows
+from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
 
 CHANGING_CALLS = ("open", "creat", "truncate", "ftruncate", "unlink", "rmdir", "rename", "mkdir")
 _JOURNALS = ("-journal", "-wal")
 """SQLite empties and removes them under its locks, once the database has their data."""
+_LOCKING = fcntl.F_SETLK, fcntl.F_SETLKW
+_STOPS_AFTER_A_LOG = 2000
+"""A filter hides SQLite's writes, so every call is looked at for a while once a journal has been opened."""
 
 
 class SetUp:
     def __init__(self, thread: int, variables: dict[str, str], temp_folders: list[str], private: list[str]) -> None:
         """No other worker has the `private` paths."""
         self.thread, self._private = thread, tuple(f"{os.path.realpath(each)}/" for each in private)
-        self._writes = AnyWrite(thread, {k: v for k, v in variables.items() if k == "HOME"}, temp_folders, ())
+        self._writes = AnyWrite(thread, {}, temp_folders, ())
         self._beside_caches = AnyWrite(thread, variables, temp_folders, ())
         self.outer: SetUp | None = None
         self.has_looked, self._touched = False, set[str]()
         self.earlier: dict[str, int] = {}
         """What became of the paths that the same code made in the caller's earlier calls."""
-        self.changes: dict[str, tuple[int, float]] = {}
-        """With each: when the data were last written that its removal took away, or 0."""
+        self._changes: dict[str, tuple[int, float]] = {}
+        self._rows, self._stops_left = DatabaseRows(), 0
         self.calls: dict[int, int] = {}
         """How many each thread has stopped at."""
         self._refused = ""
+
+    @property
+    def changes(self) -> dict[str, tuple[int, float]]:
+        """With each: when the data were last written that its removal took away, or 0."""
+        losses = self._rows.take_losses().items()
+        self._changes |= {table: (DESTROYED, at) for table, at in losses if not table.startswith(self._private)}
+        return self._changes
+
+    def wants_another_stop(self) -> bool:
+        self._stops_left -= 1
+        return self._stops_left > 0
 
     def put_within(self, outer: "SetUp") -> None:
         self.outer, self.calls, self._touched = outer, outer.calls, outer._touched
 
     def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
-        self.has_looked |= call != "mmap" and call not in WRITES
+        self.has_looked |= call not in ("mmap", "fcntl") and call not in WRITES
+        self._follow_databases(thread, call, arguments)
         for path in self._changed_by(thread, call, arguments) if call.startswith(CHANGING_CALLS) else ():
             if f"{path}/".startswith(self._private) or HOLDS_NO_DATA.search(path) or path.endswith(_JOURNALS):
                 continue
@@ -45,24 +62,32 @@ class SetUp:
             if how & DESTROYED and written_at and self._has_earlier_output(path, is_removed=not how & MADE):
                 self._refused = self._refused or path
                 return True
-            before, removed = self.changes.get(path, (0, 0.0 if how & MADE or os.path.isdir(path) else written_at))
-            self.changes[path] = before | how, removed
+            before, removed = self._changes.get(path, (0, 0.0 if how & MADE or os.path.isdir(path) else written_at))
+            self._changes[path] = before | how, removed
             self._touched.add(path)
         return False
 
     def refusals(self) -> list[tuple[str, bool]]:
         return [(self._refused, True)] if self._refused else []
 
-    def _changed_by(self, thread: int, call: str, arguments: Sequence[int]) -> list[str]:
-        """A variable may put libraries' caches among outputs, as XDG_CACHE_HOME=$SCRATCH does.
+    def _follow_databases(self, thread: int, call: str, arguments: Sequence[int]) -> None:
+        if call in ("write", "pwrite"):
+            path = path_of(thread, arguments[0])
+            if path.startswith("/") and not os.path.exists(f"{path}-wal"):  # or it only copies from its log
+                self._rows.before_a_write(path.removesuffix("-wal"))
+        elif call == "fcntl" and self._rows.under_way and arguments[1] in _LOCKING:
+            self._rows.after_the_writes(path_of(thread, arguments[0]).removesuffix("-shm"))
+        elif call.startswith("open") and path_in(thread, arguments[: width_of_a_path(call)]).endswith(_JOURNALS):
+            self._stops_left = _STOPS_AFTER_A_LOG
 
-        There it spares only what processes do to share a cache: to rename files, to try to prune folders that are in
-        use, and to note a time of use as JAX does.
+    def _changed_by(self, thread: int, call: str, arguments: Sequence[int]) -> list[str]:
+        """Outputs may lie among libraries' caches, as under XDG_CACHE_HOME=$SCRATCH.
+
+        There it spares only what processes do to share a cache: to move or try to prune folders that are in use, and to
+        note a time of use as JAX does.
         """
         paths = self._writes.changed_by(thread, call, arguments)
-        is_a_caches_way = call.startswith("rename") or any(
-            each.endswith("-atime") or (os.path.isdir(each) and _written_at(each)) for each in paths
-        )
+        is_a_caches_way = any(each.endswith("-atime") or (os.path.isdir(each) and _written_at(each)) for each in paths)
         return self._beside_caches.changed_by(thread, call, arguments) if is_a_caches_way else paths
 
     def _has_earlier_output(self, path: str, *, is_removed: bool) -> bool:

@@ -82,6 +82,19 @@ _WRITE: _Table = {
 }
 _NAME_PEERS: _Table = {"connect": (42, 203), "sendto": (44, 206)}
 _CLOSE: _Table = {"close": (3, 57)}
+_LOCK: _Table = {"fcntl": (72, 25)}
+_REACH_OTHERS: _Table = {
+    "kill": (62, 129),
+    "pidfd_send_signal": (424, 424),
+    "chmod": (90, None),
+    "fchmodat": (268, 53),
+    "chown": (92, None),
+    "fchownat": (260, 54),
+    "utimensat": (280, 88),
+    "shmctl": (31, 195),
+    "semctl": (66, 191),
+    "umount2": (166, 39),
+}
 _UNIX, _INTERNET, _LONGEST_ADDRESS_BYTES = 1, (2, 10), 110
 """The families of IPv4 and IPv6."""
 SHIELDED: _Table = {"recvmsg": (47, 212), "recvmmsg": (299, 243), "sendmmsg": (307, 269), "splice": _WRITE["splice"]}
@@ -100,7 +113,7 @@ _long = ctypes.c_long
 
 
 def names_of_calls(machine: Architecture) -> dict[int, str]:
-    return _numbers(machine, _NAME_FILES | _NAME_PEERS | _WRITE | _CLOSE | SHIELDED)
+    return _numbers(machine, _NAME_FILES | _NAME_PEERS | _WRITE | _CLOSE | _LOCK | SHIELDED)
 
 
 def _numbers(machine: Architecture, table: _Table) -> dict[int, str]:
@@ -151,11 +164,24 @@ def stop_at_closes() -> None:
 
 def forbid_removals() -> None:
     """From now on this process can remove or rename no file. It takes no tracer."""
+    _skip(_those_of(_NAME_FILES, "unlink", "rmdir", "rename", "truncate"), errno.EACCES)
+
+
+def cut_off() -> None:
+    """From now on it reaches no server. Its signals, removals and changes to folders and modes only seem to succeed."""
+    _skip(_NAME_PEERS | {"sendmsg": (46, 211)}, errno.EACCES)
+    _skip(_those_of(_NAME_FILES, "unlink", "rmdir", "mkdir", "symlink") | _REACH_OTHERS, 0)
+
+
+def _those_of(table: _Table, *starts: str) -> _Table:
+    return {name: numbers for name, numbers in table.items() if name.startswith(starts)}
+
+
+def _skip(calls: _Table, error: int) -> None:
     machine, load, equals, give, allow, fail = MACHINES[os.uname().machine], 0x20, 0x15, 0x06, 0x7FFF0000, 0x50000
     steps = [(load, 0, 0, 0)]
-    for number, name in _numbers(machine, _NAME_FILES).items():
-        if name.startswith(("unlink", "rmdir", "rename", "truncate")):
-            steps += [(equals, 0, 1, number), (give, 0, 0, fail | errno.EACCES)]
+    for number in _numbers(machine, calls):
+        steps += [(equals, 0, 1, number), (give, 0, 0, fail | error)]
     _install(machine, [*steps, (give, 0, 0, allow)])
 
 

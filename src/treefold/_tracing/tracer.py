@@ -272,8 +272,8 @@ class SystemCallTracer:
         under_way = self._arriving, self._refused, self._awaited, self._interruptions.going_on, self._installing
         if any(thread in each for each in under_way) or self._filtered.get(thread) is False:
             return True
-        if self._only_set_up_of(thread):
-            return thread not in self._filtered
+        if set_up := self._only_set_up_of(thread):
+            return thread not in self._filtered or set_up.wants_another_stop()
         return bool(self._threads[thread] or self._guard_beside(thread))
 
     def _count_a_call(self, thread: int) -> None:

@@ -47,7 +47,7 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
     try:
         if not IS_SUPPORTED:
             raise OSError("that takes Linux's ptrace")
-        outer = [tracing.ask("guard", (key, AnyWrite, *cache_places(), _logs()))]
+        outer = [tracing.ask("guard", (key, AnyWrite, *cache_places(), logs()))]
     except OSError as error:
         refuse_unless_vouched_for(what, error, remedy)
     if not outer:
@@ -79,7 +79,7 @@ def _flush() -> None:
         flush()
 
 
-def _logs() -> set[str]:
+def logs() -> set[str]:
     handlers: list[Any] = [each() for each in vars(logging)["_handlerList"].copy()]
     paths = {each.baseFilename for each in handlers if isinstance(each, logging.FileHandler)}
     paths.add(f"{tempfile.tempdir}{RECORD}")  # A worker notes there each name that `tempfile` draws.

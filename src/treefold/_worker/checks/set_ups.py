@@ -20,10 +20,11 @@ from collections.abc import Callable, Collection, Iterator
 from typing import Any, NoReturn
 
 from treefold._errors import ImpureFunction
+from treefold._libraries.cache_folders import cache_starts
 from treefold._pack.manifest import Manifest
 from treefold._python.contexts import around_users_code
 from treefold._supervision.tempfolder import RECORD
-from treefold._system.file_changes import DESTROYED, MADE, WRITTEN, SetUpCall, Writer
+from treefold._system.file_changes import DESTROYED, MADE, THINNED, WRITTEN, SetUpCall, Writer
 from treefold._system.file_stamps import disk_of
 from treefold._tracing import tracing, write_guard
 from treefold._tracing.opened_to_write import Before, OpenedToWrite, version_of
@@ -133,7 +134,7 @@ class SetUps:
                     self._tables.pop(path, None)
                     self._tell(maker, [(path, disk, how)])
             elif call and self._outputs({database: how}, call):
-                if how == DESTROYED and self._earlier(call).get(path, 0) & WRITTEN:
+                if how in (DESTROYED, THINNED) and self._earlier(call).get(path, 0) & WRITTEN:
                     self._refuse_to_destroy(path, call.function)
                 with Looks.unnoticed():
                     disk = disk_of(os.stat(database))
@@ -152,7 +153,11 @@ class SetUps:
             raise denial from None
 
     def _earlier(self, call: SetUpCall) -> dict[str, int]:
-        return self._ask("set_up_earlier", call)[0] if call.function in self._manifest.kept_outputs else {}
+        if call.function not in self._manifest.kept_outputs:
+            return {}
+        if call.arguments:  # Its item tells whether a bounded cache would still have the entry.
+            self._tell(call, [])
+        return dict(self._ask("set_up_earlier", call)[0])
 
     def _refuse_to_destroy(self, path: str, function: str) -> NoReturn:
         self._refuse(
@@ -222,7 +227,8 @@ class SetUps:
         until = math.inf if runs.has_a_rival or not call.arguments else asked_at - runs.age_s
         for path, written_at in removed.items():
             if time.time() - runs.first_age_s < written_at < until:
-                self._refuse(f"{_named(call.function)} has removed {path}, which items may have written. {_REMEDY}")
+                what = "rows of " * os.path.isfile(os.path.dirname(path)) + path
+                self._refuse(f"{_named(call.function)} has removed {what}, which items may have written. {_REMEDY}")
 
     def _tell(self, call: SetUpCall, news: list[tuple[str, str, int]]) -> None:
         if path := self._ask("set_up", call, Writer(self._token, self._items()), news)[0]:
@@ -231,8 +237,13 @@ class SetUps:
 
 
 def those_written(opened: dict[str, Before]) -> Iterator[str]:
-    """One that has been replaced since tells nothing."""
+    """One that has been replaced since tells nothing. Nor does one that only replaces another in a shared cache."""
+    variables, temp_folders = write_guard.cache_places()
+    folders = {name: os.path.realpath(each) for name, each in variables.items()} if opened else {}
+    caches = (*cache_starts(folders, temp_folders),)
     for path, before in opened.items():
+        if before.is_only_replaced and path.startswith(caches):
+            continue
         with contextlib.suppress(OSError):
             if not before.version or ((now := version_of(path)) != before.version and now[0] == before.version[0]):
                 yield path

@@ -4,17 +4,19 @@ import atexit
 import contextlib
 import fcntl
 import functools
+import itertools
 import os
 import signal
 import stat
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._errors import JobError
 from treefold._libraries.writers import SAVERS, TO_OPEN_FILES
 from treefold._pack import caches
+from treefold._pack.ignored_files import IgnoredFiles
 from treefold._pack.packages import is_library_module
 from treefold._python import collector
 from treefold._python.finalizers import has_users_finalizer, is_finalized
@@ -26,8 +28,10 @@ from treefold._worker.checks import import_guard
 from treefold._worker.loading import leftovers
 from treefold._worker.open_files import files
 from treefold._worker.open_files.descriptors import Descriptors
+from treefold._worker.open_files.exit_trial import output_of
 
 _EXIT_S = 10
+_TRIED_AFTER = {8**power for power in range(8)}
 closers: list[Callable[[], object]] = []
 """Libraries' `close` methods that tasks have left to `atexit`. These are run if a file is still open."""
 in_doubt: dict[str, set[str]] = {}
@@ -35,10 +39,12 @@ in_doubt: dict[str, set[str]] = {}
 of_the_task: list[Callable[..., object]] = []
 """All the user's handlers since the last task ended."""
 _writers: list[str] = []
+_to_try: dict[tuple[str, frozenset[str]], tuple[Callable[[], object], Iterator[int]]] = {}
+"""The job's latest handler with each name and code, and a count of the tasks since its first."""
 
 
 def install() -> None:
-    register = atexit.register
+    register, unregister = atexit.register, atexit.unregister
 
     def note_and_register(function: Any, /, *arguments: Any, **options: Any) -> Any:
         guard, name = import_guard.of_this_thread(), getattr(function, "__name__", "")
@@ -48,12 +54,20 @@ def install() -> None:
             # Those of a module that the caller has imported are for the caller's own data.
             names, _ = reach_of(function, *arguments, *options.values())
             of_the_task.append(function)
+            _, tasks = _to_try.get(key := (_name_of(function), frozenset(names)), (None, itertools.count(1)))
+            _to_try[key] = functools.partial(function, *arguments, **options), tasks
             if _opens_a_file_to_write(names):
                 _writers.append(_name_of(function))
             elif names & {*TO_OPEN_FILES, "commit"}:
                 in_doubt.setdefault(_name_of(function), set()).update(names)
         return register(function, *arguments, **options)
 
+    def forget_and_unregister(function: Any, /) -> None:
+        for key in [key for key, (handler, _) in _to_try.items() if getattr(handler, "func", None) == function]:
+            del _to_try[key]
+        unregister(function)
+
+    vars(atexit)["unregister"] = functools.update_wrapper(forget_and_unregister, unregister)
     vars(atexit)["register"] = functools.update_wrapper(note_and_register, register)
     caches.fill_listeners.append(_note_cached)
 
@@ -87,15 +101,32 @@ def run_those_of_compiled_code() -> None:
         os.waitpid(child, 0)
 
 
-def refuse_writers(left_open: Descriptors) -> None:
+def forget() -> None:
+    """As a job ends."""
+    in_doubt.clear()
+    _to_try.clear()
+
+
+def refuse_writers(left_open: Descriptors, ignored: IgnoredFiles) -> None:
     """After a task."""
     _writers.extend(handler for handler, names in in_doubt.items() if _may_write_to(left_open, names))
+    _writers.extend([] if _writers else _those_that_write_when_tried(ignored))
     if _writers:
         leftovers.serve_no_other_job()
         raise JobError(
             f"fn has left `{_writers[0]}` to run at exit. It may write files, and workers run no exit handler of "
             "yours, so that output would be lost. Drop the handler, and write in each item or return the values."
         )
+
+
+def _those_that_write_when_tried(ignored: IgnoredFiles) -> Iterator[str]:
+    """One may have nothing to write at first, so it is tried again at ever longer intervals."""
+    for key, (handler, tasks) in [*_to_try.items()]:
+        if next(tasks) in _TRIED_AFTER:
+            if (path := output_of(handler)) is None:
+                _to_try[key] = handler, itertools.repeat(0)
+            elif path and not ignored.matches(path):
+                yield key[0]
 
 
 def _opens_a_file_to_write(names: set[str]) -> bool:
@@ -128,7 +159,8 @@ def databases(*, in_transaction: bool) -> list[Any]:
 
 
 def _name_of(function: Any) -> str:
-    return getattr(function, "__qualname__", repr(function))
+    inner = function.func if isinstance(function, functools.partial) else function
+    return getattr(inner, "__qualname__", type(inner).__qualname__)
 
 
 def has_a_librarys_close(obj: Any) -> bool:

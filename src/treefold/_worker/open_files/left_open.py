@@ -90,7 +90,7 @@ class LeftOpen:
             with contextlib.suppress(OSError):  # fn may have used up the descriptors.
                 self._note(before, now := descriptors(but=workers_own))
         self._flush_fortrans_units()
-        exit_handlers.refuse_writers(now)
+        exit_handlers.refuse_writers(now, self._ignored)
         if has_checkpoint:
             self._refuse_a_checkpoint()
 
@@ -151,7 +151,7 @@ class LeftOpen:
         for each in self._pipelines:
             LeftOpen.lost = each.wait_for_loss(closed_at) or self.lost
         self._pipelines, self._buffered = [], {}
-        exit_handlers.in_doubt.clear()
+        exit_handlers.forget()
         return all(released) and not self.lost
 
     def _close_files(self) -> bool:
