@@ -1,6 +1,7 @@
 """Output that is left to an exit handler, or to a fed program's end, is whole or refused."""
 
 import atexit
+import functools
 import os
 import shutil
 import socket
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.usercode.test_rival_writers import meet
 
 WRITERS = {
     "copy": shutil.copyfile,
@@ -51,3 +53,47 @@ def test_the_trial_of_a_handler_changes_nothing(one_worker, tmp_path):
             server.accept()
     assert program.returncode == 0 and (tmp_path / "volume").stat().st_mode & 0o400
     assert (tmp_path / "volume").read_text() == "image"
+
+
+def feeding(command):
+    @functools.cache
+    def program():
+        return subprocess.Popen(command, shell=True, stdin=subprocess.PIPE, text=True).stdin
+
+    return lambda shot: program().write(f"{shot}\n")
+
+
+@pytest.mark.parametrize("into", [">>rows", ">rows$$", ">rows", ">draft$$; mv draft$$ rows"])
+def test_two_workers_programs_may_not_write_one_file_at_their_end(cluster, tmp_path, into):
+    feed = feeding(f'cd {tmp_path}; rows=$(cat); echo "$rows" {into}')
+    call = functools.partial(cluster.map_reduce, lambda shot: meet(tmp_path) or feed(shot), max, range(6))
+    if into in (">>rows", ">rows$$"):
+        call()
+        assert sorted("".join(each.read_text() for each in tmp_path.glob("rows*")).split()) == [*"012345"]
+    else:
+        with pytest.raises(treefold.ImpureFunction, match=f"each written {tmp_path}/rows anew"):
+            call()
+        assert call(ignore_files=[tmp_path / "rows"]) == 2
+
+
+def test_nor_may_two_calls_programs(one_worker, tmp_path):
+    feed = feeding(f'rows=$(cat); echo "$rows" >{tmp_path}/rows')
+    one_worker.map_reduce(feed, max, range(3))
+    with pytest.raises(treefold.ImpureFunction, match=f"each written {tmp_path}/rows anew"):
+        one_worker.map_reduce(feed, max, range(3, 6))
+
+
+def test_an_earlier_calls_rows_are_kept_from_a_program_that_opens_its_file_late(one_worker, tmp_path):
+    command = f"read row; exec 3>{tmp_path}/rows; echo $row >&3; echo; while read row; do echo $row >&3; echo; done"
+
+    @functools.cache
+    def program():
+        return subprocess.Popen(command, shell=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+
+    def fn(shot):
+        return program().stdin.write(b"%d\n" % shot) + len(program().stdout.readline())
+
+    one_worker.map_reduce(fn, max, range(3), scratch=[program])
+    with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+        one_worker.map_reduce(fn, max, [3], scratch=[program])
+    assert sorted((tmp_path / "rows").read_text().split()) == [*"012"]

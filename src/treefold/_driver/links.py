@@ -11,6 +11,7 @@ import secrets
 import socket
 import ssl
 import time
+from collections import Counter
 from collections.abc import Callable, Container
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -33,7 +34,7 @@ from .._core.timings import (
     SETTLE_S,
     patience_under,
 )
-from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, JobError
+from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, ImpureFunction, JobError
 from .._launch.key import key_source
 from .._libraries.arithmetic import for_a_job
 from .._system.under_run import note_caller
@@ -288,6 +289,13 @@ class Links:
                 )
             if unfinished:
                 raise JobError(f"fn left {unfinished} open, which is incomplete until its node answers again")
+        anew = Counter(file for told in [*self._outputs.values()] for file in told.written_anew.get(call, ()))
+        for file in (file for file, count in anew.items() if count > 1):
+            raise ImpureFunction(
+                f"the programs that fn fed in two workers or calls have each written {file.partition(chr(0))[2]} anew "
+                "as they ended, so it lacks rows. Let them append, put os.getpid() into its name, or list it in "
+                "ignore_files=."
+            )
 
     def ask_for_a_sign_of_life(self, links: list[Link]) -> None:
         """A node without a job says nothing unasked."""

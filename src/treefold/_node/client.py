@@ -33,6 +33,9 @@ class _ClientPool(Pool):
         return self._peers.channel(peer, patience_s, scope)
 
 
+_MOST_ENDING_CALLS = 16
+
+
 class Client:
     def __init__(self, driver: DriverId, owner: str, peers: Pool, memory: int, chores: Executor) -> None:
         self.id, self.owner, self._memory, self._chores = driver, owner, memory, chores
@@ -47,6 +50,7 @@ class Client:
         self.scope = Scope()
         """For transfers that belong to no job."""
         self._open_files: OpenFiles | None = None
+        self._written_anew: dict[str, list[str]] = {}
         self.lost_output: dict[str, str] = {}
         """By call, some that a worker had not finished when it ended."""
         self.outbox = Outbox(self._send_output, self.is_silent)
@@ -83,8 +87,14 @@ class Client:
         if self.control and not self.control.backed_up:
             self.control.send(message)
 
+    def note_written_anew(self, calls: set[str], files: list[str]) -> None:
+        if files:
+            known = self._written_anew | {call: self._written_anew.get(call, []) + files for call in calls}
+            self._written_anew = dict([*known.items()][-_MOST_ENDING_CALLS:])
+
     def tell_of_open_files(self, calls: set[str], unfinished: dict[str, str]) -> None:
-        if (message := OpenFiles(calls, unfinished, dict(self.lost_output))) != self._open_files and self.control:
+        message = OpenFiles(calls, unfinished, dict(self.lost_output), self._written_anew)
+        if message != self._open_files and self.control:
             self.control.send(message)
         self._open_files = message
 

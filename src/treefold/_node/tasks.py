@@ -297,6 +297,7 @@ class Tasks:
             self._scheduler.retire(process.id)
             self._launcher.kill(process.id)
         elif isinstance(message, Unfinished):
+            process.client.note_written_anew(process.open_files, message.written_anew)
             if process.unfinished or not self._scheduler.workers.all[process.id].ending:  # Its last task is dropped.
                 process.unfinished = message.what
                 self._scheduler.workers.all[process.id].has_unfinished_output = bool(message.what)

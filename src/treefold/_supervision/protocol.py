@@ -108,6 +108,8 @@ class Unfinished(Message):
     """Output that would be lost if the worker ended now, or nothing. It is sent at each change, ahead of any reply."""
 
     what: str
+    written_anew: list[str]
+    """By fed programs as they ended. Each is a place, a NUL and a path."""
 
 
 class Stopped(Message):

@@ -15,6 +15,7 @@ from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, w
 CHANGING_CALLS = ("open", "creat", "truncate", "ftruncate", "unlink", "rmdir", "rename", "mkdir")
 _JOURNALS = ("-journal", "-wal")
 """SQLite empties and removes them under its locks, once the database has their data."""
+_MOST_TOLD = 15  # of the longest paths fit an answer
 _LOCKING = fcntl.F_SETLK, fcntl.F_SETLKW
 _STOPS_AFTER_A_LOG = 2000
 """A filter hides SQLite's writes, so every call is looked at for a while once a journal has been opened."""
@@ -31,6 +32,7 @@ class SetUp:
         self.earlier: dict[str, int] = {}
         """What became of the paths that the same code made in the caller's earlier calls."""
         self._changes: dict[str, tuple[int, float]] = {}
+        self._emptied: dict[str, float] = {}
         self._rows, self._stops_left = DatabaseRows(), 0
         self.calls: dict[int, int] = {}
         """How many each thread has stopped at."""
@@ -42,6 +44,11 @@ class SetUp:
         losses = self._rows.take_losses().items()
         self._changes |= {table: (DESTROYED, at) for table, at in losses if not table.startswith(self._private)}
         return self._changes
+
+    def take_emptied(self) -> tuple[dict[str, float], str]:
+        """The latest files, with when each had last been written, and one that was refused."""
+        emptied, self._emptied = self._emptied, {}
+        return dict([each for each in emptied.items() if os.path.exists(each[0])][-_MOST_TOLD:]), self._refused
 
     def wants_another_stop(self) -> bool:
         self._stops_left -= 1
@@ -65,6 +72,8 @@ class SetUp:
             before, removed = self._changes.get(path, (0, 0.0 if how & MADE or os.path.isdir(path) else written_at))
             self._changes[path] = before | how, removed
             self._touched.add(path)
+            if how == MADE | DESTROYED:
+                self._emptied.setdefault(path, written_at)
         return False
 
     def refusals(self) -> list[tuple[str, bool]]:

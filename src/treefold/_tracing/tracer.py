@@ -23,7 +23,7 @@ from treefold._tracing.damage import Damage
 from treefold._tracing.interruptions import STOP_SIGNALS, Interruptions, shield
 from treefold._tracing.late_cut import LateCut
 from treefold._tracing.set_up import SetUp
-from treefold._tracing.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, ptrace, put_bytes
+from treefold._tracing.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, path_of, ptrace, put_bytes
 
 REQUEST, ANSWERED, MESSAGE_BYTES = 0x7F01D, b"!", 1 << 16
 """A traced thread asks by a `faccessat` with this descriptor, a buffer and a length. The answer replaces the pickle."""
@@ -89,6 +89,8 @@ class SystemCallTracer:
         self._kept_until = 0.0
         self._set_up: SetUp | None = None
         """The one that is under way. It follows every thread, since a library may leave its files to any."""
+        self._with_programs: dict[object, SetUp] = {}
+        """Those that have ended, and go on following the programs that they have left to be fed."""
         self._writes: Any = None
         self._arriving: set[int] = set()
         """Those that are about to ask for something."""
@@ -108,7 +110,7 @@ class SystemCallTracer:
         while True:
             has_threads = self._serve_stops()
             self._judge_the_held()
-            is_wanted = self._guards or time.monotonic() < self._kept_until
+            is_wanted = self._guards or self._with_programs or time.monotonic() < self._kept_until
             try:
                 if thread := int((text := os.read(arrivals, 64)) or 0):
                     os.write(replies, b"%d" % self._admit(thread))
@@ -169,6 +171,14 @@ class SystemCallTracer:
             nbytes += len(pickle.dumps(batch[-1]))
         return batch
 
+    def has_left_programs(self, thread: int, key: object) -> bool:
+        own = self._guards.get(key)
+        return any(guard is own and _is_fed(each, thread) for each, guard in self._threads.items())
+
+    def take_emptied(self, thread: int, key: object, is_last: bool) -> tuple[dict[str, float], str]:
+        set_up = (self._with_programs.pop if is_last else self._with_programs.get)(key, None)
+        return set_up.take_emptied() if set_up else ({}, "")
+
     def resume(self, thread: int, orders: Orders | None) -> None:
         """A thread that an import has started stays guarded after it."""
         self.guard(thread, orders if orders and (orders[0] in self._guards or orders[1] is Damage) else None)
@@ -203,7 +213,9 @@ class SystemCallTracer:
             is_freed = guard is ended and (
                 frees_all or (each not in staying if each in threads else _is_of_a_pool(each))
             )
-            if is_freed or not guard:
+            if is_freed and isinstance(ended, SetUp) and _is_fed(each, thread):
+                self._with_programs[key] = ended
+            elif is_freed or not guard:
                 self._threads[each] = None
                 if each != thread and not self._is_watching:
                     ptrace(_INTERRUPT, each, 0)
@@ -466,6 +478,12 @@ def _cpu_ticks(thread: int) -> int:
     with contextlib.suppress(OSError), open(f"/proc/{thread}/task/{thread}/stat", "rb") as file:
         return sum(map(int, file.read().rpartition(b")")[2].split()[11:13]))
     return 0
+
+
+def _is_fed(thread: int, worker: int) -> bool:
+    with contextlib.suppress(OSError):
+        return (source := path_of(thread, 0)).startswith("pipe:") and source != path_of(worker, 0)
+    return False
 
 
 def _is_of_a_pool(thread: int) -> bool:

@@ -265,6 +265,8 @@ class OpenFiles(Message):
     """By call, some output that would be lost with its worker."""
     lost: dict[str, str]
     """And some that has been."""
+    written_anew: dict[str, list[str]]
+    """For the latest calls: the files that fed programs emptied as they ended, once for each program."""
 
 
 class Filled(Message):

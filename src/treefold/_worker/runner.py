@@ -194,7 +194,10 @@ class Runner:
         self._checked = self._parcelling = None
         self.open_files.finalize_writers()
         is_released = self._copies.close()
-        return self.open_files.close() and is_released
+        with self._rivals.set_ups.ending_programs() as written_anew:
+            is_released &= self.open_files.close()
+        LeftOpen.written_anew += written_anew
+        return is_released
 
     def _try_a_last_run(self, span: Span, job: LoadedJob) -> None:
         """The end of the items may cut a trial's run short."""

@@ -105,6 +105,7 @@ class RivalWriters:
             for path, is_one_stream in unfinished.items():
                 if not self._is_settled(path) and (is_one_stream or _read(path, _begins_a_stream)):
                     self._share(path, self._task, is_changed=True, refusal=_ONE_STREAM)
+            self.set_ups.note_programs_files(unfinished)
             if watched_writes.is_on:
                 self._check_watched_writes(unfinished, left.unused_files())
 

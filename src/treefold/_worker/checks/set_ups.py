@@ -24,12 +24,13 @@ from treefold._libraries.cache_folders import cache_starts
 from treefold._pack.manifest import Manifest
 from treefold._python.contexts import around_users_code
 from treefold._supervision.tempfolder import RECORD
-from treefold._system.file_changes import DESTROYED, MADE, THINNED, WRITTEN, SetUpCall, Writer
+from treefold._system.file_changes import DESTROYED, MADE, THINNED, WRITTEN, Runs, SetUpCall, Writer
 from treefold._system.file_stamps import disk_of
 from treefold._tracing import tracing, write_guard
 from treefold._tracing.opened_to_write import Before, OpenedToWrite, version_of
 from treefold._tracing.set_up import SetUp, with_its_folders
 from treefold._worker.checks.looks import Looks
+from treefold._worker.checks.set_ups_programs import SetUpsPrograms
 
 _FIRST_FOLLOWED, _FOLLOW_EVERY_S = 16, 0.05
 """To follow a call takes far longer than a memo's entry does. These limit it while a function touches no file."""
@@ -80,6 +81,7 @@ class SetUps:
         self._with_files, self._of_scratch = set[str](), set[str]()
         self._under_way: dict[str, SetUpCall] = {}
         self._tables: dict[str, tuple[SetUpCall, str]] = {}
+        self._programs = SetUpsPrograms()
         self._denial: ImpureFunction | None = None
         self.scratch: set[int] = set()
         """The ids of what `scratch=` lists."""
@@ -123,6 +125,16 @@ class SetUps:
                 news[call].append((path, disk, WRITTEN))
         for call, its_news in news.items():
             self._tell(call, its_news)
+
+    def note_programs_files(self, unfinished: Collection[str]) -> None:
+        """After a task. What they keep open counts as emptied by their set-up."""
+        for call, opened, refused in self._programs.take_opened(unfinished):
+            if refused:
+                self._refuse_to_destroy(refused, call.function)
+            self._tell_changes(call, self._outputs(dict.fromkeys(opened, (MADE | DESTROYED, 0.0)), call))
+
+    def ending_programs(self) -> contextlib.AbstractContextManager[Counter[str]]:
+        return self._programs.ending(lambda path, call: bool(self._outputs({path: None}, call)))
 
     def may_change_a_table(self, path: str, how: int) -> bool:
         """An error cannot pass through the database, so a refusal is raised as the set-up or the task ends."""
@@ -179,6 +191,7 @@ class SetUps:
     def _end(self, call: SetUpCall, key: bytes, removed: dict[str, float]) -> None:
         function, changes = call.function, self._outputs(_take_changes(key), call)
         has_looked = tracing.ask("has_looked")
+        has_left_programs = has_looked and tracing.ask("has_left_programs", key)
         for path, _ in tracing.ask("end_guard", key, [], None):
             self._refuse_to_destroy(path, function)
         self._followed[function] += 1
@@ -188,9 +201,12 @@ class SetUps:
             if changes:
                 self._with_files.add(function)
                 removed |= self._tell_changes(call, changes)
-            if any(removed.values()) or (has_looked and self._followed[function] <= _FIRST_FOLLOWED):
+            is_early = has_looked and self._followed[function] <= _FIRST_FOLLOWED
+            if any(removed.values()) or has_left_programs or is_early:
                 with contextlib.suppress(LookupError):  # Its thread has outlived the task, and cannot ask.
-                    self._judge_removals(call, removed)
+                    runs = self._judge_removals(call, removed)
+                    if has_left_programs:
+                        self._programs.add(key, call, runs)
         if self._followed[function] >= _FIRST_FOLLOWED:
             self._next_at[function] = time.monotonic() + _FOLLOW_EVERY_S
 
@@ -220,15 +236,16 @@ class SetUps:
             self._tell(call, news)
         return removed
 
-    def _judge_removals(self, call: SetUpCall, removed: dict[str, float]) -> None:
+    def _judge_removals(self, call: SetUpCall, removed: dict[str, float]) -> Runs:
         """The worker that ran it first may have found nothing to remove. Its writes are not watched then."""
         asked_at = time.time()
-        runs = self._ask("ran_a_set_up", call, Writer(self._token, self._items()), secrets.token_hex(8))[0]
+        runs: Runs = self._ask("ran_a_set_up", call, Writer(self._token, self._items()), secrets.token_hex(8))[0]
         until = math.inf if runs.has_a_rival or not call.arguments else asked_at - runs.age_s
         for path, written_at in removed.items():
             if time.time() - runs.first_age_s < written_at < until:
                 what = "rows of " * os.path.isfile(os.path.dirname(path)) + path
                 self._refuse(f"{_named(call.function)} has removed {what}, which items may have written. {_REMEDY}")
+        return runs
 
     def _tell(self, call: SetUpCall, news: list[tuple[str, str, int]]) -> None:
         if path := self._ask("set_up", call, Writer(self._token, self._items()), news)[0]:

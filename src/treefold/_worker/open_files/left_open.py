@@ -6,6 +6,7 @@ import io
 import os
 import stat
 import time
+from collections import Counter
 from collections.abc import Container, Iterator
 from typing import Any, ClassVar
 
@@ -35,6 +36,8 @@ class LeftOpen:
 
     lost: ClassVar[str] = ""
     """Output that this worker has failed to finish. It then ends."""
+    written_anew: ClassVar[Counter[str]] = Counter()
+    """For the next `Unfinished`."""
 
     def __init__(self, ignored: IgnoredFiles) -> None:
         self._ignored = ignored
