@@ -18,6 +18,7 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._tracing.opened_to_write import hdf5_digest
 
 
 def meet(folder):
@@ -151,6 +152,19 @@ def test_they_may_not_both_add_to_a_zarr_arrays_end(cluster, tmp_path, grow):
         cluster.map_reduce(in_turns(lambda path, _: grow(zarr.open_array(path)), tmp_path), operator.add, range(4))
 
 
+@pytest.mark.parametrize("size", [4, [4], (4,)])
+def test_they_may_resize_it_to_the_size_that_it_has(cluster, tmp_path, size):
+    zarr = pytest.importorskip("zarr", "3")
+    picks = zarr.create_array(tmp_path / "picks", shape=(4,), chunks=(1,), dtype="i8")
+
+    def store(path, shot):
+        (rows := zarr.open_array(path)).resize(size)
+        rows[shot] = shot + 1
+
+    cluster.map_reduce(in_turns(store, tmp_path), operator.add, range(4))
+    assert picks[:].tolist() == [1, 2, 3, 4]
+
+
 def test_they_may_read_a_shelf_that_they_open_for_updating(cluster, tmp_path):
     add_to_a_shelf(path := f"{tmp_path}/picks", 9)
 
@@ -175,6 +189,19 @@ def test_and_an_unlocked_hdf5_file_while_none_changes_it(cluster, tmp_path, writ
     refusal = pytest.raises(treefold.ImpureFunction, match="items in two workers update")
     with contextlib.nullcontext() if writer is None else refusal:
         assert cluster.map_reduce(in_turns(look_up, tmp_path), operator.add, range(4)) == 6
+
+
+@pytest.mark.parametrize("userblock_size", [0, 512])
+def test_that_another_has_such_a_file_open_is_no_change(tmp_path, userblock_size):
+    h5py = pytest.importorskip("h5py")
+    with h5py.File(path := tmp_path / "picks", "w", libver="latest", userblock_size=userblock_size) as file:
+        file["shot"] = 9
+    with open(path) as reader:
+        closed = hdf5_digest(reader.fileno())
+        with h5py.File(path, "r+") as file:
+            assert hdf5_digest(reader.fileno()) == closed
+            file["shot"][()] = 8
+        assert hdf5_digest(reader.fileno()) != closed
 
 
 def test_they_may_fill_slots_or_use_a_library_that_locks(cluster, tmp_path):

@@ -8,6 +8,7 @@ import threading
 
 import numpy as np
 import pytest
+import scipy.sparse
 
 from tests.answers.test_imap import wait_until
 
@@ -101,6 +102,15 @@ def test_scratch_space_is_as_it_was(one_worker):
     work, log = np.zeros(3), []
     one_worker.map_reduce(lambda i: work.fill(i) or log.append(i) or i, max, [1, 2], scratch=[work, log], verify=2)
     assert (work.sum(), log) == (0, [])
+
+
+@pytest.mark.parametrize("is_in_a_holder", [False, True])
+def test_a_matrix_that_a_read_has_tidied_is_not_put_back_by_half(one_worker, is_in_a_holder):
+    rays = scipy.sparse.csr_array(([1.0, 2.0, 4.0, 8.0], [1, 1, 0, 1], [0, 3, 4]), shape=(2, 2))
+    survey = {"rays": rays, "work": np.zeros(2)}
+    scratch = [survey] if is_in_a_holder else [*survey.values()]
+    one_worker.map_reduce(lambda i: survey["work"].fill(i) or survey["rays"].sum(), max, [1], scratch=scratch, verify=1)
+    assert (rays.sum(), rays.toarray().tolist(), survey["work"].sum()) == (15, [[4, 3], [0, 8]], 0)
 
 
 @pytest.mark.parametrize("library", ["random", "numpy", "torch"])

@@ -187,8 +187,25 @@ def _in_a_cell(cell: types.CellType) -> dict[str, Any]:
 
 
 def _of_arrays(holders: list[Any]) -> list[_Note]:
-    arrays = (each for each in Snapshot(holders).plain_arrays() if each.flags.writeable)
-    return [_of_a_state(each.copy, functools.partial(np.copyto, each)) for each in arrays]
+    parts = all_parts(holders, but=is_a_librarys_object)
+    return [
+        _of_the_arrays_in(each) for each in parts if issubclass(type(each), np.ndarray) or is_a_librarys_object(each)
+    ]
+
+
+def _of_the_arrays_in(obj: Any) -> _Note:
+    """They stay as they are if anything else of it has changed, as when a sparse matrix has sorted its indices."""
+
+    def all_else() -> bytes:
+        return Snapshot(obj).digest(lambda array: repr(array.shape).encode())
+
+    def steps() -> Iterator[Callable[[], object]]:
+        if notes and all_else() == before:
+            yield from (step for note in notes for step in note())
+
+    arrays = (each for each in Snapshot(obj).plain_arrays() if each.flags.writeable)
+    notes, before = [_of_a_state(each.copy, functools.partial(np.copyto, each)) for each in arrays], all_else()
+    return steps
 
 
 def _of_generators() -> Iterator[_Note]:

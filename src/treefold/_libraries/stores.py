@@ -6,6 +6,8 @@ import os
 import random
 from typing import Any
 
+import numpy as np
+
 from treefold._libraries.row import WorkerFacts
 from treefold._libraries.zarr_arrays import root_behind
 from treefold._system.file_stamps import place_of
@@ -69,7 +71,11 @@ def tell_of_resizing(module: Any, worker: WorkerFacts) -> None:
         return tell_and_update
 
     module.Array.append = telling(module.Array.append, lambda *_, **__: False)
-    module.Array.resize = telling(module.Array.resize, lambda array, new_shape: repr(new_shape) == repr(array.shape))
+    module.Array.resize = telling(module.Array.resize, _has_the_shape)
+
+
+def _has_the_shape(array: Any, new_shape: Any) -> bool:
+    return bool(np.array_equal(np.ravel(new_shape), array.shape))
 
 
 def get_h5py(h5py: Any) -> dict[str, Any]:

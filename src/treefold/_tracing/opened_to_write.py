@@ -10,7 +10,7 @@ from treefold._tracing.damage import entry_in
 from treefold._tracing.system_calls import flags_of_an_open, path_in, width_of_a_path
 
 HDF5_SIGNATURE = b"\x89HDF\r\n\x1a\n"
-_HDF5_HEAD_BYTES = 24  # They hold no data, and include the flags that say that the file is open.
+_HDF5_HEAD_BYTES = 48  # They hold no data, but flags that say that the file is open, and their checksum.
 _LARGEST_COMPARED_BYTES = 32 << 20  # Each task reads such a file twice.
 _PIECE_BYTES = 1 << 20
 
@@ -59,15 +59,20 @@ def hdf5_digest(file: int) -> str:
     """Empty if the file is large."""
     if (size := os.fstat(file).st_size) > _LARGEST_COMPARED_BYTES:
         return ""
-    hasher = hashlib.sha256()
-    for start in range(_HDF5_HEAD_BYTES, size, _PIECE_BYTES):
+    hasher = hashlib.sha256(os.pread(file, head := _hdf5_start(file) or 0, 0))
+    for start in range(head + _HDF5_HEAD_BYTES, size, _PIECE_BYTES):
         hasher.update(os.pread(file, _PIECE_BYTES, start))
     return hasher.hexdigest()
 
 
 def is_hdf5(file: int) -> bool:
+    return _hdf5_start(file) is not None
+
+
+def _hdf5_start(file: int) -> int | None:
     """A block of the user's may come first, as in MATLAB's files."""
-    return any(os.pread(file, len(HDF5_SIGNATURE), at) == HDF5_SIGNATURE for at in (0, 512, 1024, 2048, 4096))
+    starts = (0, 512, 1024, 2048, 4096)
+    return next((at for at in starts if os.pread(file, len(HDF5_SIGNATURE), at) == HDF5_SIGNATURE), None)
 
 
 def _before(path: str) -> Before:
