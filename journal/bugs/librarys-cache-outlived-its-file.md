@@ -6,11 +6,11 @@
 
 **Cause.** Only three listed libraries are emptied between jobs. Clearing `zoneinfo` too [had made a right program wrong](../open-bugs.md).
 
-**Fix.** A worker notes the inode, size and times of each file that `open` gives it for reading. If one has changed or gone when it is to begin another call, the worker is replaced (`_worker/checks/files_read`).
+**Fix.** A worker notes the inode, size and times of each file that `open` gives it for reading. If one has changed or gone when it is to begin another call, the worker is replaced, even if it still holds another job (`_worker/checks/files_read`).
 
 **What failed.** Counting only libraries' reads, to spare a loop that rewrites its model's file. `zoneinfo` calls `open` from C, so its read looks like `fn`'s own. An audit hook would see `os.open` too, but it slows all of `fn`.
 
-**Still open.** Files that compiled code opens by itself, or `os.open`; a file that was missing and has come; a worker that still holds another job; and state that comes from no file (`fn_leaves_a_list_in_a_library`).
+**Still open.** Files that compiled code opens by itself, or `os.open`; a file that was missing and has come; and state that comes from no file (`fn_leaves_an_entry_in_a_library`).
 
 **Cost.** A loop that rewrites a file which its items open gets new workers in each round, and those compile their kernels again. So does one whose worker reads 10,000 files. A new worker was earlier measured at 0.4 s for a call of 0.03 s. The timed cases were not run.
 

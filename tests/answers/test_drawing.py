@@ -212,7 +212,12 @@ REFUSED = {
                     yield i
             fn, items = lambda i: gains[0], read()
         """
-        for change in ("np.copyto(gains, gain)", "gains.fill(gain)", "np.multiply(gain, 1, out=gains)")
+        for change in (
+            "np.copyto(gains, gain)",
+            "gains.fill(gain)",
+            "np.multiply(gain, 1, out=gains)",
+            "(lambda target: np.copyto(target, gain))(gains)",
+        )
     },
     "lazy chunks": """
         def chunks(rest):

@@ -278,6 +278,23 @@ def test_an_op_that_changes_what_it_looks_up_is_refused(check, program):
     check.refused(program, treefold.ImpureFunction, "also a key of `DEAD`")
 
 
+LOOKED_FOR = {
+    "list": ("[shots[2]]", "not in DEAD"),
+    "variable": ("shots[2]", "is not DEAD"),
+    "field": ("Shot(0)\nDEAD.peak = {shots[2]}", "not in DEAD.peak"),
+}
+
+
+@table(
+    {
+        name: f"{SHOT}DEAD = {dead}{SKIPS_THE_DEAD.replace('not in DEAD', test)}{NUMBERS_OF_THE_RESULT}"
+        for name, (dead, test) in LOOKED_FOR.items()
+    }
+)
+def test_so_is_one_that_looks_for_it_in_another_way(check, program):
+    check.refused(program, treefold.ImpureFunction, "also looks for in `DEAD")
+
+
 NAMES_ONLY = """
 class Names(dict):
     def __contains__(self, key):

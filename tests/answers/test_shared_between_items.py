@@ -30,6 +30,12 @@ CHANGED = {
         lists[15_001] = lists[7]
         fn, items = lambda shot: shot.picks.append(1) or 0, [argparse.Namespace(picks=each) for each in lists]
     """,
+    "list in two of any library's plain objects": """
+        import optparse
+        lists = [[] for _ in range(20_000)]
+        lists[15_001] = lists[7]
+        fn, items = lambda shot: shot.picks.append(1) or 0, [optparse.Values({"picks": each}) for each in lists]
+    """,
     "list of two partials": """
         lists = [[] for _ in range(20_000)]
         lists[15_001] = lists[7]

@@ -136,6 +136,45 @@ def test_an_unseeded_draw_on_the_gpu_is_refused(cluster):
         cluster.map_reduce(lambda item: torch.rand(3, device="cuda"), operator.add, ITEMS, gpus_per_worker=0.5)
 
 
+LIKE_CUPY = {
+    "cupy/__init__.py": "from cupy import random",
+    "cupy/random/__init__.py": """
+from cupy.random._generator import RandomState, seed, set_random_state
+def rand(): return _generator.get_random_state().rand()
+""",
+    "cupy/random/_generator.py": """
+from numpy.random import RandomState
+_random_states = {}
+def get_random_state(): return _random_states.setdefault(0, RandomState())
+def set_random_state(rs): _random_states[0] = rs
+def seed(seed=None): get_random_state().seed(seed)
+""",
+    "cupy-1.dist-info/METADATA": "Metadata-Version: 2.1\nName: cupy\nVersion: 1\n",
+    "cupy-1.dist-info/RECORD": "cupy/__init__.py,,\n",
+}
+DRAWS_FROM_CUPY = """
+import operator, cupy, pytest, treefold
+def seeded(i):
+    cupy.random.seed(i) if i % 2 else cupy.random.set_random_state(cupy.random.RandomState(i))
+    return [float(cupy.random.rand())]
+with treefold.Cluster.local(workers=1) as cluster:
+    assert cluster.map_reduce(seeded, operator.add, range(6)) == [seeded(i)[0] for i in range(6)]
+    with pytest.raises(treefold.ImpureFunction, match="cupy.random"):
+        cluster.map_reduce(lambda i: [float(cupy.random.rand())] if i else seeded(i), operator.add, range(6))
+"""
+
+
+@pytest.mark.parametrize("is_real", [False, pytest.param(True, marks=needs_a_gpu)])
+def test_so_is_one_from_cupy(tmp_path, is_real):
+    if is_real:
+        pytest.importorskip("cupy")
+    for name, text in () if is_real else LIKE_CUPY.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
+    subprocess.run([sys.executable, "-c", DRAWS_FROM_CUPY], env=os.environ | {"PYTHONPATH": path}, check=True)
+
+
 @needs_a_gpu
 def test_a_caller_with_no_gpu_gets_the_value_in_main_memory(cluster, library):
     program = f"""

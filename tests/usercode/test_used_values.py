@@ -1,6 +1,7 @@
 """Libraries' objects that change as they are used: cached ones, and ufuncs that compile as they go."""
 
 import functools
+import threading
 
 import numpy as np
 import pytest
@@ -29,6 +30,7 @@ def built(module, name, *arguments):
 LOADERS = {
     "load_dataset": dataset("load_dataset"),
     "open_dataset": dataset("open_dataset"),
+    "load": (dataset("open_dataset")[0], lambda model: float(model.load()["vp"][1, 1])),
     "spline": (built("scipy.interpolate", "UnivariateSpline", X, np.sin(X) + X), lambda it: float(it(3))),
     "triangles": (built("scipy.interpolate", "LinearNDInterpolator", POINTS, X), lambda it: float(it(0.5, 0.5))),
     "tree": (built("sklearn.neighbors", "BallTree", POINTS), lambda it: int(it.query([[0, 0]])[1][0, 0])),
@@ -54,6 +56,20 @@ def test_what_the_caller_wrote_to_a_cached_dataset_is_not_lost(on_both, tmp_path
         assert "in your process" in str(refusal)
 
 
+WRITES = {
+    "element": lambda model: model["vp"].values.fill(7),
+    "data": lambda model: setattr(model["vp"].variable, "data", POINTS + 1),
+    "attrs": lambda model: model["vp"].attrs.update(unit="km"),
+}
+
+
+@pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)
+def test_a_write_to_a_dataset_that_fn_has_loaded_is_refused(on_both, tmp_path, write):  # noqa: F811
+    model = functools.cache(dataset("open_dataset")[0](tmp_path))
+    with pytest.raises(treefold.ImpureFunction, match="has cached"):
+        on_both(lambda _: write(model().load()))
+
+
 def test_a_ufunc_must_meet_types_in_one_order(on_both):  # noqa: F811
     square = importorskip("numba").vectorize(lambda x: x * x)
     both = [np.array([2.5]), np.array([2**40])]
@@ -62,7 +78,7 @@ def test_a_ufunc_must_meet_types_in_one_order(on_both):  # noqa: F811
     assert on_both(lambda _: [square(each)[0] for each in both]) == [[6.25, 2.0**80]] * 2
 
 
-@pytest.mark.parametrize(("kind", "field"), [("frame", "scalar"), ("frame", "_scalar"), ("tree", "scalar")])
+@pytest.mark.parametrize(("kind", "field"), [("frame", "_scalar"), ("tree", "scalar")])
 def test_a_used_value_is_refused_if_its_pickle_drops_what_the_loader_set(on_both, tmp_path, kind, field):  # noqa: F811
     prepare, read = LOADERS["load_dataset"]
     make = importorskip("pandas").DataFrame if kind == "frame" else importorskip("sklearn.neighbors").BallTree
@@ -78,3 +94,22 @@ def test_a_used_value_is_refused_if_its_pickle_drops_what_the_loader_set(on_both
         on_both(lambda _: getattr(survey()[1], field, 1))
     survey.cache_clear()
     assert on_both(lambda _: getattr(survey()[1], field, 1)) == [100, 100]
+
+
+def test_a_frame_keeps_its_plain_attributes(on_both, tmp_path):  # noqa: F811
+    prepare, read = LOADERS["load_dataset"]
+    load, pandas = prepare(tmp_path), importorskip("pandas")
+
+    @functools.cache
+    def survey():
+        (shots := pandas.DataFrame(POINTS)).scalar = 100
+        return load(), shots
+
+    read(survey()[0])
+    assert on_both(lambda _: getattr(survey()[1], "scalar", 1)) == [100, 100]
+    depths = pandas.Series(X)
+    depths.scalar, depths.lock = 3, threading.Lock()
+    assert on_both(lambda _: getattr(depths, "scalar", 1)) == [3, 3]
+    survey()[1].scalar = 200
+    with pytest.raises(treefold.ImpureFunction, match="cache_clear"):
+        on_both(lambda _: survey()[1].scalar)

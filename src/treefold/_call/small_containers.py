@@ -1,4 +1,7 @@
-"""The small containers and objects nearest to `fn`. They can be looked at after every item that is drawn."""
+"""The small containers and objects nearest to `fn`. They can be looked at after every item that is drawn.
+
+Of a large array so can a sample, which shows if it is overwritten as a whole.
+"""
 
 from typing import Any
 
@@ -9,6 +12,7 @@ from treefold._python.objects import CONSTANTS, shows_all_its_state
 from treefold._values.arrays import Array
 
 _MOST_OBJECTS, _MOST_ENTRIES, _ARRAY_COST = 256, 1024, 64
+_MOST_SAMPLES, _SAMPLE_SIZE = 16, 64
 
 
 class _Bytes:
@@ -26,7 +30,7 @@ class _Bytes:
 
 class SmallContainers:
     def __init__(self, values: list[Any]) -> None:
-        self._live, room = list[Any](), _MOST_ENTRIES
+        self._live, samples, room = list[Any](), list[_Bytes](), _MOST_ENTRIES
         for each in map(_entries_of, nearest_objects(values, _MOST_OBJECTS)):
             if type(each) in (dict, list, set) and len(each) < room:
                 self._live.append(each)
@@ -34,6 +38,9 @@ class SmallContainers:
             elif type(each) is np.ndarray and each.size < room:
                 self._live.append(_Bytes(each))
                 room -= each.size + _ARRAY_COST
+            elif type(each) is np.ndarray and each.flags.forc and each.flags.writeable:
+                samples.append(_Bytes(each.ravel("K")[:: each.size // _SAMPLE_SIZE | 1]))
+        self._live += samples[:_MOST_SAMPLES]
         self._copies = [each.copy() for each in self._live]
 
     def may_have_changed(self) -> bool:

@@ -1,5 +1,6 @@
 """CuPy's arrays."""
 
+import functools
 import importlib
 import sys
 from typing import Any
@@ -7,6 +8,9 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries import gpu_arrays
+from treefold._libraries.row import GlobalGenerator, WorkerFacts
+
+_draws = 0
 
 
 def is_cupy_array(value: Any) -> bool:
@@ -67,3 +71,23 @@ def mark_of_cupy_array(array: Any) -> Any:
     with array.device:
         words = array.ravel("A").view("i1" if array.itemsize % 4 else "i4")
         return array.shape, array.dtype, gpu_arrays.checksum(words, sys.modules["cupy"].arange)
+
+
+def count_cupys_draws(cupy: Any, _: WorkerFacts) -> None:
+    """cuRAND does not tell its state. But each function of `cupy.random` first asks for the device's generator."""
+    home = cupy.random._generator
+
+    @functools.wraps(get := home.get_random_state)
+    def get_and_count() -> Any:
+        global _draws
+        _draws += 1
+        return get()
+
+    home.get_random_state = get_and_count
+
+
+def cupys_generator(cupy: Any) -> dict[str, GlobalGenerator]:
+    def state() -> object:
+        return _draws, dict(cupy.random._generator._random_states)
+
+    return {"cupy.random": GlobalGenerator([cupy.random], "seed", state, "set_random_state", None)}

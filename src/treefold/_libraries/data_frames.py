@@ -1,5 +1,6 @@
 """The frames of pandas and polars."""
 
+import copyreg
 import sys
 from collections.abc import Collection
 from typing import Any
@@ -8,6 +9,24 @@ import numpy as np
 
 _FLAT_POLARS_TYPES = {"Float32", "Float64", "Date", "Datetime", "Duration"}
 _FLAT_POLARS_TYPES |= {f"{kind}{bits}" for kind in ("Int", "UInt") for bits in (8, 16, 32, 64)}
+
+
+def reduce_with_attributes(table: Any) -> Any:
+    """pandas' pickle drops what the program has set, as in `shots.dt = 0.25`, but it would load that."""
+    own = {name: each for name, each in vars(table).items() if name[0] != "_" and not hasattr(type(table), name)}
+    if not (own := {name: each for name, each in own.items() if _is_plain_data(each)}):
+        return NotImplemented
+    return copyreg.__newobj__, (type(table),), table.__getstate__() | own  # type: ignore[attr-defined]
+
+
+def _is_plain_data(part: Any, depth: int = 8) -> bool:
+    """Anything else may have no pickle, and the job may not need it."""
+    if type(part) is np.ndarray or issubclass(type(part), np.generic):
+        return not part.dtype.hasobject
+    if type(part) in (tuple, list, dict):
+        held = part.items() if type(part) is dict else part
+        return depth > 0 and all(_is_plain_data(each, depth - 1) for each in held)
+    return part is None or type(part) in (bool, int, float, complex, str, bytes)
 
 
 def reduce_polars_frame(frame: Any) -> Any:

@@ -110,6 +110,20 @@ def devito_parameters(operator: Any) -> WhatCounts:
     return lambda: operator.input
 
 
+def unloaded_variable(variable: Any) -> WhatCounts | None:
+    """xarray's `load` puts the values in the place of their holder."""
+    holder = variable._data
+    if type(holder).__name__ != "MemoryCachedArray" or not (is_unwritten := unread_xarray_data(holder)):
+        return None
+
+    def what_counts() -> object:
+        data = variable._data
+        is_the_files = data is holder or data is holder.array.array
+        return variable._dims, variable._attrs or None, variable._encoding or None, is_unwritten(), is_the_files or data
+
+    return what_counts
+
+
 def unread_xarray_data(holder: Any) -> WhatCounts | None:
     """A variable of a file keeps its values once they have all been read."""
     if type(source := holder.array).__name__ != "CopyOnWriteArray" or source._copied:

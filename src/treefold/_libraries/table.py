@@ -12,8 +12,14 @@ from treefold._libraries import lazy, numba, open_files, stores, torch
 from treefold._libraries.c_libraries import reopen_function, reopen_library
 from treefold._libraries.cachetools import reduce_cached_method
 from treefold._libraries.cffi import redeclare, reopen_cffi_function, reopen_cffi_library
-from treefold._libraries.cupy import mark_of_cupy_array, reduce_cupy_array, view_of_cupy_array
-from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series
+from treefold._libraries.cupy import (
+    count_cupys_draws,
+    cupys_generator,
+    mark_of_cupy_array,
+    reduce_cupy_array,
+    view_of_cupy_array,
+)
+from treefold._libraries.data_frames import reduce_polars_frame, reduce_polars_series, reduce_with_attributes
 from treefold._libraries.devito import (
     adapt_devito,
     clear_devitos_caches,
@@ -256,9 +262,16 @@ TABLE = {
         gpu_mark=torch.mark_of_tensor,
         gpu_view=torch.view_of_tensor,
     ),
-    "cupy": Library(reducers={"ndarray": reduce_cupy_array}, gpu_mark=mark_of_cupy_array, gpu_view=view_of_cupy_array),
+    "cupy": Library(
+        reducers={"ndarray": reduce_cupy_array},
+        gpu_mark=mark_of_cupy_array,
+        gpu_view=view_of_cupy_array,
+        on_import=count_cupys_draws,
+        global_generator=cupys_generator,
+    ),
     "pandas": _options(_get_pandas, lambda pandas, name, value: pandas.set_option(name, value))._replace(
         readers=("DataFrame.iterrows",),
+        reducers=dict.fromkeys(("DataFrame", "Series"), reduce_with_attributes),
         on_import=adapt_pandas,
         extensions=accessors,
         users_fields={"Series": ["_name"]},
@@ -276,7 +289,11 @@ TABLE = {
         base_reducers={"Dataset": reduce_dataset},
         essences={"CachingFileManager": essence_of_file_manager, "Dataset": essence_of_dataset}
         | dict.fromkeys(("SerializableLock", "CombinedLock"), type),
-        lazy={"MemoryCachedArray": lazy.unread_xarray_data, "CachingFileManager": never_written},
+        lazy={
+            "MemoryCachedArray": lazy.unread_xarray_data,
+            "CachingFileManager": never_written,
+            "Variable": lazy.unloaded_variable,
+        },
         users_fields=dict.fromkeys(("Dataset", "DataArray", "DataTree", "Variable"), ("_attrs", "_encoding", "_name")),
         after_job=close_xarrays_files,
         extensions=accessors,

@@ -13,7 +13,7 @@ from treefold._libraries.writers import SAVERS
 from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
 from treefold._ops.trial import runs_without_writes
-from treefold._python.comparisons import hold_only_data, may_compare_objects, tables_named_by
+from treefold._python.comparisons import compared_by, hold_only_data, may_compare_objects, tables_named_by
 from treefold._python.objects import compares_by_identity, reachable
 from treefold._python.reached import reach_of
 from treefold._values.ownership import Ownership, Token
@@ -54,6 +54,14 @@ class TellingApart:
                 raise ImpureFunction(
                     f"op changes a `{type(each).__name__}` that is also a key of `{name}`. What op changes is a copy, "
                     "which it would not find there. Return a new object, or look it up in fn."
+                )
+        by_id = {id(each): each for each in keys}
+        for name, held in compared_by(self._op) if keys else ():
+            members = held if type(held) in (list, tuple, set, frozenset, dict) else [held]
+            for each in filter(by_id.__contains__, map(id, members)):
+                raise ImpureFunction(
+                    f"op changes a `{type(by_id[each]).__name__}` that it also looks for in `{name}`. What op changes "
+                    "is a copy, which it would not find there. Return a new object, or look it up in fn."
                 )
 
     def _can_tell(self, kinds: frozenset[type], operands: list[Any]) -> bool:

@@ -5,6 +5,7 @@ It serves the tables that workers keep, long collections that `fn` captures, and
 
 import argparse
 import collections
+import copyreg
 import functools
 import itertools
 import operator
@@ -16,12 +17,13 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.data_frames import columns_of_objects, is_a_pandas_table
-from treefold._pack.lazy_fields import PICKLING_HOOKS, cached_properties
+from treefold._libraries.table import lazy_for, reducer_for
+from treefold._pack.lazy_fields import PICKLING_HOOKS, cached_properties, may_be_lazy
 from treefold._pack.packages import is_library_module
 from treefold._pack.snapshot import Snapshot
 from treefold._pack.variables import is_a_generator, is_plain_user_class
 from treefold._python.containers import attributes
-from treefold._python.objects import ATOMS, CONSTANTS, shows_all_its_state
+from treefold._python.objects import ATOMS, CONSTANTS, is_transparent, shows_all_its_state
 from treefold._values.arrays import Array
 
 WITH_ATTRIBUTES = (collections.OrderedDict, collections.Counter)
@@ -159,7 +161,25 @@ def _users_parts(kind: Any, group: list[Any]) -> Iterable[Iterable[Any]]:
         return map(next(each for each in _ORDERED if issubclass(kind, each)).__iter__, group)
     if kind is np.ndarray:
         return (each.flat for each in group if each.dtype.kind == "O")
-    return _flatten(map(columns_of_objects, group)) if is_a_pandas_table(kind) else ()
+    if is_a_pandas_table(kind):
+        return _flatten(map(columns_of_objects, group))
+    return (_public_containers(kind, each) for each in group) if _travels_as_its_dict(kind) else ()
+
+
+@functools.lru_cache(maxsize=1024)
+def _travels_as_its_dict(kind: Any) -> bool:
+    hooks = (*PICKLING_HOOKS, "__setstate__")
+    has_hooks = any(vars(each).keys() & hooks for each in kind.__mro__[:-1]) or kind in copyreg.dispatch_table
+    is_called = any("__call__" in vars(each) for each in kind.__mro__)  # It may travel by its name, or be built anew.
+    return is_transparent(kind) and not (
+        has_hooks or is_called or _has_slots(kind) or reducer_for(kind) or lazy_for(kind)
+    )
+
+
+def _public_containers(kind: Any, obj: Any) -> list[Any]:
+    """A library's private fields, and those that it fills on a read, are its own affair."""
+    held = ((name, each) for name, each in vars(obj).items() if type(each) in (list, dict, set))
+    return [each for name, each in held if not may_be_lazy(kind, name)]
 
 
 def is_opaque(kind: Any) -> bool:
@@ -173,6 +193,7 @@ class Containers(list[Any]):
 
     Random generators count too, since a draw changes them. Whatever else is opaque is listed apart.
     The cells of an array or a frame of objects, the arguments of a `partial` and the `_WRAPPERS` are opened too.
+    So are the public lists, dicts and sets of a library's object that travels as its `__dict__`.
     """
 
     def __init__(self, values: Iterable[Any], left_out: Set[int] = frozenset()) -> None:

@@ -50,6 +50,14 @@ def _is_its_cache(kind: Any, name: str) -> bool:
     return bool(_NAME_OF_A_CACHE.search(name)) and (name.startswith("_") or name in known_names(kind))
 
 
+@functools.lru_cache(maxsize=4096)
+def may_be_lazy(kind: Any, name: object) -> bool:
+    """Whether a read may fill that field of a library's object."""
+    if type(name) is not str or name.startswith("_") or _is_its_cache(kind, name):
+        return True
+    return name in lazy_fields_of(kind) or name in cached_properties(kind) or name in derived_fields(kind)
+
+
 def _is_an_address(name: str, value: Any) -> bool:
     """A library keeps one to know an object again, and renews it in another process."""
     is_named_so = name.startswith("_") and name.endswith("_id")

@@ -37,12 +37,43 @@ def may_compare_objects(roots: list[Any], fields: set[str]) -> bool:
 
 def tables_named_by(function: Any) -> Iterator[tuple[str, Any]]:
     """The sets and dicts among the globals and the closure of a function of the user's."""
-    if is_users_function(function):
-        code = function.__code__
-        named = {name: function.__globals__.get(name) for name in sorted(mentions(code).globals)}
-        cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
-        named |= {name: each for name, cell in cells for each in referents(cell)}
-        yield from ((name, each) for name, each in named.items() if issubclass(type(each), set | frozenset | dict))
+    variables = _variables_of(function).items()
+    return ((name, each) for name, each in variables if issubclass(type(each), set | frozenset | dict))
+
+
+def compared_by(function: Any) -> Iterator[tuple[str, Any]]:
+    """Those of its variables, and of their fields, that it compares with something or searches."""
+    variables = _variables_of(function)
+    for first, *fields in _compared_in(function.__code__) if variables else ():
+        value = variables.get(first)
+        for field in fields:
+            value = inspect.getattr_static(value, field, None)
+        if value is not None:
+            yield ".".join([first, *fields]), value
+
+
+def _variables_of(function: Any) -> dict[str, Any]:
+    if not is_users_function(function):
+        return {}
+    code = function.__code__
+    named = {name: function.__globals__.get(name) for name in sorted(mentions(code).globals)}
+    cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
+    return named | {name: each for name, cell in cells for each in referents(cell)}
+
+
+@functools.lru_cache(maxsize=1024)
+def _compared_in(whole: types.CodeType) -> list[list[str]]:
+    """The dotted names on the right of `in`, `is` or `==`, or before `.index` or `.count`."""
+    found, path = list[list[str]](), list[str]()
+    for step in (step for code in all_code(whole) for step in dis.get_instructions(code)):
+        is_a_field = step.opname in ("LOAD_ATTR", "LOAD_METHOD")
+        if step.opname in ("CONTAINS_OP", "IS_OP", "COMPARE_OP") or (is_a_field and step.argval in ("index", "count")):
+            found, path = found + [path] * bool(path), []
+        elif step.opname in ("LOAD_GLOBAL", "LOAD_DEREF"):
+            path = [step.argval]
+        elif step.opname != "EXTENDED_ARG":
+            path = [*path, step.argval] if path and is_a_field else []
+    return found
 
 
 def _goes_by_identity(part: Any, fields: set[str]) -> bool:

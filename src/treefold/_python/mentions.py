@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 _OVERWRITE_THE_FIRST = ("copyto", "putmask", "fill_diagonal", "readinto")
+_COLLECT = frozenset({"append", "extend", "insert", "add", "update"})
 
 
 class Mentions(NamedTuple):
@@ -123,6 +124,17 @@ def counted_in(code: types.CodeType) -> frozenset[str]:
             is_a_sum = total.opname == "BINARY_OP" and total.argrepr in ("+", "+=", "-", "-=")
             if is_a_sum and store.opname == "STORE_ATTR" and store.argval in read:
                 found.add(store.argval)
+    return frozenset(found)
+
+
+@functools.lru_cache(maxsize=1024)
+def collected_in(code: types.CodeType) -> frozenset[str]:
+    """The attributes and texts on its lines that add to a container, as in `x.seen.append(1)`."""
+    found = set[str]().union(*map(collected_in, nested_code(code)))
+    steps = [] if _COLLECT.isdisjoint(code.co_names) else dis.get_instructions(code)
+    for _, line in itertools.groupby(steps, _line_of):
+        if not _COLLECT.isdisjoint(words := {each.argval for each in line if type(each.argval) is str}):
+            found |= words
     return frozenset(found)
 
 

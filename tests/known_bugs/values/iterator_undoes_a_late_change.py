@@ -1,4 +1,4 @@
-"""An iterator changes a captured array through a helper, for one late item. With --control it is an early one."""
+"""An iterator changes one element of a captured array by a helper, for one late item. --control: an early one."""
 
 import functools
 import operator
@@ -12,7 +12,7 @@ CONTROL = "--control" in sys.argv
 
 
 def override(target, value):
-    np.copyto(target, value)
+    target[1] = value
 
 
 def program(run):
@@ -23,7 +23,7 @@ def program(run):
             override(gain, 5 if i == (3 if CONTROL else 1500) else 1)
             yield i
 
-    return run(lambda _: gain[0], operator.add, read())
+    return run(lambda _: gain[1], operator.add, read())
 
 
 try:

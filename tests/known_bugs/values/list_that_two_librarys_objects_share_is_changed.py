@@ -1,4 +1,4 @@
-"""`fn` changes a list that two distant items hold inside a library's objects. With --control each has its own."""
+"""`fn` changes a list that two distant items hold in a library's private fields. --control: each has its own."""
 
 import functools
 import operator
@@ -11,14 +11,14 @@ CONTROL = "--control" in sys.argv
 
 
 def add_pick(shot):
-    shot.picks.append(1)
-    return len(shot.picks)
+    shot._picks.append(1)
+    return len(shot._picks)
 
 
 def program(run):
     lists = [[] for _ in range(20_000)]
     lists[15_001] = [] if CONTROL else lists[7]
-    return run(add_pick, operator.add, [optparse.Values({"picks": each}) for each in lists])
+    return run(add_pick, operator.add, [optparse.Values({"_picks": each}) for each in lists])
 
 
 try:

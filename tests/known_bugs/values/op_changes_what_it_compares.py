@@ -17,8 +17,11 @@ def program(run):
     shots = [Shot(1) for _ in range(8)]
     dead = [shots[2]]
 
+    def live_fold(shot, others):
+        return 0 if shot in others else shot.fold[0]
+
     def op(total, shot):
-        fold = (0 if total in dead else total.fold[0]) + (0 if shot in dead else shot.fold[0])
+        fold = live_fold(total, dead) + live_fold(shot, dead)
         if CONTROL:
             return Shot(fold)
         total.fold[0] = fold

@@ -47,13 +47,16 @@ class _Generator:
         return self.was_used
 
     @contextlib.contextmanager
-    def kept(self) -> Iterator[None]:
-        before, saved = self.read(), self._save()
+    def kept(self, seeded: set["_Generator"]) -> Iterator[None]:
+        """If it has moved and cannot be put back, it leaves the `seeded`."""
+        before, saved = self.read(), self._save and self._save()
         try:
             yield
         finally:
-            if self.read() != before:
+            if (has_moved := self.read() != before) and self._save:
                 self._restore(saved)
+            elif has_moved:
+                seeded.discard(self)
 
     def _seeding(self, seed: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
         self.look()
@@ -145,7 +148,7 @@ def not_counted() -> Iterator[None]:
     try:
         with contextlib.ExitStack() as stack:
             for each in seeded if was_counting else ():
-                stack.enter_context(each.kept())
+                stack.enter_context(each.kept(seeded))
             yield
     finally:
         _counting.is_on = was_counting

@@ -24,7 +24,7 @@ from treefold._pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_
 from treefold._pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, label
 from treefold._pack.variables import Variables
 from treefold._python.frames import callers, callers_globals, running_code, running_globals
-from treefold._python.mentions import counted_in, mentions, nested_code
+from treefold._python.mentions import collected_in, counted_in, mentions, nested_code
 from treefold._python.objects import ATOMS, walk
 from treefold._python.reached import reach_of
 from treefold._values.sameness import are_same
@@ -44,6 +44,8 @@ _emptied: dict[str, tuple[types.ModuleType, dict[str, Any]]] = {}
 """The modules that jobs fill, with what each holds between jobs."""
 _workers_own: dict[str, types.ModuleType] = {}
 """The user's modules that the caller has not imported, and so has no values for."""
+_librarys_own: dict[str, set[str]] = {}
+"""The names that each library's module had when a job first held it."""
 _lock = threading.RLock()
 
 
@@ -240,7 +242,8 @@ class Namespaces:
         """The import's values that code has looked up by a computed name while the job was loading."""
         self._libraries: dict[str, types.ModuleType] = {}
         self._counted: set[str] = set()
-        """Of the libraries' globals, only the numbers that the job's code counts in are watched."""
+        self._collected: set[str] = set()
+        """Of libraries' globals, it watches numbers that the job counts in, and new containers that it adds to."""
 
     def enter(self) -> None:
         if Namespaces.current is not self:
@@ -291,6 +294,8 @@ class Namespaces:
             module = sys.modules.get(space) or __import__(space, fromlist=["__name__"])
             if self.is_loading and is_library_module(space):
                 self._libraries[space] = module
+                if space not in _librarys_own:
+                    _librarys_own[space] = {*globals_of(module)}
             return module
         if space not in self._unnamed:
             self._unnamed[space] = _Module("<unnamed>")
@@ -312,8 +317,9 @@ class Namespaces:
             for name in (as_imported.keys() & mentions(code).globals) - held.keys():
                 held[name] = as_imported[name]
                 self._provisional.add((space, name))
-        if self.is_loading and mentions(code).filled:
+        if self.is_loading:
             self._counted |= counted_in(code)
+            self._collected |= collected_in(code)
         modules = self.modules()
         if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
             held["__builtins__"] = _Builtins(home)
@@ -360,6 +366,10 @@ class Namespaces:
         for (space, module), name in itertools.product(self._libraries.items(), self._counted):
             if type(count := globals_of(module).get(name)) in (int, float):
                 yield label(space, name), count
+        for space, module in self._libraries.items():
+            for name in self._collected - _librarys_own[space]:
+                if type(held := globals_of(module).get(name)) in (list, dict, set):
+                    yield label(space, name), held
 
     def _swap_members(self) -> None:
         for kind, wanted in self._members.values():

@@ -1,0 +1,8 @@
+# A frame lost the attributes that the program had set
+
+- **Found by:** an independent model tester, at 52070e0b.
+- **How it showed:** A cached loader set `shots.scalar`, and [was refused](a-used-cached-value-lost-its-fields.md) once the script had read its value. A captured series lost such an attribute silently.
+- **Cause:** pandas' pickle has only its own fields.
+- **Fix:** The public attributes of a `DataFrame` or `Series` travel if they are numbers, text, arrays or containers of those. Others are still dropped, since one with no pickle would fail a job that never reads it.
+- **Cost:** `fn` that sets such an attribute on a captured frame is refused, as for any write.
+- **Test:** `tests/usercode/test_used_values.py::test_a_frame_keeps_its_plain_attributes`
