@@ -10,5 +10,6 @@
 That missed a computed name, a patch by a module that had finished its import, and another library's function of the same name, as in `np.fft.fft = scipy.fft.fft`.
 Now the assignment is not looked for. Every function under another name, or from another library, is compared with the worker's in each module that running code names or a module of the user's holds.
 With 50 modules imported, among them torch, JAX and Devito, one differed without a patch: bz2's name for `open`, which a worker wraps. Wrappers are now looked through. A job that uses numpy sends 700 bytes more.
+That first version refused any use of `inspect` once the caller had imported torch, which replaces `inspect.getfile`. So a private or nested function counts only if running code assigns that name, as before.
 
 Data put into a library stays under condition B. [Comparing it failed](cached-array-comes-without-its-effects.md).

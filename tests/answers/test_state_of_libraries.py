@@ -108,6 +108,11 @@ PROGRAMS = {
             with bz2.open("gain.bz2") as file, tarfile.open("empty.tar"), tokenize.open(__file__):
                 return i * int(file.read())
     """,
+    "patch that a library makes of another": """
+        # needs: torch
+        import inspect, torch.package
+        fn = lambda i: [inspect.getsourcefile(inspect)]
+    """,
     "filecmp": """
         import filecmp
         def program(run):

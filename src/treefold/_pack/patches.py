@@ -15,7 +15,7 @@ from treefold._pack.identity import globals_of, module_space
 from treefold._pack.packages import SCRIPT, is_library_module, is_user_module, top_of
 from treefold._pack.reach import Reach
 from treefold._python.frames import running_code
-from treefold._python.mentions import mentions, owners_of, words_in
+from treefold._python.mentions import attributes_set_in, mentions, owners_of
 from treefold._python.objects import HEAP_TYPE
 
 USERS = "your "
@@ -54,7 +54,14 @@ def describe(value: Any, module: str) -> str:
     if type(value) not in _ROUTINES:
         return ""
     name, home = str(getattr(value, "__name__", "a partial")), getattr(value, "__module__", None) or module
-    return name if _library_of(home) == _library_of(module) else f"{_library_of(home)}'s {name}"
+    is_anothers = _library_of(home) != _library_of(module) and _is_public(value)
+    return f"{_library_of(home)}'s {name}" if is_anothers else name
+
+
+def _is_public(routine: Any) -> bool:
+    """Libraries patch each other with private or nested functions, as torch does `inspect.getfile`."""
+    name = str(getattr(routine, "__qualname__", None) or getattr(routine, "__name__", "_"))
+    return "<" not in name and not name.rpartition(".")[2].startswith("_")
 
 
 def _library_of(module: object) -> str:
@@ -89,10 +96,13 @@ class _Package:
         self._searched: list[str] = []
         self._views: list[ValuesView[Any]] = []
         self._values: list[Any] = []
-        self._patches: list[Patch] = []
+        self._patches: list[tuple[Patch, Any]] = []
 
-    def patches(self, named: set[str]) -> list[Patch]:
-        """Libraries keep thousands of functions under other names. Those count only in the modules that are `named`."""
+    def patches(self, named: set[str], stored: set[str]) -> list[Patch]:
+        """Libraries keep thousands of functions under other names. Those count only in the modules that are `named`.
+
+        One that is not public must also have a name that the program has `stored` to.
+        """
         now = itertools.chain.from_iterable(self._views)
         is_same = sum(map(len, self._views)) == len(self._values) and all(map(operator.is_, now, self._values))
         if not (is_same and self.modules == self._searched):
@@ -101,17 +111,20 @@ class _Package:
             views = [each.values() for each in owners.values()]
             values = list(itertools.chain.from_iterable(views))
             patches = [
-                Patch(*owner, name, description)
+                (Patch(*owner, name, description), value)
                 for owner, held in owners.items()
                 for name, value in list(held.items())
                 if type(name) is str and ((type(value) in _ROUTINES and not owner[1]) or _users_code_in(value))
                 if (description := describe(value, owner[0])) != name
             ]
             self._patches, self._views, self._values, self._searched = patches, views, values, modules
+
+        def is_the_programs(alias: Patch, value: Any) -> bool:
+            is_stored = alias.name in stored and alias.module.rpartition(".")[2] in named
+            return is_stored or (alias.module in named and _is_public(value))
+
         return [
-            each
-            for each in self._patches
-            if each.description.startswith(USERS) or each.module in named or named.issuperset(each.module.split("."))
+            each for each, value in self._patches if each.description.startswith(USERS) or is_the_programs(each, value)
         ]
 
 
@@ -148,9 +161,9 @@ def _users_modules(count: int) -> list[str]:
     return [name for names in _modules_by_package(count).values() for name in names if _is_users(name)]
 
 
-def _names_of_modules() -> set[str]:
-    """Of all that the program may have assigned to: its running code's words, and the modules among its globals."""
-    names = {name for module, code in running_code() if _is_users(module) for name in words_in(code)}
+def _held_modules() -> set[str]:
+    """Those among the globals of the user's."""
+    names = set[str]()
     for module in filter(None, map(sys.modules.get, _users_modules(len(sys.modules)))):
         held = (each for each in [*globals_of(module).values()] if type(each) is types.ModuleType)
         names.update(str(globals_of(each).get("__name__")) for each in held)
@@ -161,13 +174,17 @@ def patches_in_reach(reach: Reach, dependencies: Iterable[str]) -> list[Patch]:
     """The user's code in the job's libraries, and what its code names there that may have been assigned."""
     found: dict[tuple[str, str, str], Patch] = {}
     loaded = _modules_by_package(len(sys.modules))
-    named = _names_of_modules()
+    running = [attributes_set_in(code) for module, code in running_code() if _is_users(module)]
+    stored, named = (
+        {name for each, _ in running for name in each},
+        _held_modules().union(*(each for _, each in running)),
+    )
     for top in sorted({*map(top_of, reach.modules), *dependencies} - _ONLY_REPORT):
         if top in loaded and is_library_module(top):
             package = _packages.setdefault(top, _Package())
             package.modules = loaded[top]
             with contextlib.suppress(RuntimeError):  # Another thread is importing a part of it.
-                found |= {each[:3]: each for each in package.patches(named)}
+                found |= {each[:3]: each for each in package.patches(named, stored)}
     assigned = {name for _, code in reach.visited for name in mentions(code).assigned}  # A worker repeats that.
     for space in reach.as_objects:
         if isinstance(space, str) and is_library_module(space) and top_of(space) not in _ONLY_REPORT:

@@ -139,11 +139,17 @@ def collected_in(code: types.CodeType) -> frozenset[str]:
 
 
 @functools.lru_cache(maxsize=64)
-def words_in(code: types.CodeType) -> frozenset[str]:
-    """Its names, and the parts of its dotted names and texts. It is for a whole script, where `dis` is too slow."""
-    groups = (group for each in all_code(code) for group in (each.co_names, *each.co_consts))
-    texts = (each for group in groups for each in (group if type(group) is tuple else [group]) if type(each) is str)
-    return frozenset(word for text in texts for word in text.split(".") if word.isidentifier())
+def attributes_set_in(code: types.CodeType) -> tuple[frozenset[str], frozenset[str]]:
+    """Those that it assigns or has as text, and all its names. It is for a whole script, where `dis` is too slow."""
+    stored, names = set[str](), set[str]()
+    for each in all_code(code):
+        steps, store = each.co_code, dis.opmap["STORE_ATTR"]
+        for at in (at for at in range(2, len(steps), 2) if steps[at] == store):
+            stored.add(each.co_names[steps[at + 1] + 256 * steps[at - 1] * (steps[at - 2] == dis.EXTENDED_ARG)])
+        names.update(name.rpartition(".")[2] for name in each.co_names)
+        texts = (it for group in each.co_consts for it in (group if type(group) is tuple else [group]))
+        stored.update(word for text in texts if type(text) is str for word in text.split(".") if word.isidentifier())
+    return frozenset(stored), frozenset(names | stored)
 
 
 def names_in(code: types.CodeType) -> set[str]:
