@@ -213,8 +213,7 @@ def _of_generators() -> Iterator[_Note]:
     yield _of_a_state(functools.partial(np.random.get_state, legacy=False), np.random.set_state)
     for library, row in imported():
         for each in row.global_generator(library).values() if row.global_generator else ():
-            if each.save:
-                yield _of_a_state(each.save, getattr(each.modules[0], each.restore))
+            yield _of_a_state(each.save, getattr(each.modules[0], each.restore))
 
 
 def _of_a_state(save: Callable[[], Any], restore: Callable[[Any], object]) -> _Note:

@@ -90,4 +90,4 @@ def cupys_generator(cupy: Any) -> dict[str, GlobalGenerator]:
     def state() -> object:
         return _draws, dict(cupy.random._generator._random_states)
 
-    return {"cupy.random": GlobalGenerator([cupy.random], "seed", state, "set_random_state", None)}
+    return {"cupy.random": GlobalGenerator([cupy.random], "seed", state, "set_random_state", lambda: None)}

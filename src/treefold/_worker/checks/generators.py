@@ -48,12 +48,12 @@ class _Generator:
 
     @contextlib.contextmanager
     def kept(self, seeded: set["_Generator"]) -> Iterator[None]:
-        """If it has moved and cannot be put back, it leaves the `seeded`."""
-        before, saved = self.read(), self._save and self._save()
+        """A state that is saved as None cannot be put back. If that has moved, it leaves the `seeded`."""
+        before, saved = self.read(), self._save()
         try:
             yield
         finally:
-            if (has_moved := self.read() != before) and self._save:
+            if (has_moved := self.read() != before) and saved is not None:
                 self._restore(saved)
             elif has_moved:
                 seeded.discard(self)
