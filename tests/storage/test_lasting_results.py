@@ -164,3 +164,10 @@ def test_so_is_a_store_that_takes_no_writes(zarr):
 
     zarr.create_array(memory := zarr.storage.MemoryStore(), data=ones(0))
     assert_refused(zarr.open_array(Forbidding(memory), mode="r+"), "no right", PermissionError)
+
+
+def test_a_mark_that_a_kill_left_empty_is_removed(tmp_path):
+    array, _ = made("map", tmp_path / "a")
+    (tmp_path / f"a/a.npy.{MARK}-{16 * '0'}").touch()
+    store(ones(0), array)
+    assert os.listdir(tmp_path / "a") == ["a.npy"]

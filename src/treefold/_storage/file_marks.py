@@ -80,6 +80,7 @@ class FileMark:
         self._stem = f"{os.fsdecode(os.fsencode(base)[:_LONGEST_STEM])}.{MARK}-"
         self._own, self._name, self._lock = _Part(ascii(base), part), name, lock
         self._mark: _Mark | None = None
+        self._empty: list[_Beside] = []
         self._covered: list[_Mark] = []
         """Those of earlier calls whose whole part this one writes again."""
 
@@ -105,6 +106,7 @@ class FileMark:
     def place(self) -> None:
         """It may be repeated."""
         self.withdraw()
+        self._empty = [each for each in self._all() if isinstance(each, _Beside) and not each.read()]
         self._mark, own = self._write(self._own, self._lock), self._own.part
         for mark, other in self.rivals().items():
             if not (copy := self._write(other)):
@@ -122,6 +124,10 @@ class FileMark:
     def finish(self) -> None:
         for mark in self._covered:
             mark.remove()
+        for mark in self._empty:  # A kill may have left one empty. A live call would find it gone, and raise.
+            with _ignoring(*_FORBIDDEN):
+                if not (mark.read() or is_locked(mark.path)):
+                    mark.remove()
         self.withdraw()
 
     def withdraw(self) -> None:
