@@ -127,7 +127,7 @@ class Sections:
         is_taken_back = 0 < ranges.size(ranges.intersect([goal], self._goals.dealt)) < length(goal)
         waves = ceil(length(goal) / self._cores) + is_taken_back
         is_long = bool(self.cadence and waves * self._longest_item_s > 2.5 * self.cadence.longest_s)
-        return 2 < length(goal) <= LEAST_ITEMS and waves > 2 and is_long
+        return 2 < length(goal) <= LEAST_ITEMS and waves > 1 and is_long
 
     def cut(self, goal: Span) -> None:
         self._goals.cut(goal)
