@@ -9,6 +9,8 @@ import queue
 import shutil
 import subprocess
 import sys
+import tempfile
+import warnings
 from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
 
@@ -66,6 +68,32 @@ def a_queue():
 
 
 @contextlib.contextmanager
+def an_emit_of_ones_own():
+    class Table(logging.StreamHandler):
+        def emit(self, record):
+            print(record.getMessage(), file=rows)
+
+    with open("rows", "w") as rows, open(os.devnull, "w") as console, contextlib.redirect_stderr(console):
+        with handled_by(Table()):
+            yield log
+
+
+@contextlib.contextmanager
+def a_file_without_a_name():
+    with tempfile.TemporaryFile("w+") as file, contextlib.redirect_stdout(file):
+        yield lambda shot: print(shot) or 0
+        file.seek(0)
+        Path("rows").write_text(file.read())
+
+
+@contextlib.contextmanager
+def recorded_warnings():
+    with warnings.catch_warnings(record=True, action="always", category=UserWarning) as seen:
+        yield lambda shot: warnings.warn(str(shot), stacklevel=1) or 0
+    Path("rows").write_text(" ".join(str(each.message) for each in seen if each.category is UserWarning))
+
+
+@contextlib.contextmanager
 def a_function_of_logurus():
     logger, lines = pytest.importorskip("loguru").logger, []
     sink = logger.add(lines.append, format="{message}")
@@ -77,7 +105,9 @@ def a_function_of_logurus():
 
 
 @pytest.mark.parametrize("same_inputs", [False, True])
-@pytest.mark.parametrize("way", [a_tee_object, a_queue, a_function_of_logurus])
+@pytest.mark.parametrize(
+    "way", [a_tee_object, a_queue, an_emit_of_ones_own, a_file_without_a_name, recorded_warnings, a_function_of_logurus]
+)
 def test_every_run_has_each_row_once(call, caplog, way, same_inputs):
     for resumes in (False, True, True):
         with way() as fn:

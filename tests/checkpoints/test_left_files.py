@@ -122,6 +122,10 @@ def link(i):
     shell(f"ln -sf volume out/{i}")
 
 
+def link_in_a_renamed_folder(i):
+    shell(f"rm -rf out/{i}; mkdir out/new; ln -s ../volume out/new/model; mv out/new out/{i}")
+
+
 START, LONGER = "mkdir -p out; printf %16s >out/volume", "seq 100 200000 >out/rows.log"
 FIRST_BYTE = "printf x | dd of=out/rows.log conv=notrunc status=none"
 HARMLESS = {
@@ -139,6 +143,7 @@ HARMLESS = {
 LOSSES = {
     "a file that came with a temporary folder": (move_a_temporary_folder, "rm -r out/[0-9]*"),
     "a removed link": (link, "rm out/[0-9]*"),
+    "a link that came with its folder": (link_in_a_renamed_folder, "ln -sf other out/0/model"),
     "a removed file": (one_each, "rm out/0"),
     "a renamed folder": (one_each, "mv out round0; mkdir out"),
     "other bytes of the same size": (one_each, "printf SHOT >out/0"),

@@ -45,7 +45,7 @@ def test_quick_items_among_long_ones_do_not_make_the_next_section_long():
     assert max(stop - start for start, stop in run.sections.delivered_at if start >= 16) == 4
 
 
-@pytest.mark.parametrize(("nodes", "workers"), [(1, 2), (2, 1), (1, 3), (3, 1)])
+@pytest.mark.parametrize(("nodes", "workers"), [(1, 2), (2, 1), (1, 3), (3, 1), (5, 1), (7, 1)])
 def test_long_items_on_few_workers_are_first_saved_within_a_minute(nodes, workers):
     run, _ = play(with_costs([28.0] * 32, nodes, workers))
     assert min(run.sections.delivered_at.values()) < 60 and items_mapped(run) == 32

@@ -15,7 +15,7 @@ class CallsBuilds:
         self._providers = {top: [*builds] for top, builds in core.items()}
         """The distributions of each top-level module. One that workers do without has none."""
         self._callers = {*core}
-        self._programs: dict[str, bytes] = {}
+        self.programs: dict[str, bytes] = {}
 
     def adopt(self, builds: dict[str, str]) -> None:
         """Those that have made a checkpoint's values."""
@@ -40,7 +40,7 @@ class CallsBuilds:
         return ", ".join(dict.fromkeys(filter(None, found)))
 
     def first_program(self, name: str, digest: bytes, binds: bool) -> bytes:
-        return self._programs.setdefault(name, digest) if binds else self._programs.get(name, digest)
+        return self.programs.setdefault(name, digest) if binds else self.programs.get(name, digest)
 
     def _first(self, top: str, builds: dict[str, str]) -> dict[str, str]:
         self._builds = builds | self._builds

@@ -46,6 +46,7 @@ from treefold._evidence.states import (
     OUTPUTS,
     OUTPUTS_LINK,
     PLUG_INS,
+    PROGRAM,
     REMOTE,
     REWRITTEN,
     SPECIAL,
@@ -93,7 +94,7 @@ _DOUBTS = {
     CONTESTED: "changed {} from a node that was paused or cut off",
 }
 _VOUCHED_FOR = Use("unwatched", "the run that saved had same_inputs=True", SPECIAL)
-_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, JOB, LOGGED, OUTPUTS_LINK, REMOTE, REWRITTEN, TIMED}
+_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, JOB, LOGGED, OUTPUTS_LINK, PROGRAM, REMOTE, REWRITTEN, TIMED}
 _OF_A_FILE = ("read", "looked", "dated", IN_MEMORY)
 
 
@@ -280,6 +281,8 @@ class DataFiles:
         doubted = [use for use in states if not (os.path.dirname(use[1]) in shared and _is_here(*use, states[use]))]
         present = dict(zip(doubted, self._states_on_nodes(doubted), strict=True))
         differing = {use: now for use, now in present.items() if not _is_same(use[0], states[use], now)}
+        programs = {name for how, name, _ in uses if how == PROGRAM}
+        differing = {use: now for use, now in differing.items() if not (use[1] in programs and states[use] <= now)}
         doubts: list[Use] = []
         for (how, name), now in ((use, now) for use, now in present.items() if self._callers_copies.covers(*use)):
             own, then = Use(how, name, state_of(how, name)), states[how, name]

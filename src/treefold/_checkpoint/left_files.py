@@ -29,7 +29,7 @@ from treefold._evidence.states import (
     state_of,
 )
 from treefold._pack.ignored_files import IgnoredFiles
-from treefold._system.file_stamps import times_at, with_any_ctime
+from treefold._system.file_stamps import opened, times_at, with_any_ctime
 
 _FILES_AT_ONCE, _PARTS_A_CLAIM = 2000, 64
 _OWN_NOTE, _LONGEST_NOTE_BYTES = re.compile(rb"(?<![\w/])treefold: "), 1 << 16
@@ -187,7 +187,7 @@ class LeftFiles:
 
 def _has_only_own_notes(path: str, start: int, *, is_text: bool) -> bool:
     """A power cut may have turned the last into zeros."""
-    with contextlib.suppress(OSError), open(path, "rb") as file:
+    with contextlib.suppress(OSError), opened(os.fsencode(path)) as held, open(held, "rb", closefd=False) as file:
         if file.seek(start) < os.fstat(file.fileno()).st_size:
             lines = iter(lambda: file.readline(_LONGEST_NOTE_BYTES), b"")
             return all(_OWN_NOTE.search(line) or (is_text and line.endswith(b"\0")) for line in lines)

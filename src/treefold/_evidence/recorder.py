@@ -270,6 +270,8 @@ class Recorder:
         self._removed(new)
         self._effects += self._made.moving(entry_of(old.rstrip("/")), entry_of(new.rstrip("/")))
         self._effects.append(functools.partial(self._own.links.update, links))
+        for link in links - {entry_of(new.rstrip("/"))}:
+            self._note_link("wrote", link, MISSING)
         for path in inside:
             self._note("emptied", path)
 

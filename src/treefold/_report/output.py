@@ -122,7 +122,7 @@ class OutputPrinter:
             elif sent.fields["name"] == loguru_files.RECORD:
                 loguru_files.emit(sent.load(), passage)
             elif sent.fields["name"] == workers_warnings.RECORD:
-                workers_warnings.show(sent.load(), functools.partial(self.write, node, 2))
+                workers_warnings.show(sent.load(), functools.partial(self.write, node, 2), passage)
             else:
                 log_contexts.made_of(sent.context).run(self._handle, node, sent, passage)
         except BaseException as error:
@@ -201,6 +201,11 @@ def _span_in(call: str, task: _Task) -> Span | None:
 
 
 def _stream_of(handler: logging.Handler) -> Any:
+    methods = (getattr(each, "__module__", None) for each in (handler.emit, handler.handle))
+    has_its_own_way = not {*methods} <= {"logging", "logging.handlers"}
+    if has_its_own_way and not isinstance(handler, logging.FileHandler):  # It need not use the stream that it inherits.
+        stream = getattr(handler, "stream", None)
+        return handler if stream is None or stream is sys.stderr or stream is sys.__stderr__ else stream
     if isinstance(handler, BaseRotatingHandler | logging.NullHandler):  # Those are meant to drop records.
         return None
     return getattr(handler, "stream", handler)

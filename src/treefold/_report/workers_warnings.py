@@ -5,6 +5,8 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from treefold._report.transcript import Passage
+
 RECORD = "warnings.showwarning()"  # a name that no logger has
 
 
@@ -22,7 +24,7 @@ def forward(send: Callable[[logging.LogRecord], None]) -> None:
     warnings.showwarning = send_it
 
 
-def show(record: logging.LogRecord, print_it: Callable[[str], None]) -> None:
+def show(record: logging.LogRecord, print_it: Callable[[str], None], passage: Passage) -> None:
     """In the caller. A category that only workers have imported gives way to its nearest base."""
     known, warning = {_name_of(each): each for each in _kinds_from(Warning)}, vars(record)["warning"]
     if not isinstance(warning, Warning):
@@ -32,7 +34,7 @@ def show(record: logging.LogRecord, print_it: Callable[[str], None]) -> None:
     hooks = warnings.showwarning, vars(warnings)["_showwarnmsg_impl"]  # `record=True` replaces the second.
     if all(getattr(each, "__module__", None) in ("warnings", "_py_warnings") for each in hooks):
         print_it(warnings.formatwarning(*arguments))
-    else:
+    elif passage.enters(hooks):
         warnings.showwarning(*arguments, None, None)
 
 

@@ -50,7 +50,9 @@ def before_writing(stream: Any) -> None:
 def ends_in_a_file(stream: Any) -> bool:
     """Or in a device. Any class but Python's own may write to more places than its descriptor shows."""
     with contextlib.suppress(AttributeError, OSError, TypeError, ValueError):
-        mode = os.fstat(stream.fileno()).st_mode
+        mode = (status := os.fstat(stream.fileno())).st_mode
+        if stat.S_ISREG(mode) and not status.st_nlink:  # No later run will find it.
+            return False
         if stream is sys.__stderr__ and stat.S_ISREG(mode):  # It is not compared, and `2>` empties it at every start.
             return bool(fcntl.fcntl(2, fcntl.F_GETFL) & os.O_APPEND)
         return top_of(type(stream).__module__) in sys.stdlib_module_names and (stat.S_ISREG(mode) or stat.S_ISCHR(mode))
