@@ -73,9 +73,13 @@ def an_emit_of_ones_own():
         def emit(self, record):
             print(record.getMessage(), file=rows)
 
-    with open("rows", "w") as rows, open(os.devnull, "w") as console, contextlib.redirect_stderr(console):
-        with handled_by(Table()):
-            yield log
+    with (
+        open("rows", "w") as rows,
+        open(os.devnull, "w") as console,
+        contextlib.redirect_stderr(console),
+        handled_by(Table()),
+    ):
+        yield log
 
 
 @contextlib.contextmanager

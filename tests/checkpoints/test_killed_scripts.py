@@ -88,6 +88,11 @@ RESTARTS = {
         "result = treefold.last_report().items_resumed > 0",
         True,
     ),
+    "a finished call's log that the script adds to": (
+        "[log(0, each) for each in glob.glob('out/log*')]; call(log, False)\n"
+        "result = treefold.last_report().items_resumed; call(abs)",
+        32,
+    ),
     "a finished call's ignored log": (
         "[log(0, each) for each in glob.glob('out/log*')]; call(log, False, ignore_files=['out/log*'])\n"
         "result = treefold.last_report().items_resumed; call(abs)",
