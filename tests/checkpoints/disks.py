@@ -32,8 +32,9 @@ class LoopDisk:
         finally:
             os.close(descriptor)
 
-    def reboot(self):
+    def reboot(self, meanwhile=lambda: None):
         wait_until(lambda: not subprocess.run([*self.enter[:2], "umount", self.path], capture_output=True).returncode)
+        meanwhile()
         assert self.mount()
 
 

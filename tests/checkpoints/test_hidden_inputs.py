@@ -10,6 +10,7 @@ import threading
 
 import pytest
 
+from tests.checkpoints.disks import loop_disk
 from tests.checkpoints.test_evidence import OWN_NODE, SCRIPT, run  # noqa: F401
 from tests.memory.gauge import wait_until
 
@@ -113,6 +114,19 @@ def test_a_solver_and_its_files_are_inputs_in_the_systems_folders_too(tmp_path, 
     body = "fn = lambda shot: int(subprocess.check_output('/usr/include/solver'))"
     (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", body))
     assert [install_and_run(), install_and_run(), install_and_run(**{changed: 2})] == ["9 0", "9 9", "18 0"]
+
+
+def test_a_rebuilt_image_whose_files_have_fixed_times_is_compared_by_its_bytes(tmp_path):
+    def build_and_run(gain):
+        (disk.view / "gain").write_text(gain)
+        os.utime(disk.view / "gain", (1, 1))
+        command = ["debugfs", "-w", "-f", "-", f"{disk.path}.img"]
+        disk.reboot(lambda: subprocess.run(command, input=b"sif gain ctime @1\nsif gain ctime_extra 0\n", check=True))
+        return subprocess.check_output([*disk.enter, "env", f"--chdir={tmp_path}", sys.executable, "job.py"]).strip()
+
+    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", "fn = lambda shot: int(open('image/gain').read())"))
+    with loop_disk(tmp_path / "image") as disk:
+        assert [*map(build_and_run, "112")] == [b"9 0", b"9 9", b"18 0"]
 
 
 def test_a_server_behind_a_unix_socket_counts_as_the_network(run, tmp_path, monkeypatch):

@@ -143,7 +143,7 @@ HARMLESS = {
 LOSSES = {
     "a file that came with a temporary folder": (move_a_temporary_folder, "rm -r out/[0-9]*"),
     "a removed link": (link, "rm out/[0-9]*"),
-    "a link that came with its folder": (link_in_a_renamed_folder, "ln -sf other out/0/model"),
+    "a link that came with its folder": (link_in_a_renamed_folder, "rm out/*/model"),
     "a removed file": (one_each, "rm out/0"),
     "a renamed folder": (one_each, "mv out round0; mkdir out"),
     "other bytes of the same size": (one_each, "printf SHOT >out/0"),

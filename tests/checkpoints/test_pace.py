@@ -66,7 +66,11 @@ def test_one_long_item_is_not_stopped_for_its_section(cluster, tmp_path, quick_c
     assert (tmp_path / "tries").read_text() == "."
 
 
-def test_sections_are_saved_while_a_merge_waits_for_a_core(cluster, tmp_path, monkeypatch):
+runs_no_op = pytest.mark.xfail(strict=True, reason="read_checkpoint gives only what has been merged")
+
+
+@pytest.mark.parametrize("reads", [False, pytest.param(True, marks=runs_no_op)])
+def test_sections_are_saved_while_a_merge_waits_for_a_core(cluster, tmp_path, monkeypatch, reads):
     def saved():
         indexes = (index for entry in CheckpointFolder(tmp_path).entries() for _, index in entry.indexes([]))
         return max((ranges.size(part.span for part in index.parts) for index in indexes), default=0)
@@ -78,6 +82,7 @@ def test_sections_are_saved_while_a_merge_waits_for_a_core(cluster, tmp_path, mo
         while saved() < 32 and time.monotonic() < deadline:
             time.sleep(0.05)
         assert saved() >= 32 and len(merges) == 1
+        assert not reads or len(treefold.read_checkpoint(tmp_path).items) >= 32
     finally:
         job.cancel()
 

@@ -43,7 +43,7 @@ class FileContents:
         self.is_stopped = False
 
     def want(self, version: Use, *, can_wait: bool) -> None:
-        heapq.heappush(self._wanted, (can_wait, _cost_of(version), version))
+        heapq.heappush(self._wanted, (can_wait, cost_of(version), version))
 
     def news(self) -> list[tuple[Use, str]]:
         """Of those wanted, the smallest first. Inputs may be terabytes, so a large one waits for the call to age."""
@@ -84,7 +84,7 @@ class FileContents:
             left = versions[start : start + _FILES_A_QUESTION]
             for most_nodes in (1, None):
                 waiting, left, pause_s = left, [], _FIRST_PAUSE_S
-                deadline = time.monotonic() + _PATIENCE_S + sum(map(_cost_of, waiting)) / _SLOWEST_BYTES_PER_S
+                deadline = time.monotonic() + _PATIENCE_S + sum(map(cost_of, waiting)) / _SLOWEST_BYTES_PER_S
                 while waiting and not self.is_stopped and time.monotonic() < deadline:  # A file system may hang.
                     asked, waiting = waiting, []
                     questions = [
@@ -116,5 +116,5 @@ def _size_and_times(state: str) -> str:
     return state.partition(" -> ")[0]
 
 
-def _cost_of(version: Use) -> int:
+def cost_of(version: Use) -> int:
     return max(size_in(version.state) * (version.how != DATE), _LEAST_BYTES)

@@ -1,5 +1,7 @@
 """What a job's workers have used outside the job, and whether it is all as it was. See `_evidence/states`."""
 
+import bisect
+import itertools
 import os
 import queue
 import re
@@ -10,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, flush_maps, has_the_same_content
-from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among
+from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among, cost_of
 from treefold._checkpoint.earlier_workers import EarlierWorkers
 from treefold._checkpoint.left_files import LeftFiles
 from treefold._checkpoint.left_folders import is_only_a_nodes, make_again, missing_folders
@@ -95,6 +97,7 @@ _DOUBTS = {
 }
 _VOUCHED_FOR = Use("unwatched", "the run that saved had same_inputs=True", SPECIAL)
 _KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, JOB, LOGGED, OUTPUTS_LINK, PROGRAM, REMOTE, REWRITTEN, TIMED}
+_FIXED_TIMES, _MOST_REREAD_BYTES = re.compile(r"\d+ (0|\d+0{9}) \1\b"), 4 << 30
 _OF_A_FILE = ("read", "looked", "dated", IN_MEMORY)
 
 
@@ -292,7 +295,7 @@ class DataFiles:
                 differing.pop((how, name), None)
         contents = contents_among(uses)
         changed = self._first_with_other_content(states, differing, {} if reads_times else contents)
-        changed = changed or self._first_changed_in_memory(uses, differing)
+        changed = changed or self._first_changed_under_its_times(uses, differing)
         changed = changed or self._first_changed_here(doubts, states, present, contents)
         if changed and changed[0] in (VARIABLES, COMPILED):
             names = [{*each.split()} for each in states[changed] | present[changed]]
@@ -312,13 +315,14 @@ class DataFiles:
                 return use
         return None
 
-    def _first_changed_in_memory(self, uses: Collection[Use], differing: _States) -> tuple[str, str] | None:
-        """Of those that have the same times, which is no evidence there."""
-        marked = (use for use in uses if use.how == IN_MEMORY)
+    def _first_changed_under_its_times(self, uses: Collection[Use], differing: _States) -> tuple[str, str] | None:
+        """Of those that have the same times, which is no evidence in memory, nor if an image's builder has set them."""
+        then = contents_among(uses)
+        marked = [*(use for use in uses if use.how == IN_MEMORY), *_with_fixed_times(uses, then)]
         versions = [
             Use(BYTES, name, state) for _, name, state in marked if state in differing.get(("read", name), {state})
         ]
-        then, now = contents_among(uses), self._contents.now(versions)
+        now = self._contents.now(versions)
         return next((("read", each.name) for each in versions if then.get(each) != {now.get(each)}), None)
 
     def _first_with_other_content(
@@ -376,6 +380,13 @@ def _empty() -> FileList:
 def _uses_in(lists: list[FileList]) -> Iterable[Use]:
     for each in lists:
         yield from (Use(how, name, state) for how, pairs in each.items() for name, state in pairs)
+
+
+def _with_fixed_times(uses: Iterable[Use], digested: Container[Use]) -> list[Use]:
+    """Lustre has only whole seconds too, so it gives no more than a restart can afford to read."""
+    reads = (use for use in uses if use.how == "read" and _FIXED_TIMES.match(use.state))
+    files = sorted((use for use in reads if use._replace(how=BYTES) in digested), key=cost_of)
+    return files[: bisect.bisect([*itertools.accumulate(map(cost_of, files))], _MOST_REREAD_BYTES)]
 
 
 def _without_looks_at_outputs(uses: Collection[Use], ignored: set[str]) -> Iterable[Use]:
