@@ -6,5 +6,6 @@ Found by an independent model tester at 90993cce. On 2 workers with items of 28 
 - **Fix.** If such a section proves to need over two waves and 50 s, its waiting items are taken back and it is cut again. In the simulator the first save then comes after 56 s, for 112.
 - **What failed.** Counting only the section's length left 84 s on two nodes of one worker, each of which had begun two items in a row.
 - **Not chosen.** To cut a section whose items have all begun could map some twice in a job with no fault.
-- **Still open.** Two waves are 60 s with items of 30 s. On five nodes of one worker, a kill can cost 67 s with items of 28 s.
+- **Later.** Two waves are now enough to take items back. On five nodes of one worker with items of 28 s, a kill costs 56 s in the simulator, for 67. To cut down to single items too did not bring the first save forward.
+- **Still open.** The first two waves are 60 s with items of 30 s, since the second has begun when the first one's time is known.
 - **Test.** `test_long_items_on_few_workers_are_first_saved_within_a_minute`.
