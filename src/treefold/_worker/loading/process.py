@@ -16,6 +16,7 @@ from treefold._worker.loading.code_paths import without_strangers
 from treefold._worker.loading.environ import reads
 from treefold._worker.loading.importer import finder
 from treefold._worker.loading.login import for_programs, variables_of, without_a_strangers_home
+from treefold._worker.loading.umask import take_umask_of
 
 
 class JobVariables:
@@ -43,7 +44,7 @@ class JobVariables:
             libraries.forget()
             swap_variables(JobVariables._undo)
             reads.login = login = self._manifest.standpoint.login
-            os.umask(login.umask)
+            take_umask_of(self._manifest.standpoint)
             JobVariables._undo = swap_variables(for_programs(variables_of(login) | self._values))
             JobVariables._in_force = self._manifest
 
