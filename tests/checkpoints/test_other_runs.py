@@ -108,11 +108,15 @@ def test_a_named_pipe_that_another_process_feeds_counts_as_a_server(call):  # no
             call(fn)
 
 
-def test_a_call_on_a_copy_of_the_folder_leaves_the_live_job_alone(start_script, cluster, tmp_path):
+@pytest.mark.parametrize("is_a_snapshot", [False, True])
+def test_a_call_on_a_copy_of_the_folder_leaves_the_live_job_alone(start_script, cluster, tmp_path, is_a_snapshot):
     (tmp_path / "job.py").write_text(JOB)
     live = start_script()
     wait_until((tmp_path / "first waits").exists)
     shutil.copytree(tmp_path / "saved", tmp_path / "copy")
+    if is_a_snapshot:  # There the flag has the inode of the lock beside it.
+        (flag,) = tmp_path.glob("copy/*/running-*")
+        flag.rename(flag.with_suffix(f".{flag.with_name('lock').stat().st_ino}"))
     assert cluster.map_reduce(abs, max, range(4), checkpoint=tmp_path / "copy") == 3
     for name in ("first", "spoiler"):
         (tmp_path / f"{name} goes on").touch()

@@ -20,7 +20,7 @@ from .persisted import Connection
 from .preflight import Preflight
 from .purpose import Launch, Purpose
 from .saver import Saver
-from .steering import stop_jobs
+from .steering import stop_jobs, with_live_callers
 
 
 class Checkpointing(Purpose):
@@ -57,7 +57,8 @@ class Checkpointing(Purpose):
         ):
             packed.instructions.nodes = [(it.processor_for(packed.libraries), it.facts.dispatch) for it in links]
             for entry, dead, copied in self._folder.abandoned():  # first, since they may be changing their outputs
-                self._stop(dead)
+                # A snapshot of the volume has the same inodes, and a free lock.
+                self._stop(dead - self._loop.run(with_live_callers(self._session, dead), preflight.tick))
                 self._stop(copied, only_if_silent=True)
                 packed.data_files.earlier_workers.note_abandoned(dead | copied)
                 entry.forget_jobs(*dead, *copied)

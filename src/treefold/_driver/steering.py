@@ -4,7 +4,7 @@ import asyncio
 import time
 from typing import Any
 
-from .._core.timings import BLOCKED_S, HANDSHAKE_S, RECONNECT_S, REDIAL_S
+from .._core.timings import BLOCKED_S, HANDSHAKE_S, PATIENCE_S, RECONNECT_S, REDIAL_S
 from .._errors import ClusterUnreachable
 from .._wire.protocol import Cancel, Drain
 from .links import SILENCE, Link, Links
@@ -34,10 +34,24 @@ async def cancel(session: Session, id_or_name: str) -> dict[str, Any]:
     return job
 
 
+async def _shares_of(session: Session, ids: set[str]) -> list[dict[str, Any]]:
+    return [job for node in await session.overview() for job in node.get("jobs", ()) if job["id"] in ids]
+
+
+async def with_live_callers(session: Session, ids: set[str]) -> set[str]:
+    """Those of these jobs whose nodes all hear from the caller after this has begun."""
+    for wait_s in (0, 2 * PATIENCE_S):
+        if ids:
+            await asyncio.sleep(wait_s)
+            shares = await _shares_of(session, ids)
+            ids = {job["id"] for job in shares} - {job["id"] for job in shares if job["caller_silent"]}
+    return ids
+
+
 async def stop_jobs(session: Session, ids: set[str], *, only_if_silent: bool = False) -> None:
     """Returns once no node that answers runs an item of these, but in a worker that the kernel cannot end."""
     was_told, deadline = False, time.monotonic() + BLOCKED_S
-    while shares := [job for node in await session.overview() for job in node.get("jobs", ()) if job["id"] in ids]:
+    while shares := await _shares_of(session, ids):
         if was_told and (time.monotonic() > deadline or not any(job["running"] for job in shares)):
             return
         if only_if_silent and not all(job["caller_silent"] for job in shares):
