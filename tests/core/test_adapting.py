@@ -208,3 +208,14 @@ def test_a_node_that_cannot_serve_the_waiting_call_gets_a_successor_and_then_mak
 )
 def test_cores_are_wanted_only_for_items_that_could_begin_and_have_no_fit_node(calls, cores):
     assert cores_wanted(calls, {"a": 4, "b": 4}) == cores
+
+
+@pytest.mark.parametrize(("least", "left"), [(0, 0), (1, 5)])
+def test_held_jobs_are_withdrawn_after_the_last_call_unless_others_would_replace_them(least, left):
+    adapting, batch, numbers = Adapting(least, 4, IDLE_NODE_S, 32), {}, itertools.count()
+    for now in range(300):
+        changes = adapting.decide(batch, {}, [Need(10**6, 1, 0)] * (now < 100), now)
+        batch = {job: state for job, state in batch.items() if job not in changes.withdraw}
+        batch |= {str(next(numbers)): BatchJob(is_held=True) for _ in range(changes.submit)}
+        assert not changes.failed
+    assert (len(batch), next(numbers)) == (left, 8)

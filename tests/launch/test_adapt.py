@@ -58,11 +58,11 @@ class Site:
         self.bed, self.folder = bed, folder
         self.slurm = [*start_slurm(bed, [1] * machines, folder), f"XDG_STATE_HOME={folder}/state"]
 
-    def up(self, adapt, sbatch, *options, idle_s=4):
+    def up(self, adapt, sbatch, *options, idle_s=4, program=IMPATIENT):
         # These variables would hide its jobs from squeue, and give its nodes no memory.
         shell = [*self.slurm, "SQUEUE_PARTITION=other", "SLURM_MEM_PER_NODE=1", "env", "--default-signal"]
         words = ["up", "--adapt", adapt, "--sbatch", sbatch, "--ports=7420", *options]
-        up = self.bed.popen(0, [*shell, sys.executable, "-c", IMPATIENT, idle_s, *words], **PIPES)
+        up = self.bed.popen(0, [*shell, sys.executable, "-c", program, idle_s, *words], **PIPES)
         assert up.stdout.readline() == "export TREEFOLD_CLUSTER=host0:7420\n", up.stderr.read()
         return up
 
@@ -169,6 +169,19 @@ def test_a_restart_keeps_the_nodes_and_ctrl_c_ends_them(site):
     up.send_signal(signal.SIGINT)
     assert (up.wait(), site.queue()) == (0, [])
     wait_until(lambda: not treefold_runs_on(site.bed, [0, 1]))
+
+
+def test_a_head_of_another_protocol_leaves_the_earlier_nodes_to_finish_their_jobs(site):
+    site = site(2)
+    up, caller = site.up("0:1", "--exclusive", "--memory=1GB", idle_s=600), site.call("ann", 4)
+    wait_until(caller.gates.arrived)
+    up.terminate()
+    assert up.wait() == 0
+    newer = IMPATIENT.replace("sys.exit", "adapter.VERSION = 1000\nsys.exit")
+    up = site.up("0:1", "--exclusive", "--memory=1GB", program=newer)
+    up.send_signal(signal.SIGINT)  # It cancels every job that it takes for its own.
+    assert up.wait() == 0 and "2" in site.queue("%i")
+    finish(caller)
 
 
 def test_on_a_full_cluster_nodes_are_replaced_before_their_time_limit_and_no_work_is_lost(site):

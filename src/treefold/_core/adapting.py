@@ -109,6 +109,8 @@ class Adapting:
         if idle or now >= self._called_at + self._idle_s:
             queued = [job for job in lasting if not batch[job].is_running and job not in self._joined]
             changes.withdraw = queued[::-1][: max(len({*lasting} - {*idle}) - needed, 0)]
+            if sum(not batch[job].is_held for job in lasting) >= needed:  # or others would be asked for, and held
+                changes.withdraw += [job for job in stalled if batch[job].is_held and not batch[job].is_running]
         self._given_up.update(changes.drain)
         for job in changes.withdraw:
             del self._heard_at[job]  # so that its end is no failure

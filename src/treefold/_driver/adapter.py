@@ -21,7 +21,7 @@ from .._launch.slurm_queue import SlurmQueue
 from .._launch.supervised import LOOPBACK, NodeOptions, without_key
 from .._report.words import count, first_few
 from .._wire.addresses import join_address, split_address
-from .._wire.protocol import Drain
+from .._wire.protocol import VERSION, Drain
 from .cluster import Cluster
 
 LOOK_S = 1.0
@@ -41,7 +41,8 @@ def up_adapting(args: argparse.Namespace) -> int:
         if head.failures:
             raise ClusterUnreachable(head.failures[0])
         command = batch_node_command(node, head.address, IDLE_NODE_S)
-        queue = SlurmQueue(f"treefold-{head.address}", args.sbatch or [], command)
+        # Nodes of another protocol cannot answer, and would pass for hung ones. They end by themselves once idle.
+        queue = SlurmQueue(f"treefold{VERSION}-{head.address}", args.sbatch or [], command)
         try:
             with Cluster(join_address(LOOPBACK, split_address(head.address)[1]), key=key) as cluster:
                 say_how_to_connect(head.address)
