@@ -10,12 +10,15 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from treefold._report.log_handlers import is_the_console
+from treefold._report.progress import bars_hidden
 from treefold._report.transcript import Passage
 
 SINK = "loguru's sink"
 """A line travels as a log record, whose name begins so."""
 RECORD = "loguru's record"
 """A whole record travels under this name, for the sinks that the worker lacks."""
+_NO_DEFAULT = "loguru without its default sink"
+"""Among a job's levels, if the caller has removed that."""
 _EXTRA = "extra "
 
 
@@ -26,11 +29,19 @@ def _all_handlers() -> list[Any]:
         return []
 
 
-def _beside_the_console() -> list[Any]:
-    return [each for each in _all_handlers() if not is_the_console(getattr(each._sink, "_stream", None))]
+def _added() -> list[Any]:
+    return [each for each in _all_handlers() if not _is_the_default(each)]
+
+
+def _is_the_default(handler: Any) -> bool:
+    """The one that every process begins with."""
+    is_first = handler._id == 0 and getattr(sys.modules.get("loguru._defaults"), "LOGURU_AUTOINIT", True)
+    return bool(is_first) and is_the_console(getattr(handler._sink, "_stream", None))
 
 
 def _name_of(handler: Any) -> str:
+    if is_the_console(stream := getattr(handler._sink, "_stream", None)):  # A notebook's streams have other names.
+        return "<stdout>" if stream is sys.stdout or stream is sys.__stdout__ else "<stderr>"
     return str(handler._name).partition(" at 0x")[0]
 
 
@@ -51,7 +62,9 @@ def _handlers() -> dict[str, Any]:
 
 
 def levels() -> dict[str, int]:
-    lowest = {RECORD: min(each._levelno for each in handlers)} if (handlers := _beside_the_console()) else {}
+    lowest = {RECORD: min(each._levelno for each in handlers)} if (handlers := _added()) else {}
+    if "loguru" in sys.modules and not any(map(_is_the_default, _all_handlers())):
+        lowest[_NO_DEFAULT] = logging.NOTSET
     return {name: handler._levelno for name, handler in _handlers().items()} | lowest
 
 
@@ -64,8 +77,14 @@ def leave_to_the_caller(callers: Mapping[str, int], send: Callable[[logging.LogR
             return
         send(logging.LogRecord(name, logging.INFO, "", 0, str(line), None, None))
 
+    def write_unless_removed(sink: Any, line: Any) -> None:
+        if _NO_DEFAULT not in callers:
+            type(sink).write(sink, line)
+
     for name, handler in _handlers().items():
         handler._sink.write = functools.partial(forward, name, handler._sink)
+    for handler in filter(_is_the_default, _all_handlers()):
+        handler._sink.write = functools.partial(write_unless_removed, handler._sink)
     if RECORD in callers and "loguru" in sys.modules and RECORD not in map(_name_of, _all_handlers()):
         sys.modules["loguru"].logger.add(
             _Forwarder(send),
@@ -88,7 +107,8 @@ class _Forwarder:
         fields = dict(line.record)
         held = {f"{_EXTRA}{name}": each for name, each in fields.pop("extra").items()}
         held |= {"name": RECORD, "msg": fields.pop("message"), "exc_info": fields.pop("exception")}
-        self._send(logging.makeLogRecord(held | {"fields": fields, "done": [*map(_name_of, _all_handlers())]}))
+        held |= {"fields": fields, "done": [*map(_name_of, _added())], "is_raw": line == held["msg"]}
+        self._send(logging.makeLogRecord(held))
 
 
 def emit(sent: logging.LogRecord, passage: Passage) -> None:
@@ -97,9 +117,11 @@ def emit(sent: logging.LogRecord, passage: Passage) -> None:
     extra = {name.removeprefix(_EXTRA): each for name, each in held.items() if name.startswith(_EXTRA)}
     exception = sent.exc_info and sys.modules["loguru._recattrs"].RecordException(*sent.exc_info)
     record = held["fields"] | {"message": sent.msg, "extra": extra, "exception": exception}
-    for handler in _beside_the_console():
+    for handler in _added():
         if _name_of(handler) not in held["done"] and passage.enters(_stream_of(handler._sink)):
-            handler.emit(record, record["level"].name, from_decorator=False, is_raw=False, colored_message=None)
+            level = record["level"].name if record["level"].name in handler._levels_ansi_codes else None
+            with bars_hidden() if hasattr(handler._sink, "_stream") else contextlib.nullcontext():
+                handler.emit(record, level, from_decorator=False, is_raw=held["is_raw"], colored_message=None)
 
 
 def write(name: str, text: str, passage: Passage) -> None:
@@ -113,6 +135,6 @@ def write(name: str, text: str, passage: Passage) -> None:
 
 
 def _stream_of(sink: Any) -> Any:
-    if getattr(sink, "_rotation_function", None):  # That is meant to drop old records.
-        return None
+    if getattr(sink, "_rotation_function", None):  # That is meant to drop old records, but not at a restart.
+        return None if "a" in sink._kwargs["mode"] else sink
     return getattr(sink, "_file", getattr(sink, "_stream", sink))
