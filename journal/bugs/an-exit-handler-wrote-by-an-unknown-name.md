@@ -5,6 +5,7 @@ A known issue at 90993cce. A handler that saved its rows with `shutil.copyfile`,
 **Cause.** Handlers were judged only by the names in their code.
 
 **Fix.** Each is also tried in a fork, under a tracer that stops its writes (`open_files/exit_trial`). The fork shares no descriptor with the worker, cannot write to a file's map, and its signals, removals and connections go nowhere. If it would make or replace a file, the job is refused. The trial is repeated after 8, 64, 512 and more tasks.
+At first what the trial opened counted as the items' input, and a checkpoint started afresh. The tracer now hides it from its observers.
 To run handlers for real would remove files that the caller has yet to read, and each worker's would overwrite the others'.
 
 **Still open.** A handler that sends its rows to a server, writes them to an open map, or hangs without its threads. No trial can let those happen. Nor does anything tell a library's unwritten rows from its other state, if it has no `close`, `flush` or `__del__`.

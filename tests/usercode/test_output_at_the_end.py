@@ -6,6 +6,7 @@ import os
 import shutil
 import socket
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -53,6 +54,19 @@ def test_the_trial_of_a_handler_changes_nothing(one_worker, tmp_path):
             server.accept()
     assert program.returncode == 0 and (tmp_path / "volume").stat().st_mode & 0o400
     assert (tmp_path / "volume").read_text() == "image"
+
+
+def test_nor_does_a_checkpoint_depend_on_what_it_reads(tmp_path):
+    def fn(shot):
+        atexit.register((tmp_path / "notes").read_text)
+        return time.time()
+
+    results = set()
+    for notes in ("first", "second"):
+        (tmp_path / "notes").write_text(notes)
+        with treefold.Cluster.local(1, 1) as cluster:
+            results.add(cluster.map_reduce(fn, max, [0], checkpoint=tmp_path / "saves"))
+    assert len(results) == 1
 
 
 def feeding(command):

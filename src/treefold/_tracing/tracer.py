@@ -22,6 +22,7 @@ from treefold._tracing.any_write import AnyWrite
 from treefold._tracing.damage import Damage
 from treefold._tracing.interruptions import STOP_SIGNALS, Interruptions, shield
 from treefold._tracing.late_cut import LateCut
+from treefold._tracing.new_output import NewOutput
 from treefold._tracing.set_up import SetUp
 from treefold._tracing.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, path_of, ptrace, put_bytes
 
@@ -410,12 +411,13 @@ class SystemCallTracer:
         registers, machine = self._registers, self._machine
         code, *arguments = (registers[each] for each in machine.registers)
         call = self._names.get(code, "")
+        observers = [] if isinstance(self._threads[thread], NewOutput) else self._observers  # A trial is no item.
         is_entering = number == _AT_A_CALL and registers[machine.at_entry[0]] == machine.at_entry[1]
         if number == _AT_A_CALL and not is_entering:
             for tell in self._awaited.pop(thread, ()):
                 tell(max(-ctypes.c_long(registers[machine.result]).value, 0))
         if event == _EXECUTED:
-            for observer in self._observers:
+            for observer in observers:
                 observer.executed(thread)
         elif thread in self._installing:
             if number == _AT_A_CALL:
@@ -430,7 +432,7 @@ class SystemCallTracer:
             is_unjudged = thread in self._filtered and thread not in self._refused and self._only_set_up_of(thread)
             if is_unjudged and self._refuses(thread, call, arguments):
                 self._fail_the_call(thread)
-            for observer in self._observers if thread not in self._refused else ():
+            for observer in observers if thread not in self._refused else ():
                 if on_return := observer.called(thread, call, arguments):
                     if isinstance(on_return, LateCut):
                         on_return = on_return.begin(thread, call, machine, registers)

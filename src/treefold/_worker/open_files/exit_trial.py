@@ -35,9 +35,8 @@ def output_of(handler: Callable[[], object]) -> str | None:
 def _try(handler: Callable[[], object], answer: mmap.mmap) -> NoReturn:
     try:
         os.setpgid(0, 0)
-        key, logs = os.urandom(8), write_guard.logs()
+        tracing.ask("guard", (key := os.urandom(8), NewOutput, *write_guard.cache_places(), write_guard.logs()))
         _share_nothing()
-        tracing.ask("guard", (key, NewOutput, *write_guard.cache_places(), logs))
         cut_off()
         signal.signal(signal.SIGALRM, signal.SIG_DFL)
         signal.alarm(_LONGEST_S)
