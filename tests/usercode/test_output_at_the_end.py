@@ -6,7 +6,7 @@ import os
 import shutil
 import socket
 import subprocess
-import time
+import sys
 
 import numpy as np
 import pytest
@@ -56,17 +56,21 @@ def test_the_trial_of_a_handler_changes_nothing(one_worker, tmp_path):
     assert (tmp_path / "volume").read_text() == "image"
 
 
-def test_nor_does_a_checkpoint_depend_on_what_it_reads(tmp_path):
-    def fn(shot):
-        atexit.register((tmp_path / "notes").read_text)
-        return time.time()
+SAVING = """
+import atexit, pathlib, time, treefold
+fn = lambda _: atexit.register(pathlib.Path("notes").read_text) and time.time()
+with treefold.Cluster.local(1, 1) as cluster:
+    print(cluster.map_reduce(fn, max, [0], checkpoint="saves"))
+raise KeyboardInterrupt
+"""
 
-    results = set()
-    for notes in ("first", "second"):
+
+def test_nor_does_a_checkpoint_depend_on_what_it_reads(tmp_path):
+    def run(notes):
         (tmp_path / "notes").write_text(notes)
-        with treefold.Cluster.local(1, 1) as cluster:
-            results.add(cluster.map_reduce(fn, max, [0], checkpoint=tmp_path / "saves"))
-    assert len(results) == 1
+        return float(subprocess.run([sys.executable, "-c", SAVING], cwd=tmp_path, stdout=subprocess.PIPE).stdout)
+
+    assert run("first") == run("second")
 
 
 def feeding(command):
@@ -77,7 +81,7 @@ def feeding(command):
     return lambda shot: program().write(f"{shot}\n")
 
 
-@pytest.mark.parametrize("into", [">>rows", ">rows$$", ">rows", ">draft$$; mv draft$$ rows"])
+@pytest.mark.parametrize("into", [">>rows", ">rows$$", ">rows", ">rows; : >rows", ">draft$$; mv draft$$ rows"])
 def test_two_workers_programs_may_not_write_one_file_at_their_end(cluster, tmp_path, into):
     feed = feeding(f'cd {tmp_path}; rows=$(cat); echo "$rows" {into}')
     call = functools.partial(cluster.map_reduce, lambda shot: meet(tmp_path) or feed(shot), max, range(6))

@@ -49,7 +49,8 @@ class SetUpsPrograms:
             refused = self._ask(key, is_last=True)
             for path, written_at in [*left.emptied.items(), *[(refused, 0.0)] * bool(refused)]:
                 with contextlib.suppress(OSError):
-                    if is_output(path, left.call) and os.path.getsize(path) and not _is_a_programs_own(path):
+                    # An empty one counts too, since another worker's program may just have emptied it.
+                    if is_output(path, left.call) and not _is_a_programs_own(path):
                         is_again = path == refused or left.earlier_calls[0] < written_at < left.earlier_calls[1]
                         counts[f"{place_of(os.stat(os.path.dirname(path)))}\0{path}"] += 1 + is_again
         self._left = {}
