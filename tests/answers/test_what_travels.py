@@ -39,7 +39,28 @@ import loader
 use = lambda: loader.load("ACOUSTIC".lower())
 """
 
+HINTED = """
+import dataclasses, inspect, typing
+password = "<secret>"
+@dataclasses.dataclass
+class Source:
+    name: str = "<needed>"
+Sources = typing.List["Source"]
+@dataclasses.dataclass
+class Shot:
+    sources: "Sources"
+"""
+
 SECRETS = {
+    "global beside get_type_hints": HINTED + "use = lambda: typing.get_type_hints(Shot)",
+    "global beside get_annotations": HINTED + "use = lambda: inspect.get_annotations(Shot, eval_str=True)",
+    "global beside msgspec": HINTED + "import msgspec\nuse = lambda: msgspec.convert({'sources': [{}]}, Shot)",
+    "global beside a model that fn defines": f"""# needs: pydantic{HINTED}import pydantic
+def use():
+    class Line(pydantic.BaseModel):
+        shots: "list[Shot]"
+    return Line(shots=[dict(sources=[dict()])])
+""",
     "file beside import_module": LOADER,
     "imported file beside import_module": LOADER + "import local_secrets",
     "global of the script": "password, name = '<secret>', '<needed>'\nuse = lambda: name",

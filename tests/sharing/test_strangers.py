@@ -176,3 +176,15 @@ def test_the_sites_list_of_accounts_is_no_input_of_a_checkpoint(site, tmp_path):
     assert site.caller(SAME_PYTHON)(call) == (3, 0)
     accounts.write_text("ana ben")
     assert site.caller(SAME_PYTHON)(call) == (3, 4)
+
+
+@pytest.mark.parametrize("taken", ["", "jitcache", "codepy"])
+def test_devito_loads_no_kernel_from_a_cache_folder_that_a_stranger_made_first(site, tmp_path, taken):
+    pytest.importorskip("devito")
+    (shared := tmp_path / "tmp").mkdir(), shared.chmod(0o1777)
+    if taken:
+        os.chown(open_folder(shared / f"devito-{taken}-uid0"), 54321, 54321)
+    site.node(TMPDIR=str(shared))
+    where = "call(lambda _: {str(__import__('devito').configuration['compiler'].get_jit_dir().parent)}, count=1)"
+    (found,) = site.caller(SAME_PYTHON)(where)
+    assert found.startswith(f"{shared}/tf") if taken else found == str(shared)

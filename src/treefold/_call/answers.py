@@ -14,6 +14,7 @@ from treefold._call.late_globals import LateGlobals
 from treefold._call.set_ups import SetUpRecord
 from treefold._errors import NotSerializable
 from treefold._pack.held_classes import held_by_libraries
+from treefold._pack.hinted_names import hinted_names
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.manifest import Imports
 from treefold._pack.modules import catalogue, importable
@@ -179,6 +180,13 @@ class Answers:
                 if name and _is_large(value):
                     self._late.names = self._asked = [*self._asked, (space, name)]
         return self.send_news(reopens=bool(name)), names
+
+    def hinted_names(self, space: Space, parts: int) -> list[str]:
+        """Each later part may bring more."""
+        reach = self._shipment.reach
+        if space in reach.spaces or space in sys.modules:
+            return hinted_names(reach, reach.spaces.get(space) or globals_of(sys.modules[str(space)]))
+        return []
 
     def copy_for_an_import(self, space: Space, name: str, part: int) -> list[Any]:
         """A global's value if it is plain data, and that part may need the module which the worker is importing."""

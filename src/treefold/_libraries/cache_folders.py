@@ -9,7 +9,8 @@ VARIABLES = (
     *("TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "CUPY_CACHE_DIR", "CUDA_CACHE_PATH", "HF_HOME"),
 )
 _AT_HOME = (".cache", ".cupy", ".nv", ".triton", ".astropy")
-_IN_TEMP_FOLDERS = ("devito-jitcache-uid", "devito-codepy-uid", "torchinductor_")
+DEVITOS = ("devito-jitcache-uid", "devito-codepy-uid")
+_IN_TEMP_FOLDERS = (*DEVITOS, "torchinductor_")
 _LOCKS = ("/dev/shm/sem.", "/dev/shm/__KMP_REGISTERED_LIB_")
 _OF_A_FIRST_USE = re.compile(
     r"/\.(cache|config)(/matplotlib)?$|/\.cache/fontconfig(/|$)|/fontlist-v[\w.]+\.json(\.matplotlib-lock)?$"

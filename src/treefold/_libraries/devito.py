@@ -3,14 +3,18 @@
 import contextlib
 import functools
 import inspect
+import os
 import re
 import sys
+import tempfile
 from typing import Any
 
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._libraries.cache_folders import DEVITOS
 from treefold._libraries.row import WorkerFacts
+from treefold._system.accounts import Accounts, NameService
 
 _DEVITO_ALIGNMENT = 64
 _SETTINGS = (int, float, complex, str, np.number, np.bool_)
@@ -118,4 +122,15 @@ def clear_devitos_caches(devito: Any) -> None:
 
 def adapt_devito(_: Any, worker: WorkerFacts) -> None:
     """It keeps compiled kernels in $TMPDIR, and a worker's own goes with the worker."""
-    vars(sys.modules["devito.tools.os_helper"])["gettempdir"] = lambda: worker.temp_folder
+    vars(sys.modules["devito.tools.os_helper"])["gettempdir"] = lambda: _place_for_caches(worker.temp_folder)
+
+
+def _place_for_caches(shared: str) -> str:
+    """Their names are known beforehand, and Devito loads whatever it finds under them."""
+    with NameService.unwatched():
+        caches = [f"{shared}/{start}{os.getuid()}" for start in DEVITOS]
+        for each in caches:
+            with contextlib.suppress(OSError):
+                os.mkdir(each, 0o700)
+        is_safe = not any(map(Accounts().danger_at, caches))
+    return shared if is_safe else tempfile.gettempdir()

@@ -46,6 +46,10 @@ class Mentions(NamedTuple):
         return found
 
 
+def constants_of(code: types.CodeType) -> tuple[object, ...]:
+    return code.co_consts
+
+
 def nested_code(code: types.CodeType) -> list[types.CodeType]:
     return [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
 

@@ -74,6 +74,12 @@ class Fetcher:
             held[each] = held.pop(each)
         return ABSENT
 
+    def hinted_names(self, space: Space) -> list[str | None]:
+        """See `_pack/hinted_names`. A fork cannot ask, and so needs all."""
+        if os.getpid() != self._pid:
+            return [None]
+        return self._ask_once("hinted_names", space, self._job.part_count) or []
+
     def _fetch_variable(self, name: str) -> None:
         if os.getpid() != self._pid and name in self._other_variables:
             raise NotSerializable(f"a forked child read ${name}. {FORKED}")

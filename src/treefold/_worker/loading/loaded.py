@@ -66,7 +66,7 @@ class LoadedJob(Originals):
         self.manifest, self.inputs, self.ask = manifest, inputs, ask
         self.environment, self._fetcher = JobVariables(manifest, variables, ask), Fetcher(self, ask)
         self.on_new_variables: Callable[[Variables], None] = lambda variables: None
-        self.namespaces = Namespaces(self._fetcher.fetch_global, lambda variables: self.on_new_variables(variables))
+        self.namespaces = Namespaces(self._fetcher, lambda variables: self.on_new_variables(variables))
         self.assign, self.function = self.namespaces.assign, self.namespaces.function
         self.keep_only, self.put_module = self.namespaces.keep_only, self.namespaces.put_module
         self._reducers = Reducers()

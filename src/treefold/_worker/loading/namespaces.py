@@ -12,11 +12,12 @@ import sys
 import threading
 import types
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, ClassVar
+from typing import Any, ClassVar, Protocol
 
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._libraries.hints import RESOLVE_HINTS
 from treefold._libraries.table import TABLE
 from treefold._pack.identity import Space, globals_of
 from treefold._pack.members import is_users_member
@@ -64,7 +65,13 @@ class _Module(types.ModuleType):
         held = globals_of(self)
         if _import_keeps_its_own() and held.get("__name__") in imported.keys() - _importing.keys():
             return imported[held["__name__"]] | held  # For `import *`, which would fetch what is yet to be made.
-        if not ".".join(next(callers())).startswith(_WANT_NO_VALUES):
+        if (asker := ".".join(next(callers()))).startswith(RESOLVE_HINTS):
+            with _lock:
+                job = Namespaces.current
+                for name in job.fetcher.hinted_names(job.space_of(self)) if job and not job.is_loading else ():
+                    if name not in held:
+                        _missing(self, name)
+        elif not asker.startswith(_WANT_NO_VALUES):
             _missing(self, None)
         return held
 
@@ -95,7 +102,7 @@ def _missing(module: types.ModuleType, name: str | None) -> Any:
         is_sent = not (name or "").startswith("__") or name in as_imported
         is_the_imports = name in as_imported and _import_keeps_its_own(name, as_imported[name or ""])
         if job and not job.is_loading and is_sent and not is_the_imports:
-            if (copy := job.fetch(space, name)) is not ABSENT:
+            if (copy := job.fetcher.fetch_global(space, name)) is not ABSENT:
                 return copy
             as_imported = {}
         elif job and not _importing and name and name not in held and _is_data(name, as_imported.get(name, _missing)):
@@ -215,15 +222,18 @@ def note_workers_own(module: types.ModuleType) -> Variables:
     return variables
 
 
+class _Fetcher(Protocol):
+    def fetch_global(self, space: Space, name: str | None) -> Any: ...
+    def hinted_names(self, space: Space) -> list[str | None]: ...
+
+
 class Namespaces:
     """One job's values."""
 
     current: ClassVar["Namespaces | None"] = None
 
-    def __init__(
-        self, fetch: Callable[[Space, str | None], Any], on_new_variables: Callable[[Variables], None]
-    ) -> None:
-        self.fetch, self.on_new_variables = fetch, on_new_variables
+    def __init__(self, fetcher: _Fetcher, on_new_variables: Callable[[Variables], None]) -> None:
+        self.fetcher, self.on_new_variables = fetcher, on_new_variables
         self.is_loading = self.has_loaded = False
         self.codes: set[types.CodeType] = set()
         """Of its functions."""
