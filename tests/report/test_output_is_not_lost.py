@@ -9,6 +9,7 @@ import functools
 import gc
 import gzip
 import io
+import multiprocessing
 import operator
 import os
 import subprocess
@@ -125,20 +126,42 @@ def header_and_tofile(file, trace):
 
 @pytest.mark.parametrize("mode", ["ab", "a+b"])
 @pytest.mark.parametrize("write", [np.save, header_and_tofile])
-def test_so_does_an_array(cluster, tmp_path, mode, write):
+def test_an_array_goes_out_at_once_in_one_write_with_its_header(cluster, tmp_path, mode, write):
     def append(trace):
         with open(tmp_path / "traces", mode) as file:
+            writes, write_raw = [], file.raw.write
+            file.raw.write = lambda data: writes.append(bytes(data)) or write_raw(data)
             write(file, trace)
-            subprocess.run(f"echo other >>{tmp_path}/traces", shell=True, check=True)
+            if (mode, write) == ("a+b", np.save):  # There numpy uses `write`, and does not flush.
+                file.flush()
+            subprocess.run(["echo", "other"], stdout=file, check=True)
             trace.tofile(file)
-            file.flush()
-            return os.fstat(file.fileno()).st_size
+            return writes, (tmp_path / "traces").read_bytes()
 
     with open(tmp_path / "plain", "wb") as plain:
         write(plain, trace := np.arange(3000))
-    expected = b"other\n" + (tmp_path / "plain").read_bytes() + trace.tobytes()
-    assert cluster.map_reduce(append, max, [trace]) == len(expected)
-    assert (tmp_path / "traces").read_bytes() == expected
+    records = [(tmp_path / "plain").read_bytes(), trace.tobytes()]
+    assert cluster.map_reduce(append, max, [trace]) == (records, b"other\n".join(records))
+    assert (tmp_path / "traces").read_bytes() == b"other\n".join(records)
+
+
+@pytest.mark.parametrize("helper", [threading.Thread, multiprocessing.get_context("fork").Process])
+def test_the_arrays_of_an_items_threads_and_forks_all_arrive(cluster, tmp_path, helper):
+    def append(file, first):
+        for trace in range(first, 2000, 4):
+            np.full(100, trace).tofile(file)
+
+    def share_out(_):
+        with open(tmp_path / "traces", "ab") as file:
+            helpers = [helper(target=append, args=(file, first)) for first in range(4)]
+            for each in helpers:
+                each.start()
+            for each in helpers:
+                each.join()
+
+    cluster.map_reduce(share_out, max, [0])
+    traces = np.fromfile(tmp_path / "traces", int).reshape(-1, 100)
+    assert sorted(traces.tolist()) == [[trace] * 100 for trace in range(2000)]
 
 
 def test_and_a_stream_of_bz2(cluster, tmp_path):
@@ -409,3 +432,17 @@ def test_a_librarys_idle_pool_is_not_waited_for(cluster):
         return sum(joblib.Parallel(n_jobs=2)(joblib.delayed(abs)(-each) for each in range(shot)))
 
     assert cluster.map_reduce(in_a_pool, operator.add, [4, 5]) == 16
+
+
+@pytest.mark.parametrize("method", ["submit", "map"])
+@pytest.mark.parametrize("library", ["concurrent.futures", "joblib.externals.loky"])
+def test_but_the_work_that_fn_gives_to_any_pool_is(tmp_path, library, method):
+    pools = pytest.importorskip(library)
+
+    def save_later(command):
+        pool = pools.ProcessPoolExecutor(1)
+        pool.submit(os.system, command) if method == "submit" else pool.map(os.system, [command])
+
+    with treefold.Cluster.local(1, 1) as cluster:
+        cluster.map_reduce(save_later, max, [f"sleep 1; echo whole >{tmp_path}/image"])
+        assert (tmp_path / "image").read_text() == "whole\n"

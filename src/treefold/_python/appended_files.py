@@ -25,12 +25,14 @@ else:
 class _HoldsBack(_Buffered):
     """Its buffer grows as needed, since hundreds of these may be open under a limit on address space.
 
-    An array's `tofile` flushes, writes to the descriptor in small pieces, and seeks. It gets another file for that.
+    An array's `tofile` flushes, writes to the descriptor in small pieces, and seeks. It gets another file for that,
+    and the seek writes the array out, together with what came before it.
     """
 
     def __init__(self, raw: io.FileIO, *, has_lines: bool) -> None:
         self._held, self._has_lines, self._writing_out = bytearray(), has_lines, threading.RLock()
-        self._of_an_array: IO[bytes] | None = None
+        self._arrays: dict[int, IO[bytes]] = {}
+        """The file of each thread that is in `tofile`."""
         super().__init__(raw)
 
     def write(self, data: Any) -> int:
@@ -60,21 +62,22 @@ class _HoldsBack(_Buffered):
     def fileno(self) -> int:
         if not _calls_tofile(sys._getframe().f_back):
             return super().fileno()
-        self._of_an_array = self._of_an_array or temporary_file("a worker")
-        return self._of_an_array.fileno()
+        if (thread := threading.get_ident()) not in self._arrays:
+            self._arrays[thread] = temporary_file("a worker")
+        return self._arrays[thread].fileno()
 
     def tell(self) -> int:
-        return 0 if self._of_an_array else super().tell() + len(self._held)
+        return 0 if threading.get_ident() in self._arrays else super().tell() + len(self._held)
 
     def seek(self, *place: Any) -> int:
-        if not (array := self._of_an_array):
+        if not (array := self._arrays.pop(threading.get_ident(), None)):
             self._write_out(len(self._held))
             return super().seek(*place)
-        self._of_an_array = None
-        with array:
+        with array, self._writing_out:
             array.seek(0)
             while piece := array.read(_PIECE_BYTES):
                 self.write(piece)
+            self._write_out(len(self._held))
         return self.tell()
 
     def _write_out(self, nbytes: int) -> None:

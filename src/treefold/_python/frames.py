@@ -20,6 +20,14 @@ def callers() -> Iterator[tuple[str, str]]:
     return ((str(frame.f_globals.get("__name__")), frame.f_code.co_name) for frame, _ in frames)
 
 
+def object_called_from_outside(is_inside: Callable[[str], bool], methods: tuple[str, ...]) -> object:
+    """The `self` of the call by which this thread last came into those modules, if that is one of the `methods`."""
+    frame = sys._getframe(1)
+    while frame.f_back and is_inside(str(frame.f_back.f_globals.get("__name__"))):
+        frame = frame.f_back
+    return frame.f_locals.get("self") if frame.f_code.co_name in methods else None
+
+
 def frames_of_threads() -> dict[int, types.FrameType]:
     """In Python 3.11, a collection that begins inside `_current_frames` can deadlock (gh-106883).
 

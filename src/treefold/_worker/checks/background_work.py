@@ -9,14 +9,14 @@ import functools
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from multiprocessing.process import BaseProcess
 from typing import Any
 
 from treefold._errors import JobError
 from treefold._pack.packages import is_library_module
 from treefold._python.contexts import around_users_code
-from treefold._python.frames import callers
+from treefold._python.frames import callers, object_called_from_outside
 from treefold._worker.checks import import_guard
 from treefold._worker.checks.left_programs import LeftPrograms
 from treefold._worker.open_files.fed_programs import command_of
@@ -89,8 +89,7 @@ def _any_ends(futures: set[Future[Any]]) -> bool:
 
 @functools.cache
 def _install() -> None:
-    _note_futures(ThreadPoolExecutor)
-    _note_futures(ProcessPoolExecutor)
+    _note_futures()
     start = BaseProcess.start
 
     @functools.wraps(start)
@@ -105,15 +104,15 @@ def _install() -> None:
     BaseProcess.start = start_and_note  # type: ignore[method-assign]
 
 
-def _note_futures(executor: Any) -> None:
-    submit = executor.submit
+def _note_futures() -> None:
+    make = Future.__init__
 
-    @functools.wraps(submit)
-    def submit_and_note(self: Any, /, *arguments: Any, **options: Any) -> Future[Any]:
-        future: Future[Any] = submit(self, *arguments, **options)
-        if not (is_library_module(next(callers())[0]) or import_guard.current()):
-            _futures.add(future)
-            future.add_done_callback(_futures.discard)  # It holds its result, which may be large.
-        return future
+    @functools.wraps(make)
+    def make_and_note(self: Future[Any]) -> None:
+        make(self)
+        pool = object_called_from_outside(is_library_module, ("submit", "map"))
+        if isinstance(pool, Executor) and not import_guard.current():
+            _futures.add(self)
+            Future.add_done_callback(self, _futures.discard)  # It holds its result, which may be large.
 
-    executor.submit = submit_and_note
+    Future.__init__ = make_and_note  # type: ignore[assignment, method-assign]
