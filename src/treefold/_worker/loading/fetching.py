@@ -98,6 +98,8 @@ class Fetcher:
             for space in list(self._job.namespaces.listed):
                 self.fetch_global(space, None)
             self._names = self._ask_once("names") or self._names
+            for space, name in self._job.namespaces.homes_left_empty():
+                self.fetch_global(space, name)
             digests = tuple(digests_of_variables().items())
             self._other_variables = self._ask_once("other_variables", digests) or self._other_variables
 

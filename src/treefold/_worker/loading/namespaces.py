@@ -244,6 +244,7 @@ class Namespaces:
         self._own_modules: dict[str, types.ModuleType] = {}
         self._quick: list[dict[str, Any]] = []
         self._any_name: set[int] = set()
+        self._homes: set[tuple[object, str]] = set()
         self.listed: set[Space] = set()
         """Those whose code calls `globals()`."""
         self._provisional: set[tuple[Space, str]] = set()
@@ -315,6 +316,15 @@ class Namespaces:
     def modules(self) -> Iterator[types.ModuleType]:
         return itertools.chain((each for each, _ in _emptied.values()), self._unnamed.values())
 
+    def homes_left_empty(self) -> list[tuple[Space, str]]:
+        """Where pickle would look for the functions and classes that the job has by `from module import name`."""
+        found = []
+        for space, (module, _) in [*_emptied.items()]:
+            for name in imported.get(space, {}).keys() - globals_of(module).keys():
+                if id(imported[space][name]) in self._members or (space, name) in self._homes:
+                    found.append((space, name))
+        return [*sorted(found)]
+
     def space_of(self, module: types.ModuleType) -> Space:
         named = (name for name, (each, _) in _emptied.items() if each is module)
         return next(named, None) or next((token for token, each in self._unnamed.items() if each is module), 0)
@@ -322,6 +332,7 @@ class Namespaces:
     def function(self, code: types.CodeType, held: dict[str, Any], closure: Any) -> types.FunctionType:
         """One of the job's. It and those that it defines get Python's own builtins, unless it calls `eval` or such."""
         self.codes.add(code)
+        self._homes.add((held.get("__name__"), code.co_qualname))
         as_imported = imported.get(space := held.get("__name__", ""), {})
         if self.is_loading and as_imported and globals_of(self.module(space)) is held:  # A `__reduce__` may name it.
             for name in (as_imported.keys() & mentions(code).globals) - held.keys():
