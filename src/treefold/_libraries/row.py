@@ -29,6 +29,8 @@ class WorkerFacts(NamedTuple):
     """These four raise if that would undo another worker's write. A chunk has a name, and its store a place."""
     may_change_a_table: Callable[[str, int], bool]
     """It takes a path within the database's, and one of `_system/file_changes`."""
+    after_storing_whole: Callable[[str, str], None]
+    """It takes a path, and a text that stands for all that is there now."""
 
 
 class GlobalGenerator(NamedTuple):

@@ -78,6 +78,24 @@ def _has_the_shape(array: Any, new_shape: Any) -> bool:
     return bool(np.array_equal(np.ravel(new_shape), array.shape))
 
 
+def tell_of_attributes(zarr: Any, worker: WorkerFacts) -> None:
+    """A handle stores all the attributes that it knows, and so drops those that another worker has set since."""
+
+    def telling(update: Any) -> Any:
+        @functools.wraps(update)
+        def update_and_tell(self: Any, *arguments: Any, **options: Any) -> Any:
+            updated = update(self, *arguments, **options)
+            if root := root_behind(self.store):
+                text = ascii(sorted(updated.metadata.attributes.items(), key=str))
+                worker.after_storing_whole(os.path.join(root, self.path), text)
+            return updated
+
+        return update_and_tell
+
+    for kind in (zarr.Array, zarr.Group):
+        kind.update_attributes = telling(kind.update_attributes)
+
+
 def get_h5py(h5py: Any) -> dict[str, Any]:
     return {name: getattr(h5py.get_config(), name) for name in _H5PY}
 

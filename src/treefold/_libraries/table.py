@@ -359,6 +359,7 @@ TABLE = {
     ),
     "zarr.core.array": Library(on_import=stores.tell_of_resizing),
     "zarr.core.codec_pipeline": Library(on_import=stores.tell_of_partial_writes),
+    "zarr.core.group": Library(on_import=stores.tell_of_attributes),
     "zarr.core.config": Library(stores.get_zarr, stores.set_zarr),
     "fsspec.config": Library(stores.get_fsspec, stores.set_fsspec, has_secrets=True),
     "dask": Library(stores.get_dask, stores.set_dask),

@@ -7,6 +7,7 @@ came first.
 
 import contextlib
 import fcntl
+import hashlib
 import os
 import secrets
 from collections.abc import Callable, Collection, Iterator
@@ -66,6 +67,8 @@ class RivalWriters:
         self._contents: dict[str, tuple[str, int]] = {}
         """Of each file that this task has opened without a lock: the digest of its data, and the item."""
         self._updated: set[str] = set()
+        self.stored: dict[str, bytes] = {}
+        """A digest of what this task has last stored whole at each path. Workers may all store the same."""
         self._refusal: ImpureFunction | None = None
         self._task = range(0)
         self._has_no_hdf5_locks = False
@@ -102,6 +105,7 @@ class RivalWriters:
         unfinished = left.unfinished_files()
         with Looks.unnoticed():
             self._check_kept_and_grown(left.new_outputs, left.has_output)
+            self._check_stored()
             for path, is_one_stream in unfinished.items():
                 if not self._is_settled(path) and (is_one_stream or _read(path, _begins_a_stream)):
                     self._share(path, self._task, is_changed=True, refusal=_ONE_STREAM)
@@ -118,6 +122,13 @@ class RivalWriters:
         for path, before in changes.items() if self._has_no_hdf5_locks else ():
             if not (before.is_only_replaced or self._is_settled(path)) and _read(path, is_hdf5):
                 self._share(path, self._task, is_changed=_has_changed(path, before.hdf5_digest))
+
+    def _check_stored(self) -> None:
+        while self.stored:
+            path, digest = self.stored.popitem()
+            if not self._is_settled(path) and os.path.exists(path):
+                first = self._ask("first_to_write", path, "stored whole", digest)[0]
+                self._share(path, self._task, is_changed=first != digest)
 
     def _check_kept_and_grown(self, left_open: list[Handle], has_output: Callable[[Handle], bool]) -> None:
         for path, item in self._emptied_by.items() if left_open else ():
@@ -230,6 +241,11 @@ def after_opening_unlocked(path: bytes) -> None:
     """An HDF5 file."""
     if RivalWriters.current:
         RivalWriters.current.after_opening_unlocked(os.path.realpath(os.fsdecode(path)))
+
+
+def after_storing_whole(path: str, text: str) -> None:
+    if RivalWriters.current:
+        RivalWriters.current.stored[os.path.normpath(path)] = hashlib.sha256(text.encode()).digest()
 
 
 def after_opening_to_update(path: Any, fd: int) -> None:
