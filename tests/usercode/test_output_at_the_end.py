@@ -60,7 +60,7 @@ SAVING = """
 import atexit, pathlib, time, treefold
 fn = lambda _: atexit.register(pathlib.Path("notes").read_text) and time.time()
 with treefold.Cluster.local(1, 1) as cluster:
-    print(cluster.map_reduce(fn, max, [0], checkpoint="saves"))
+    print(cluster.map_reduce(fn, max, range(8), checkpoint="saves"))
 raise KeyboardInterrupt
 """
 
