@@ -1,8 +1,14 @@
 """A killed script that is run again ends with the files of an uninterrupted run."""
 
+import json
+import os
 import signal
+import subprocess
+import sys
 
 import pytest
+
+from tests.memory.gauge import wait_until
 
 KILLED = """
 import functools, glob, operator, os, pathlib, shutil, time
@@ -190,6 +196,11 @@ RESUMED_CALLS = {
 }
 
 
+def are_idle(nodes):
+    status = subprocess.check_output([sys.executable, "-m", "treefold", "status", "--json"], env=os.environ | nodes)
+    return not any(node["jobs"] for node in json.loads(status))
+
+
 class Refused(Exception):
     pass
 
@@ -199,13 +210,15 @@ MARKS = dict.fromkeys(RESTARTS.keys() - RESUMED_CALLS, is_refused) | {MAY_RESUME
 
 
 @pytest.mark.parametrize("how", [pytest.param(it, marks=MARKS.get(it, ())) for it in RESTARTS])
-def test_a_restart_ends_unaided(start_script, tmp_path, how):
+def test_a_restart_ends_unaided(start_script, nodes, tmp_path, how):
     steps, expected = RESTARTS[how]
     if "h5py" in steps:
         pytest.importorskip("h5py")
     (tmp_path / "job.py").write_text(KILLED.replace("STEPS", steps))
     (first := start_script(DIES="1")).communicate()
     assert first.returncode == -signal.SIGKILL
+    if any(word in steps for word in ("wipe", "rm -r", "rmtree")):  # The old job would write there meanwhile.
+        wait_until(lambda: are_idle(nodes))
     printed, said = start_script().communicate()
     if not printed and "InputChanged: the checkpoint is kept" in said:
         raise Refused(said)

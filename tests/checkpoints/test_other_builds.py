@@ -1,4 +1,4 @@
-"""A node with another build of a program sits out, and so stops no resume."""
+"""A node with another build of a program, or of another kind, sits out, and so stops no resume."""
 
 import contextlib
 import operator
@@ -6,6 +6,7 @@ import os
 import secrets
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -15,11 +16,13 @@ from tests.usercode.test_programs_builds import build
 
 
 @contextlib.contextmanager
-def node_with(solver, version, key):
+def node_with(solver, version, key, **variables):
     build(own := solver.with_suffix(f".{version}"), version)
     machine = ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" "$1"; shift; exec "$@"', own, solver]
     command = [*machine, sys.executable, "-m", "treefold", "node", "--listen", "127.0.0.1:0", "--workers", "1"]
-    with subprocess.Popen(command, env=os.environ | {"TREEFOLD_KEY": key}, stdout=subprocess.PIPE, text=True) as node:
+    with subprocess.Popen(
+        command, env=os.environ | {"TREEFOLD_KEY": key} | variables, stdout=subprocess.PIPE, text=True
+    ) as node:
         try:
             yield node.stdout.readline().split()[-1]
         finally:
@@ -28,14 +31,28 @@ def node_with(solver, version, key):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 @pytest.mark.filterwarnings("ignore:.*sat the job out")
-def test_a_restart_goes_on_with_the_build_that_made_the_save(tmp_path):
+@pytest.mark.parametrize(
+    ("variables", "same_inputs"),
+    [({}, False), ({}, True), ({"OPENBLAS_CORETYPE": "Nehalem", "SITE_ARCH": "old"}, False)],
+)
+def test_a_restart_goes_on_with_the_build_that_made_the_save(tmp_path, variables, same_inputs):
+    if variables and os.uname().machine != "x86_64":
+        pytest.skip("it names an x86 kernel")
+
+    def fn(shot):
+        version = subprocess.call([solver])
+        time.sleep(0.3 * (shot >= 8 and version == 1))  # Left to itself, a call takes the first build that it hears of.
+        return version
+
     def call(addresses, count):
         with treefold.Cluster(addresses, min_nodes=len(addresses), key=key) as cluster:
-            total = cluster.map_reduce(subprocess.call, operator.add, [solver] * count, checkpoint=tmp_path / "saved")
+            total = cluster.map_reduce(
+                fn, operator.add, range(count), checkpoint=tmp_path / "saved", same_inputs=same_inputs
+            )
             restart()
             return total, cluster.last_report.items_resumed
 
     (solver := tmp_path / "solver").touch()
-    with node_with(solver, 1, key := secrets.token_hex(32)) as first, node_with(solver, 2, key) as other:
+    with node_with(solver, 1, key := secrets.token_hex(32)) as first, node_with(solver, 2, key, **variables) as other:
         assert call([first], 8) == (8, 0)
         assert call([other, first], 16) == (16, 8)

@@ -56,7 +56,7 @@ class Call:
     def obstacle(self, files, is_finished):
         return None
 
-    def first_changed(self, facts, files):
+    def first_changed(self, facts, files, processor):
         return ""
 
     def digest_of_items(self, span, like=""):
@@ -433,7 +433,7 @@ def test_an_outage_of_the_folder_costs_only_its_saves(tmp_path, monkeypatch):
 def test_saves_that_are_made_while_the_next_run_compares_are_used(tmp_path, monkeypatch, first_ends):
     first, spans = Driver(tmp_path).finish((0, 8)), [(8, 16), (16, 32), (32, 64)]
 
-    def slow_comparison(call, facts, files):
+    def slow_comparison(call, facts, files, processor):
         if spans:
             first.finish(*spans)
             spans.clear()

@@ -25,7 +25,7 @@ from treefold._checkpoint.kept_output import KeptOutput
 from treefold._checkpoint.script import array_task, script
 from treefold._core.tree import Span, floor_power_of_two
 from treefold._evidence.notes import is_of_uses, uses_in
-from treefold._evidence.states import CONTESTED, INSTALLED, PROGRAM, REMOTE, UNSIGNED, Use
+from treefold._evidence.states import CONTESTED, PROGRAM, REMOTE, UNSIGNED, Use
 from treefold._options import CallOptions
 from treefold._pack.digests import DIGEST_BYTES
 from treefold._pack.packet import to_message
@@ -56,6 +56,8 @@ class CheckpointedJob(PackedJob):
         """Those that may have run on two nodes at once."""
         self.on_unwatched: Callable[[Use], None] = lambda use: None
         self.output = KeptOutput()
+        self.compared_kind = ""
+        """That of the save which is being compared. Nodes of another would sit out, so they are not asked."""
         self._unread_uses = deque[bytes]()
         self._read_notes: set[bytes] = set()
         self._roots = {
@@ -174,11 +176,15 @@ class CheckpointedJob(PackedJob):
         self.data_files.news.put(([each for each in map(pickle.loads, notes) if isinstance(each, Use)], None))
         with self.answers.lock:
             sources, programs = {*self.identity.sources}, self.inputs.calls_builds.programs.copy()
-        self.data_files.news.put(([Use(PROGRAM, name, digest.hex()) for name, digest in programs.items()], None))
+        self.data_files.news.put(([Use(PROGRAM, name, digest.decode()) for name, digest in programs.items()], None))
         return self.data_files.lists(self.bad_items(), sources, done, is_finished=done == [(0, self.count)])
 
-    def first_changed(self, facts: dict[str, str], files: list[FileList]) -> str:
-        return self.data_files.first_changed(files, reads_times=TIMES in facts)
+    def first_changed(self, facts: dict[str, str], files: list[FileList], processor: str) -> str:
+        self.compared_kind = processor
+        try:
+            return self.data_files.first_changed(files, reads_times=TIMES in facts)
+        finally:
+            self.compared_kind = ""
 
     def obstacle(self, files: list[FileList], *, is_finished: bool) -> Obstacle | None:
         return self.data_files.obstacle(files, is_finished=is_finished)
@@ -201,9 +207,7 @@ class CheckpointedJob(PackedJob):
         builds = {key.removeprefix("library "): facts[key] for key in facts if key.startswith("library ")}
         if self.is_watched:
             builds |= {name: build for each in files for name, build in each.get("library", ())}
-            compared = {name for each in files for how in ("read", INSTALLED) for name, _ in each.get(how, ())}
-            programs = (pair for each in files for pair in each.get(PROGRAM, ()) if pair[0] in compared)
-            self.inputs.calls_builds.programs |= {name: bytes.fromhex(digest) for name, digest in programs}
+        self.inputs.calls_builds.programs |= self.data_files.programs_to_keep(files)
         self.inputs.calls_builds.adopt(builds)
 
     def untried(self, span: Span) -> dict[int, Any]:

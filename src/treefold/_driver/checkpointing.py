@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import weakref
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -38,11 +39,15 @@ class Checkpointing(Purpose):
     def pack(self, fn: Any, op: Any, items: Any, given: CallOptions, **how: Any) -> CheckpointedJob:
         loop, states, tick = self._loop, self._session.node_states, self._preflight.tick
 
+        def counts(link: Link) -> bool:
+            return not (job := packed()) or job.compared_kind in ("", link.processor_for(job.libraries))
+
         def states_on_nodes(uses: Sequence[tuple[str, str]], most_nodes: int | None = None) -> list[set[str]]:
-            return loop.run(states.of(uses, most_nodes), tick)
+            return loop.run(states.of(uses, most_nodes, counts), tick)
 
         self._progress = given["progress"]
-        return CheckpointedJob(fn, op, items, given, states_on_nodes=states_on_nodes, **how)
+        packed = weakref.ref(job := CheckpointedJob(fn, op, items, given, states_on_nodes=states_on_nodes, **how))
+        return job
 
     def prepare(self, launch: Launch, links: list[Link]) -> None:
         call, preflight, packed, admit = self._call, self._preflight, launch.packed, launch.admit

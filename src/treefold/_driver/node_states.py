@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from .._core.hope import Hope
 from .._core.timings import ABSENCE_S, NO_NODES_S, PING_S
@@ -22,13 +22,16 @@ class NodeStates:
         self._links, self._serials = links, itertools.count()
         self._answers: dict[int, asyncio.Future[list[bytes]]] = {}
 
-    async def of(self, uses: Sequence[tuple[str, str]], most_nodes: int | None = None) -> list[set[str]]:
+    async def of(
+        self, uses: Sequence[tuple[str, str]], most_nodes: int | None = None, counts: Callable[[Link], bool] = bool
+    ) -> list[set[str]]:
         """A node that is silent delays it once. With no answer at all it raises, since that shows no difference."""
         states: list[set[str]] = []
         loop, links = asyncio.get_running_loop(), list[Link]()
         hope = Hope(loop.time())
         while batch := uses[len(states) : len(states) + _USES_A_MESSAGE]:
             links = links or [link for link in self._links.connected() if not link.silent] or [*self._links.connected()]
+            links = [*filter(counts, links)] or links
             answers = await self._ask(links[:most_nodes], [(how, os.fsencode(name)) for how, name in batch])
             if links := [link for link, _ in answers]:
                 states += ({*map(os.fsdecode, each)} for each in zip(*(each for _, each in answers), strict=True))
