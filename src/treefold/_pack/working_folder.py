@@ -39,6 +39,11 @@ class Standpoint(NamedTuple):
     rights: tuple[str, ...]
     login: Login
 
+    def account(self) -> tuple[int, set[int]]:
+        """The user and the groups by which it opens files."""
+        ids = {name: numbers for name, *numbers in map(str.split, self.rights)}
+        return int(ids["Uid:"][-1]), {*map(int, ids["Gid:"][-1:] + ids["Groups:"])}
+
     def has_the_rights_of(self, other: "Standpoint") -> bool:
         """Whether it is the same account, in the same groups or more."""
         return all(

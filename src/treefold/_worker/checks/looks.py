@@ -31,6 +31,7 @@ from treefold._system.file_stamps import server_of
 from treefold._tracing import tracing
 from treefold._worker.checks import import_guard, untraced_programs
 from treefold._worker.checks.births import behind_links, birth_of, birth_of_contents, inode_of
+from treefold._worker.checks.closed_outputs import why_it_is_closed
 from treefold._worker.checks.unseen_looks import UnseenLook, UnseenLooks, answer_to, version_of
 from treefold._worker.checks.untraced_programs import is_shown
 
@@ -59,6 +60,7 @@ class Looks:
         self._passed: dict[tuple[str, Look], Found] = {}
         self._asked_for: set[str] = set()
         """The folders that this job has tried to make. An earlier one may have made them."""
+        self._caller, self._new_folders = callers_own, set[str]()
         self._difference = ""
         self._is_traced = self._is_needed and not self._is_proved and bool(own.place) and _trace()
         self._sees_refusals = self._is_needed and not own.has_the_rights_of(callers_own) and _trace()
@@ -101,6 +103,8 @@ class Looks:
                 Looks._in_force = None
                 if (self._is_traced or self._sees_refusals) and os.getpid() == self._pid:
                     self._check_the_unseen()
+                if os.getpid() == self._pid:
+                    self._check_new_folders()
         except BaseException as error:
             if not self._difference or (missing_folder and isinstance(error, OSError)):
                 raise
@@ -141,7 +145,17 @@ class Looks:
     def notice_mkdir(cls, path: Any) -> None:
         if cls._in_force and not isinstance(path, int):
             with contextlib.suppress(OSError):
-                cls._in_force._asked_for.add(os.path.abspath(os.fsdecode(path)))
+                cls._in_force._note_folders(os.path.abspath(os.fsdecode(path)))
+
+    def _note_folders(self, *folders: str) -> None:
+        self._asked_for.update(folders)
+        self._new_folders.update(folders)
+
+    def _check_new_folders(self) -> None:
+        while self._new_folders and not self._difference:
+            folder = self._for_the_caller(self._new_folders.pop())[0]
+            if folder and not _is_a_librarys(folder.removeprefix(self._folder), may_be_hidden=True):
+                self._difference = why_it_is_closed(folder, self._caller, self._find_anew)
 
     def _compare_all(self) -> str:
         every = untraced_programs.all_looks(self._folder, self._not_ours)
@@ -198,7 +212,7 @@ class Looks:
         looks: list[UnseenLook] = []
         while batch := tracing.ask("tell", "take"):
             looks += batch
-        self._asked_for.update(os.path.normpath(each.path) for each in looks if each.look == "mkdir")
+        self._note_folders(*(os.path.normpath(each.path) for each in looks if each.look == "mkdir"))
         differences = (self._check_unseen(each) for each in looks if each.look != "mkdir")
         self._difference = self._difference or next(filter(None, differences), "")
 

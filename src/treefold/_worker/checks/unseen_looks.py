@@ -74,6 +74,8 @@ class UnseenLooks:
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | None:
         if not self._folder or call == "close":
             return None
+        if call.startswith("mkdir") and not self._is_a_copy:
+            self._note(thread, UnseenLook(path_in(thread, arguments[: 1 + call.endswith("at")]), "mkdir"))
         on_return = self._called_in_a_copy(thread, call, arguments) if self._is_a_copy else None
         if self._has_other_rights and (look := _permission_for(thread, call, arguments)):
             self._note_a_refusal(thread, arguments[: width_of_a_path(call)], look)

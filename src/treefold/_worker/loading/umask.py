@@ -10,8 +10,7 @@ _GROUP_READS, _GROUP_WRITES, _OTHERS_READ, _OTHERS_WRITE = 0o050, 0o020, 0o005, 
 
 def take_umask_of(caller: Standpoint) -> None:
     callers, nodes = caller.login.umask, _nodes_umask()
-    ids = {name: numbers for name, *numbers in map(str.split, caller.rights)}
-    uid, groups = int(ids["Uid:"][-1]), {*map(int, ids["Gid:"][-1:] + ids["Groups:"])}
+    uid, groups = caller.account()
     mask = callers | (nodes & _OTHERS_WRITE)
     if uid != os.geteuid():
         mask = (mask & ~_GROUP_WRITES) | (nodes & _GROUP_WRITES)
