@@ -68,6 +68,16 @@ def test_a_programs_variables_are_inputs_unless_they_say_where_it_runs(run):
     assert restart(4, SOLVER_GAIN="3") == (27, 0) and "$SOLVER_GAIN" in run.said
 
 
+@pytest.mark.parametrize("name", ["FLUX_LIMITER", "RAY_COUNT", "POD_MODES", "PMIN", "HYDRAULIC_HEAD", "TERM_COUNT"])
+def test_a_solvers_variable_counts_although_it_begins_like_a_schedulers(run, name):
+    def restart(job, value):
+        names = ["FLUX_JOB_ID", "FLUX_URI", "RAY_RAYLET_PID", "RAY_JOB_ID", "POD_NAME", "PMI_RANK", "TERM_SESSION_ID"]
+        variables = dict.fromkeys(names, job) | {name: value}
+        return run(SOLVER.replace("ENV", "None").replace("SOLVER_GAIN", name), **OWN_NODE, **variables)
+
+    assert [restart("1", "1"), restart("2", "1"), restart("3", "2")] == [(9, 0), (9, 9), (18, 0)]
+
+
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
 @pytest.mark.parametrize("folder", ["build", "site-packages"])
 def test_so_are_the_variables_that_compiled_code_in_the_worker_names(run, tmp_path, folder):
