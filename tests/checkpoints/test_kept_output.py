@@ -11,7 +11,7 @@ import subprocess
 import sys
 import tempfile
 import warnings
-from logging.handlers import QueueHandler, QueueListener
+from logging.handlers import QueueHandler, QueueListener, RotatingFileHandler
 from pathlib import Path
 
 import pytest
@@ -108,10 +108,27 @@ def a_function_of_logurus():
     Path("rows").write_text("".join(lines))
 
 
+@contextlib.contextmanager
+def a_rotating_log():
+    with handled_by(RotatingFileHandler("rows", "w", backupCount=2)):
+        yield log
+
+
+@contextlib.contextmanager
+def logurus_rotating_log():
+    logger = pytest.importorskip("loguru").logger
+    sink = logger.add("rows", mode="w", rotation="1 GB", format="{message}")
+    try:
+        yield lambda shot: __import__("loguru").logger.info(str(shot)) or 0
+    finally:
+        logger.remove(sink)
+
+
+WAYS = [a_tee_object, a_queue, an_emit_of_ones_own, a_file_without_a_name, recorded_warnings, a_function_of_logurus]
+
+
 @pytest.mark.parametrize("same_inputs", [False, True])
-@pytest.mark.parametrize(
-    "way", [a_tee_object, a_queue, an_emit_of_ones_own, a_file_without_a_name, recorded_warnings, a_function_of_logurus]
-)
+@pytest.mark.parametrize("way", [*WAYS, a_rotating_log, logurus_rotating_log])
 def test_every_run_has_each_row_once(call, caplog, way, same_inputs):
     for resumes in (False, True, True):
         with way() as fn:

@@ -207,7 +207,7 @@ def _stream_of(handler: logging.Handler) -> Any:
         stream = getattr(handler, "stream", None)
         return handler if stream is None or stream is sys.stderr or stream is sys.__stderr__ else stream
     if isinstance(handler, BaseRotatingHandler | logging.NullHandler):  # Those are meant to drop records.
-        return None
+        return handler if "w" in getattr(handler, "mode", "") else None  # A restart empties it, so they are kept.
     return getattr(handler, "stream", handler)
 
 
