@@ -245,6 +245,8 @@ def _drain(args: argparse.Namespace) -> int:
     from treefold._driver.steering import drain
 
     nodes = [join_address(*split_address(each)) for each in args.address.split(",") if each.strip()]
+    if not nodes:
+        raise ValueError("name a node to drain, as `treefold status` does")
     try:
         cluster = _connect(args)
     except ClusterUnreachable as error:

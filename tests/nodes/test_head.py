@@ -177,6 +177,13 @@ def test_losing_the_head_costs_a_job_nothing_and_a_new_one_takes_its_place(start
     assert head.wait() == 0
 
 
+def test_drain_does_not_succeed_if_it_names_no_node(start, monkeypatch):
+    monkeypatch.setenv("TREEFOLD_CLUSTER", start().address)
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        command("drain", "")
+    assert "name a node" in failure.value.stderr
+
+
 def test_either_of_two_heads_will_do(start):
     first, second = start(), start()
     both = types.SimpleNamespace(address=f"{first.address},{second.address}")
