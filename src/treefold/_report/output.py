@@ -3,7 +3,10 @@
 import contextlib
 import copy
 import functools
+import io
 import logging
+import os
+import re
 import sys
 import threading
 import time
@@ -27,6 +30,7 @@ from treefold._report.written_files import before_writing, ends_in_a_file
 from treefold._system.appending import append_with
 
 ANY_JOB = ""
+_A_FEW_LINES = re.compile(r"(?s:.{0,1000})\n|.+\n?")
 _FOLD_WINDOW_S = 10.0
 _MAX_REMEMBERED_LINES = 1000
 DISABLED_UP_TO = "logging.disable()"  # carried among the loggers' levels, under a name that no logger has
@@ -212,8 +216,19 @@ def _stream_of(handler: logging.Handler) -> Any:
 
 
 def _write_as_it_is(file: Any, text: str) -> None:
+    """Under `python -u` a stream drops the rest of a write that a signal cuts short. No pipe cuts a small one."""
     if not is_the_processes_own(file):
-        file.write(text.encode(errors="surrogateescape").decode(errors="replace"))
+        for piece in _A_FEW_LINES.findall(text.encode(errors="surrogateescape").decode(errors="replace")):
+            file.write(piece)
+        return
+    if type(getattr(file, "buffer", None)) is io.FileIO and not "".encode(file.encoding):  # It has no BOM.
+        try:
+            data = text.encode(file.encoding, file.errors)
+        except UnicodeEncodeError:
+            data = text.encode(errors="surrogateescape")
+        file.flush()
+        while data:
+            data = data[os.write(file.fileno(), data) :]
         return
     try:
         file.write(text)
