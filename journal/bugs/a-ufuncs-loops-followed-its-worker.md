@@ -10,6 +10,6 @@
 
 **Cost.** A job whose workers meet types in different orders is refused even if its values would be equal. Workers that all gain the same loops, but in another order than a loop would, are not noticed.
 
-**Still open.** A model tester showed that this refuses the items 0, 0.25, 0.5, ..., which were right at 90993cce (`tests/known_bugs/values/vectorize_with_a_first_integer_item_is_refused.py`). Workers tell the same loops if a float comes first and a second worker begins at the integer, and then the answer can be wrong. To tell the two apart, the driver would need each call's item and types, which was not tried. The refusal stays, since a wrong answer is worse.
+**A second fix.** A model tester showed that this refused the items 0, 0.25, 0.5, ..., which were right at 90993cce. Workers now also tell the first item that used each loop, and whether any call may have been cast (`_pack/loop_orders`). Different orders pass if none was, and none would be in the items' order. Each call of such a ufunc runs some Python for that.
 
 **Test.** `tests/usercode/test_used_values.py`.

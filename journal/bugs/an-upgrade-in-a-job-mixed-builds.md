@@ -5,5 +5,5 @@
 - **Cause:** The driver compared what nodes had on disk now, one stage at a time, and read its own disk again. Workers told only names. A node's numpy, cloudpickle and treefold were those at its start, whatever a later zygote loaded.
 - **Fix:** A worker notes each build as it imports it, and the zygote its three. The call keeps the first of each, the caller's or a resumed save's before any other, and a failed import counts as a build. Before a value counts, the worker has its builds agreed. If they differ, a used worker is replaced, and a new one's node sits out. The driver's comparison at the end has gone.
 - **Attempts that failed:** Replacing every worker with an outdated build cost a running job the workers that had its build, as soon as a second call came. So a worker that holds two jobs is kept, and what it has loaded earlier is compared only with other workers'. Reading metadata during an import also made the import guard call itself without end, so that now passes over its own reads.
-- **Cost:** One question for each node and job, if its workers have loaded libraries that the job does not name. A job still fails if all its nodes get new workers after an upgrade. Not covered: a package that only a child process imports and no code names, and submodules that a loaded package imports after the upgrade.
+- **Cost:** One question for each node and job, if its workers have loaded libraries that the job does not name. A job still fails if all its nodes get new workers after an upgrade. Not covered: a package that only a child process imports and no code names. Submodules that come after the upgrade were [mended later](late-submodule-came-from-a-new-build.md).
 - **Test:** `tests/usercode/test_upgrades.py`

@@ -10,8 +10,10 @@
 
 **What failed.** Counting only libraries' reads, to spare a loop that rewrites its model's file. `zoneinfo` calls `open` from C, so its read looks like `fn`'s own. An audit hook would see `os.open` too, but it slows all of `fn`.
 
+New workers for every call were tried too. A small call that imports pandas then took 405 ms for 34, as medians of 15 on a busy machine, and the tests of warm workers failed. `fn_leaves_an_entry_in_a_library` still gave 20 for 36, since its items meet within one call. So it was not kept, though it would mend the rest between calls.
+
 **Still open.** Files that compiled code opens by itself, or `os.open`; a file that was missing and has come; and state that comes from no file (`fn_leaves_an_entry_in_a_library`).
 
-**Cost.** A loop that rewrites a file which its items open gets new workers in each round, and those compile their kernels again. So does one whose worker reads 10,000 files. A new worker was earlier measured at 0.4 s for a call of 0.03 s. The timed cases were not run.
+**Cost.** A loop that rewrites a file which its items open gets new workers in each round, and those compile their kernels again. So does one whose worker reads 10,000 files. A new worker was earlier measured at 0.4 s for a call of 0.03 s. A job that shares such a worker loads again. The timed cases were not run.
 
 **Test.** `tests/usercode/test_files_that_libraries_keep.py`.

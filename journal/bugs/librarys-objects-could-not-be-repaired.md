@@ -15,3 +15,5 @@
 **Still open.** The wait follows the slowest link. A model tester persisted 24 frames of 8 MB on three nodes, one at 2 Mbit/s, and got `JobTimeout` at 100 s where 90993cce took 5 s (`tests/known_bugs/values/persist_of_frames_waits_for_a_crawling_link.py`). Other takers would not be enough, since that node's own values must cross its link: they would have to be made again elsewhere, which was not tried. The wait stays, since a lost value is worse.
 
 **Test.** `tests/faults/test_persisted_values.py`.
+
+`persist` still waits for copies over a very slow link (`tests/known_bugs/engine/persist_of_frames_waits_for_a_crawling_link.py`). A better choice of takers would not end that, since the slow node's own values must cross too. They would have to be mapped again elsewhere, which was not tried.

@@ -249,6 +249,44 @@ def test_a_changed_item_comes_back_with_the_change(check, program):
     check.same(program)
 
 
+STATIONS = """
+# needs: {needs}
+import {module} as library
+class Station:
+    def __init__(self, part):
+        self.part = part
+    depths = functools.cached_property(lambda self: [1])
+def fn(station):
+    part = station.part
+    {use}
+    return [station]
+def program(run):
+    stations = [Station({make}) for _ in range(COUNT)]
+    return [{look} for each in run(fn, operator.add, stations)]
+"""
+READS = {
+    "date": ("pandas", "library.Series(1.0, library.date_range('2020', periods=8))", "part['2020-01-02']"),
+    "simplex": ("scipy.spatial", "library.Delaunay([[0, 0], [0, 1], [1, 0]])", "part.find_simplex([0, 0])"),
+    "distribution": ("scipy.stats", "library.norm(1)", "part.mean()"),
+    "cached property": ("math", "Station(0)", "part.depths"),
+}
+WRITES = {
+    "its cached value": ("math", "Station(0)", "part.depths.append(2)", "each.part.depths"),
+    "another value": ("math", "Station(0)", "part.depths = 2", "each.part.depths"),
+    "private note": ("optparse", "library.Values()", "vars(part).setdefault('_n', 1)", "each.part._n"),
+    "setter": ("email.message", "library.Message()", "part.set_unixfrom('a')", "each.part.get_unixfrom()"),
+}
+
+
+def with_stations(module, make, use, look="each in stations"):
+    return STATIONS.format(needs=module.partition(".")[0], module=module, make=make, use=use, look=look)
+
+
+@table({name: with_stations(*row) for name, row in (READS | WRITES).items()})
+def test_a_read_of_an_items_part_is_no_change_and_hides_none(script, program):
+    script(program)
+
+
 @table(ITSELF)
 def test_an_object_is_itself(check, program):
     check.same(program)

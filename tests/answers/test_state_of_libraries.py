@@ -113,6 +113,49 @@ PROGRAMS = {
         import inspect, torch.package
         fn = lambda i: [inspect.getsourcefile(inspect)]
     """,
+    "script's classes that JAX knows": """
+        # needs: jax
+        from jax import tree_util as trees
+        @trees.register_dataclass
+        @dataclasses.dataclass
+        class Layer:
+            depth: int
+            name: str = dataclasses.field(metadata={"static": True})
+        @trees.register_pytree_node_class
+        class Pair:
+            tree_flatten = lambda self: ([1, 2], None)
+            tree_unflatten = classmethod(lambda kind, _, parts: sum(parts) * gain)
+        @trees.register_static
+        class Fixed: ...
+        class Other: ...
+        def register():
+            trees.register_pytree_node(Other, lambda _: ([3, 4], None), lambda *_: Other())
+        register()
+        def fn(i):
+            return [str(trees.tree_leaves_with_path([Layer(i, "top"), Fixed()])), trees.tree_map(abs, Pair())]
+        count = lambda i: len(trees.tree_leaves(Other()))
+        def program(run):
+            global gain
+            seen = []
+            for gain in (1, 5):
+                seen += run(fn, operator.add, range(COUNT))
+            try:
+                assert run(count, max, range(COUNT)) == 2
+            except treefold.NotSerializable as error:
+                assert "setup=" in str(error)
+            return seen, run(count, max, range(COUNT), **{"setup": register} if run is treefold.map_reduce else {})
+    """,
+    "write to an unset entry of OmegaConf's": """
+        # needs: omegaconf
+        import omegaconf
+        config = omegaconf.OmegaConf.create({"best": None})
+        def program(run):
+            try:
+                run(lambda i: setattr(config, "best", i + 1) or 0, max, range(COUNT))
+            except treefold.ImpureFunction:
+                return COUNT
+            return config.best
+    """,
     "filecmp": """
         import filecmp
         def program(run):

@@ -78,6 +78,13 @@ def test_a_ufunc_must_meet_types_in_one_order(on_both):  # noqa: F811
     assert on_both(lambda _: [square(each)[0] for each in both]) == [[6.25, 2.0**80]] * 2
 
 
+def test_unless_nothing_would_be_cast(on_both):  # noqa: F811
+    square = importorskip("numba").vectorize(lambda x: x * x)
+    assert repr(on_both(lambda at: square([3, 2.5][at]).item())) == "[9, 6.25]"
+    with pytest.raises(treefold.ImpureFunction, match="List its signatures"):
+        on_both(lambda at: [*map(square, [[3], [2.5, 2**40]][at])])
+
+
 @pytest.mark.parametrize(("kind", "field"), [("frame", "_scalar"), ("tree", "scalar")])
 def test_a_used_value_is_refused_if_its_pickle_drops_what_the_loader_set(on_both, tmp_path, kind, field):  # noqa: F811
     prepare, read = LOADERS["load_dataset"]

@@ -1,6 +1,7 @@
 """numba's kernels and containers, its thread pool and its cache on disk."""
 
 import contextlib
+import functools
 import importlib
 import re
 import secrets
@@ -9,6 +10,7 @@ import types
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+import numpy as np
 from blake3 import blake3
 
 from treefold._libraries.row import Recipe, WorkerFacts
@@ -16,8 +18,9 @@ from treefold._libraries.row import Recipe, WorkerFacts
 _OTHER_NUMBA_MODULES = ("numba.stencils.stencil", "numba.core.ccallback", "numba.experimental.jitclass.base")
 _NUMBA_COPIES_BYTES = 10**6
 _NO_PART_OF_THE_CODE = re.compile(r"^[;!]|^attributes |NumbaEnv|@numba_unpickle|^@\S*\.const\.pickle")
-loop_listeners: list[Callable[[Any], None]] = []
-"""In a worker, they are given each ufunc that has compiled a further loop."""
+loop_listeners: list[Callable[[Any, int, str], None]] = []
+"""After each use of a ufunc that can gain loops, they get it, how many it had, and the arguments' types if known."""
+_OTHER_USES = ("reduce", "accumulate", "reduceat", "outer", "at", "find_ewise_function")
 
 
 def _source_stamp(kernel: Any) -> object:
@@ -260,19 +263,29 @@ def adapt_numba(numba: Any, worker: WorkerFacts) -> None:
         cache.__class__, cache._cache_file = caching.NullCache, None
 
     caching.Cache.__init__ = build_if_as_sent
-    _tell_of_new_loops(sys.modules["numba.np.ufunc.dufunc"].DUFunc)
+    _tell_of_uses(sys.modules["numba.np.ufunc.dufunc"].DUFunc)
 
 
-def _tell_of_new_loops(kind: Any) -> None:
-    compile_loop = kind._compile_for_argtys
+def _tell_of_uses(kind: Any) -> None:
+    def telling(use: Any, is_a_call: bool) -> Any:
+        @functools.wraps(use)
+        def use_and_tell(ufunc: Any, *arguments: Any, **keywords: Any) -> Any:
+            had, result = ufunc.ntypes, use(ufunc, *arguments, **keywords)
+            for listener in () if cannot_gain_loops(ufunc) else loop_listeners:
+                listener(ufunc, had, _types_of(arguments) if is_a_call and not keywords else "")
+            return result
 
-    def compile_and_tell(ufunc: Any, *arguments: Any, **keywords: Any) -> Any:
-        loop = compile_loop(ufunc, *arguments, **keywords)
-        for listener in loop_listeners:
-            listener(ufunc)
-        return loop
+        return use_and_tell
 
-    kind._compile_for_argtys = compile_and_tell
+    for name in ("__call__", *_OTHER_USES):
+        setattr(kind, name, telling(getattr(kind, name), name == "__call__"))
+
+
+def _types_of(arguments: tuple[Any, ...]) -> str:
+    are_plain = all(
+        type(each) in (int, float, complex, np.ndarray) or isinstance(each, np.number) for each in arguments
+    )
+    return "".join(np.asarray(each).dtype.char for each in arguments) if are_plain else ""
 
 
 def mark_of_numbas_array(array: Any) -> Any:

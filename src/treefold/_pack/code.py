@@ -19,6 +19,7 @@ from treefold._libraries.c_libraries import OpenLibrary
 from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._libraries.jax import kept_traces
 from treefold._libraries.numba import may_hold_an_address, numba_overloads
+from treefold._libraries.pytrees import registration_of_a_pytree
 from treefold._libraries.row import OpenFile
 from treefold._libraries.table import row_of
 from treefold._pack import cache_entries, caches
@@ -225,6 +226,8 @@ class InputPickler(Pickler):
             return self._leave_to_the_job(kind)
         self.noted[id(kind)], self.reach.classes[kind] = kind, None
         self.reach.add_enum(kind)
+        if registration := registration_of_a_pytree(kind):
+            self.reach.pending.append((None, "", DeferredCall(receive, "after_setup", *registration)))
         return super().reduce_class_by_value(kind)
 
     def reduce_cache(self, cache: Any, recipe: Any) -> Any:

@@ -5,6 +5,7 @@ import pickle
 from typing import NamedTuple
 
 from treefold._pack.cache_refusals import Cached
+from treefold._pack.loop_orders import LoopOrder, refuse_different_orders
 
 _MOST_KEPT, _LEAST_TOLD, _MOST_TOLD = 1 << 21, 256, 1 << 16
 
@@ -36,18 +37,26 @@ class FirstFills:
         self._values: dict[int, int] = {}
         self._words: dict[int, tuple[str, str]] = {}
         self._difference: tuple[Cached, str, str] | None = None
+        self._orders: dict[object, list[LoopOrder]] = {}
+        self._unjudged: set[object] = set()
 
     def compare(self, news: list[bytes]) -> None:
         for encoded in news:
-            self._add(encoded)
+            if isinstance(told := pickle.loads(encoded), LoopOrder):
+                self._orders.setdefault(told.ufunc, []).append(told)
+                self._unjudged.add(told.ufunc)
+            else:
+                self._add(Fills(*told))
         self.check()
+        self._unjudged.clear()
 
     def check(self) -> None:
         if self._difference:
             raise Cached.differs_between_workers(*self._difference)
+        for ufunc in self._unjudged.copy():
+            refuse_different_orders(self._orders[ufunc])
 
-    def _add(self, encoded: bytes) -> None:
-        fills = Fills(*pickle.loads(encoded))
+    def _add(self, fills: Fills) -> None:
         keys, values = array.array("q", fills.keys).tolist(), array.array("q", fills.values).tolist()
         words = dict(zip(keys, fills.words, strict=False))
         if [*map(self._values.setdefault, keys, values)] != values:

@@ -18,6 +18,7 @@ import numpy as np
 
 from treefold._errors import ImpureFunction
 from treefold._libraries.row import Reducer
+from treefold._pack.only_read import OnlyRead
 from treefold._pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._pack.pickling import (
     NEXT_BUFFER,
@@ -219,6 +220,7 @@ class _Arrivals:
 
     def find_changed(self) -> set[int]:
         found, pickler = set[int](), self._sent and ResultPickler(self._originals)
+        only_read = OnlyRead(self._originals.objects.values())
         for number, sent in self._sent.items():
             known, _, role = self._begun[number]
             if type(known) is types.FunctionType:
@@ -226,7 +228,7 @@ class _Arrivals:
                 fill(duplicate := types.FunctionType(code, namespace, closure=closure), *sent[2:])
                 found |= set() if are_same(known, duplicate) else {number}
             elif not (pickler and (own := pickler.reduction(known)) and have_same_parts(own, sent)):
-                if self._originals.had(known, sent):
+                if self._originals.had(known, sent) or (own and only_read.explains(known, own, sent)):
                     continue
                 if role is not _Role.KEY:
                     found.add(number)

@@ -7,7 +7,7 @@ import re
 import sys
 import threading
 import types
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -17,10 +17,9 @@ from treefold._libraries.table import lazy_fields_of, lazy_for, users_fields_of
 from treefold._pack.cache_entries import attributes_of
 from treefold._pack.caches import CACHE, store_of
 from treefold._pack.packages import is_library_module, top_of
-from treefold._pack.snapshot import Snapshot
 from treefold._python.containers import attributes
-from treefold._python.derived_fields import derived_fields, known_names, settable_fields
-from treefold._python.objects import CONSTANTS, referents, shows_all_its_state
+from treefold._python.derived_fields import derived_fields, given_fields, known_names, settable_fields
+from treefold._python.objects import referents, shows_all_its_state
 from treefold._values.arrays import Array
 
 PICKLING_HOOKS = ("__getstate__", "__reduce__", "__reduce_ex__")
@@ -56,6 +55,14 @@ def may_be_lazy(kind: Any, name: object) -> bool:
     if type(name) is not str or name.startswith("_") or _is_its_cache(kind, name):
         return True
     return name in lazy_fields_of(kind) or name in cached_properties(kind) or name in derived_fields(kind)
+
+
+def may_be_given(kind: Any, name: str) -> bool:
+    """Whether a private field of a library's object may have come from the program, itself or through a method."""
+    if _is_its_cache(kind, name) or name in lazy_fields_of(kind) or name in cached_properties(kind):
+        return False
+    is_compiled = any(type(each).__name__.startswith("cython_function") for each in vars(kind).values())
+    return name in given_fields(kind) or not (is_compiled or name in known_names(kind))
 
 
 def _is_an_address(name: str, value: Any) -> bool:
@@ -252,25 +259,3 @@ class LazyFields:
             return value
         distinct = value[*(slice(None if stride else 1) for stride in value.strides), ...]
         return value if distinct.nbytes > _SMALL_BYTES else (distinct.dtype.str, distinct.shape, distinct.tobytes())
-
-
-class WithoutLazyFields(Snapshot):
-    """It also has the fields that a user's `__getstate__` leaves out."""
-
-    def __init__(self, value: Any, primed: Sequence[Any], lazy: LazyFields) -> None:
-        self._lazy = lazy
-        super().__init__(value, primed, is_a_mark=True)
-
-    def _without_a_pickle(self, obj: Any) -> Any:
-        return *self._itself(obj), positions_in(obj) or None
-
-    def reducer_override(self, obj: Any) -> Any:
-        self._lazy.meet(obj)
-        if what_counts := self._lazy.what_counts(obj):
-            return *self._itself(obj), [what_counts()]
-        if is_a_librarys_decorator(obj):
-            return *self._itself(obj), [each for _, each in held_for_the_user(obj)]
-        reduction = super().reducer_override(obj)
-        if type(reduction) is not tuple or issubclass(type(obj), CONSTANTS):
-            return reduction
-        return self._lazy.reduction_without(obj, reduction)

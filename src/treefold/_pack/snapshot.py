@@ -14,6 +14,7 @@ from treefold._libraries.table import gpu_mark
 from treefold._pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
 from treefold._pack.caches import recipe_of
 from treefold._pack.identity import module_space
+from treefold._pack.lazy_fields import LazyFields, held_for_the_user, is_a_librarys_decorator, positions_in
 from treefold._pack.packages import is_library_module
 from treefold._pack.pickling import (
     NAN,
@@ -232,3 +233,25 @@ class Frozen:
 def freeze(value: Any, store: Callable[[Array], Callable[[], Array]] = keep_in_memory) -> Frozen:
     """With the globals that its functions name."""
     return Frozen(value, Snapshot(value, with_globals=True), store, with_globals=True)
+
+
+class WithoutLazyFields(Snapshot):
+    """It also has the fields that a user's `__getstate__` leaves out."""
+
+    def __init__(self, value: Any, primed: Sequence[Any], lazy: LazyFields) -> None:
+        self._lazy = lazy
+        super().__init__(value, primed, is_a_mark=True)
+
+    def _without_a_pickle(self, obj: Any) -> Any:
+        return *self._itself(obj), positions_in(obj) or None
+
+    def reducer_override(self, obj: Any) -> Any:
+        self._lazy.meet(obj)
+        if what_counts := self._lazy.what_counts(obj):
+            return *self._itself(obj), [what_counts()]
+        if is_a_librarys_decorator(obj):
+            return *self._itself(obj), [each for _, each in held_for_the_user(obj)]
+        reduction = super().reducer_override(obj)
+        if type(reduction) is not tuple or issubclass(type(obj), CONSTANTS):
+            return reduction
+        return self._lazy.reduction_without(obj, reduction)

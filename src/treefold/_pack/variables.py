@@ -20,12 +20,11 @@ from treefold._pack.caches import recipe_of
 from treefold._pack.lazy_fields import (
     PICKLING_HOOKS,
     LazyFields,
-    WithoutLazyFields,
     held_for_the_user,
     is_a_librarys_decorator,
 )
 from treefold._pack.packages import is_library_module
-from treefold._pack.snapshot import Snapshot, digest_of
+from treefold._pack.snapshot import Snapshot, WithoutLazyFields, digest_of
 from treefold._python.containers import attributes
 from treefold._python.frames import add_to_recursion_limit
 from treefold._python.listing import in_a_list

@@ -12,14 +12,15 @@ from treefold._python.mentions import mentions, names_in
 @functools.lru_cache(maxsize=1024)
 def derived_fields(kind: type) -> frozenset[str]:
     """Those that a method which returns an answer assigns, and that no method which needs an argument does."""
-    derived, given = set[str](), set[str]()
-    for function in _methods(kind):
-        if assigned := mentions(function.__code__).assigned:
-            if _needs_an_argument(function) or function.__name__ == "__next__":
-                given |= assigned
-            elif _returns_an_answer(function.__code__):
-                derived |= _assigned_to_self(function.__code__)
-    return frozenset(derived - given)
+    codes = (each.__code__ for each in _methods(kind) if mentions(each.__code__).assigned)
+    return frozenset().union(*map(_assigned_to_self, filter(_returns_an_answer, codes))) - given_fields(kind)
+
+
+@functools.lru_cache(maxsize=1024)
+def given_fields(kind: type) -> frozenset[str]:
+    """Those that a method which needs an argument assigns."""
+    givers = (each for each in _methods(kind) if _needs_an_argument(each) or each.__name__ == "__next__")
+    return frozenset().union(*(mentions(each.__code__).assigned for each in givers))
 
 
 @functools.lru_cache(maxsize=1024)

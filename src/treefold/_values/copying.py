@@ -86,7 +86,7 @@ def deep_copy(value: Any, memo: Memo) -> Any:
         return _copy_function(value, memo)
     if kind is types.BuiltinMethodType and id(value.__self__) in memo.parts:
         return getattr(deep_copy(value.__self__, memo), value.__name__)
-    if issubclass(kind, _NEVER_COPIED):
+    if issubclass(kind, _NEVER_COPIED) or value is np.random.mtrand._rand:  # scipy's distributions hold that.
         return value
     memo.keep_alive(value)
     if kind is tuple:

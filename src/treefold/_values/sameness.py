@@ -4,39 +4,44 @@ import contextlib
 import operator
 import struct
 import types
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
 
 from treefold._python.objects import CONSTANTS
-from treefold._python.reductions import Reduced, reduction_of
+from treefold._python.reductions import reduction_of
 from treefold._values.arrays import memory_order
 
 _PLAIN_ATOMS = frozenset({int, bool, str, bytes, type(None)})
 _FUNCTION_FIELDS = operator.attrgetter("__name__", "__defaults__", "__kwdefaults__", "__dict__", "__closure__")
 
 _Pairs = Iterable[tuple[Any, Any]]
+_Reductions = Callable[[Any, Any], tuple[Any, Any]]
+
+
+def _reductions(a: Any, b: Any) -> tuple[Any, Any]:
+    return reduction_of(a), reduction_of(b)
 
 
 def are_same(first: Any, second: Any) -> bool:
     """Whether they have the same types, order and bits all through."""
-    return _all_same([(first, second)])
+    return _all_same([(first, second)], _reductions)
 
 
-def have_same_parts(first: Reduced, second: Reduced) -> bool:
-    """The same for two objects that have been taken apart."""
-    return _all_same(zip(first, second, strict=True))
+def have_same_parts(first: Iterable[Any], second: Iterable[Any], take_apart: _Reductions = _reductions) -> bool:
+    """The same for two objects that have been taken apart. `take_apart` does that to each pair inside them."""
+    return _all_same(zip(first, second, strict=True), take_apart)
 
 
-def _all_same(pairs: _Pairs) -> bool:
+def _all_same(pairs: _Pairs, take_apart: _Reductions) -> bool:
     pending, seen = [*pairs], dict[tuple[int, int], Any]()
     with contextlib.suppress(Exception):  # What cannot be taken apart is not proved to be the same.
         while pending:
             a, b = pair = pending.pop()
             if a is b or (id(a), id(b)) in seen:
                 continue
-            if (parts := _parts_to_compare(a, b)) is None:
+            if (parts := _parts_to_compare(a, b, take_apart)) is None:
                 return False
             if parts:
                 seen[id(a), id(b)] = pair  # No id here can then be used again.
@@ -45,7 +50,7 @@ def _all_same(pairs: _Pairs) -> bool:
     return False
 
 
-def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
+def _parts_to_compare(a: Any, b: Any, take_apart: _Reductions) -> _Pairs | None:
     """None if they differ already."""
     kind = type(a)
     if kind is not type(b):
@@ -75,7 +80,7 @@ def _parts_to_compare(a: Any, b: Any) -> _Pairs | None:
     elif issubclass(kind, CONSTANTS) or kind is types.BuiltinFunctionType:
         is_same = a == b
     else:
-        first, second = reduction_of(a), reduction_of(b)
+        first, second = take_apart(a, b)
         return zip(first, second, strict=True) if first and second else None
     return () if is_same else None
 

@@ -16,7 +16,7 @@ from treefold._libraries.cachetools import is_a_cached_function
 from treefold._libraries.numba import loop_listeners
 from treefold._pack import caches
 from treefold._pack.cache_entries import CacheEntry, all_parts, entries_of, key_of
-from treefold._pack.cache_refusals import LOOPS, Cached, shown
+from treefold._pack.cache_refusals import Cached, shown
 from treefold._pack.fingerprints import Fingerprinter
 from treefold._pack.lazy_fields import LazyFields
 from treefold._pack.packages import is_library_module
@@ -27,6 +27,7 @@ from treefold._python.objects import ATOMS, needs_a_token
 from treefold._system.file_changes import name_of_a_cache
 from treefold._worker.checks import generators, import_guard, made_up, rival_writers
 from treefold._worker.checks.fills import FillLog
+from treefold._worker.checks.loop_log import LoopLog
 from treefold._worker.loading.repeated_calls import RepeatedCalls
 
 _FRAMES_OF_A_FILL = 2 if sys.version_info >= (3, 12) else 3
@@ -44,11 +45,17 @@ class CachedValues:
     """That of the running task."""
 
     def __init__(
-        self, lazy: LazyFields, mark: Callable[[Any, bool], object], name_of: Callable[[Any], object], most_told: int
+        self,
+        lazy: LazyFields,
+        mark: Callable[[Any, bool], object],
+        name_of: Callable[[Any], object],
+        most_told: int,
+        position: memoryview,
     ) -> None:
         """`mark` is also told whether it sees the value for the first time. `name_of` names what all workers have."""
         self._lazy, self._mark, self._name_of = lazy, mark, name_of
         self.fills = FillLog(name_of, most_told)
+        self.loops, self._position = LoopLog(), position
         self._names: dict[int, object] = {}
         """What all workers call each cache, by its id."""
         self._namesakes = Counter[str]()
@@ -104,10 +111,9 @@ class CachedValues:
             self._add(cache, value)
             self.add_new_caches()
 
-    def loop_compiled(self, ufunc: Any) -> None:
-        """It casts later arguments to the types of the loops that it has, so all must get those in one order."""
+    def ufunc_used(self, ufunc: Any, had: int, arguments: str) -> None:
         if name := self._name_of(ufunc):
-            self.fills.add(name, len(ufunc.types), ufunc.types[-1], lambda: Cached(ufunc.__name__, LOOPS))
+            self.loops.add(name, ufunc, had, arguments, self._position[0] - 1)
 
     def read_property(self, owner: Any, get: Callable[[], Any]) -> Any:
         if not (names := self._lazy.unfilled(owner)):
@@ -265,9 +271,9 @@ def _function_filled(cache: Any, value: Any) -> None:
         CachedValues.current.function_filled(cache, value)
 
 
-def _loop_compiled(ufunc: Any) -> None:
+def _ufunc_used(ufunc: Any, had: int, arguments: str) -> None:
     if CachedValues.current:
-        CachedValues.current.loop_compiled(ufunc)
+        CachedValues.current.ufunc_used(ufunc, had, arguments)
 
 
 def install() -> None:
@@ -287,6 +293,6 @@ def install() -> None:
     functools.lru_cache = lru_cache
     made_up.install()
     caches.fill_listeners.append(_function_filled)
-    loop_listeners.append(_loop_compiled)
+    loop_listeners.append(_ufunc_used)
     caches.compute = _compute
     lazy_objects.callers_globals = callers_globals

@@ -67,6 +67,7 @@ class Watch:
             lambda value, is_first: own._mark_of(value, is_first),
             lambda obj: own._name_of(obj),
             job.manifest.most_fills_told,
+            job.folder.position,
         )
         self._bindings: dict[str, int] = {}
         self._mark([*job.variables()])

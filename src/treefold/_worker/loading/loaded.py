@@ -86,6 +86,7 @@ class LoadedJob(Originals):
         self._regions: list[memoryview] = []
         self.input_names = InputNames(self._regions)
         self._state = State()
+        self._after_setup: list[Callable[[], object]] | None = []
         self.part_count, self.roots = 0, dict[str, Any]()
         self._own_ids = 0, set[int]()
 
@@ -129,6 +130,9 @@ class LoadedJob(Originals):
         except BaseException as error:
             note_place(error, "setup")
             raise
+        calls, self._after_setup = self._after_setup, None
+        for call in calls or ():
+            call()
 
     @property
     def is_starting(self) -> bool:
@@ -271,6 +275,12 @@ class LoadedJob(Originals):
             return super().set_members(kind, members)
         complete_classes.add(kind)
         return self.assign([(kind, name, value) for name, value in members.items()])
+
+    def after_setup(self, function: Callable[..., object], arguments: tuple[Any, ...]) -> None:
+        if self._after_setup is None:
+            function(*arguments)
+        else:
+            self._after_setup.append(lambda: function(*arguments))
 
     def cache(self, _: None, token: str, stamp: str, build: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         return kept_caches.take(token, stamp, lambda: build(*arguments), self._state)
