@@ -247,6 +247,7 @@ TABLE = {
     "tables": Library(lazy={"File": never_written}),
     "astropy": Library(lazy={"HDUList": lazy.units_of_a_fits_file}),
     "pint": Library(lazy_fields={"GenericPlainRegistry": ["_units", "_units_casei"]}),  # It adds prefixed units.
+    "omegaconf": Library(users_fields={"ValueNode": ["_val"]}),
     "difflib": Library(lazy_fields={"SequenceMatcher": ["matching_blocks", "opcodes", "fullbcount"]}),
     "scipy.special": Library(lambda special: special.geterr(), lambda special, modes: special.seterr(**modes)),
     "mpmath": Library(lambda mpmath: mpmath.mp.prec, lambda mpmath, bits: setattr(mpmath.mp, "prec", bits)),

@@ -389,7 +389,7 @@ class Namespaces:
                 yield label(space, name), count
         for space, module in self._libraries.items():
             for name in self._collected - _librarys_own[space]:
-                if type(held := globals_of(module).get(name)) in (list, dict, set):
+                if type(held := globals_of(module).get(name)) in (list, dict, set) and held:
                     yield label(space, name), held
 
     def _swap_members(self) -> None:
