@@ -19,6 +19,6 @@ and they split machines that compute alike. Only numpy's own BLAS counts, since 
 the last answer and ask again meanwhile, so they pay no round trip.
 
 **Where no node has it,** a worker runs in `/proc/self/task`, where even root cannot create a file. Our first idea was a removed folder, but `os.getcwd` raises there,
-and libraries call it as they are imported. `os.path.exists` is still silently false on such a cluster, on all nodes alike.
+and libraries call it as they are imported. `os.path.exists` stayed silently false on such a cluster until [a later fix](bugs/relative-path-was-silently-missing.md).
 
 **Cost.** Nodes that sit out still admit the job, so that their heartbeats show who could take over. They get no model.

@@ -156,6 +156,14 @@ PROGRAMS = {
                 return COUNT
             return config.best
     """,
+    "class that a cached function registers with JAX": """
+        # needs: jax
+        import jax
+        Layer = dataclasses.make_dataclass("Layer", ["top", "bottom"])
+        register = functools.cache(lambda: bool(jax.tree_util.register_dataclass(Layer)))
+        register()
+        fn = lambda i: register() and jax.tree.leaves(Layer(i, 1))
+    """,
     "filecmp": """
         import filecmp
         def program(run):

@@ -21,15 +21,15 @@ def registration_of_a_pytree(kind: type) -> Recipe | None:
         fields = held["data_fields"], held["meta_fields"]
         dropped = sorted({*getattr(kind, "__dataclass_fields__", ())}.difference(*fields))
         return _register, (kind, "register_dataclass", *fields, dropped)
-    if is_jaxs and flatten.__qualname__.startswith("register_static."):
+    if is_jaxs and getattr(entry.from_iter, "__qualname__", "").startswith("register_static."):
         return _register, (kind, "register_static")
     if entry.from_iter == getattr(kind, "tree_unflatten", None):
         return _register, (kind, "its methods")
     return _register, (kind, "")
 
 
-def _register(kind: Any, how: str, *arguments: Any) -> None:
-    """JAX keeps its functions for later jobs, so they must not be this job's."""
+def _register(names: set[str], kind: Any, how: str, *arguments: Any) -> None:
+    """JAX keeps its functions for later jobs, so they must not be this job's. Its code mentions the `names`."""
 
     def refuse(*_: Any) -> NoReturn:
         raise NotSerializable(
@@ -40,6 +40,8 @@ def _register(kind: Any, how: str, *arguments: Any) -> None:
     if not importlib.util.find_spec("jax"):  # Then the job does not use it here.
         return
     if kind in (trees := importlib.import_module(_HOME))._registry:  # `setup` or a base class has done it.
+        return
+    if any(name.startswith("register_") and hasattr(trees, name) for name in names):  # A second time would raise.
         return
     if not how:
         trees.register_pytree_node(kind, refuse, refuse)

@@ -34,6 +34,7 @@ from treefold._pack.settings import (
 from treefold._pack.tables import KeptTables
 from treefold._pack.variables import Variables, leaves
 from treefold._python.contexts import around_users_code
+from treefold._python.mentions import mentions
 from treefold._python.notes import note_place
 from treefold._values.arrays import Array
 from treefold._values.stream import await_bytes, gates
@@ -277,10 +278,16 @@ class LoadedJob(Originals):
         return self.assign([(kind, name, value) for name, value in members.items()])
 
     def after_setup(self, function: Callable[..., object], arguments: tuple[Any, ...]) -> None:
+        """It is first given the names in the job's code, but for `setup` itself."""
+
+        def call() -> None:
+            codes = self.namespaces.codes - {getattr(self.roots["setup"], "__code__", None)}
+            function({name for code in codes for name in mentions(code).names}, *arguments)
+
         if self._after_setup is None:
-            function(*arguments)
+            call()
         else:
-            self._after_setup.append(lambda: function(*arguments))
+            self._after_setup.append(call)
 
     def cache(self, _: None, token: str, stamp: str, build: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
         return kept_caches.take(token, stamp, lambda: build(*arguments), self._state)
