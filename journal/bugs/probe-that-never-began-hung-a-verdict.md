@@ -8,6 +8,7 @@ A probe now expires on the driver's clock, and goes to the node that has let the
 
 **Cost.** Such an error still comes a minute late.
 
-**Not wholly mended.** In six runs on real nodes at 917e7402 or shortly before, the error came after 73 s three times and after 133 s once. Two runs were ended with no error, at 150 s and 200 s. The cause is not traced: a guess is that the busy node gets the probe again while the others are retrying. `tests/known_bugs/record/bad_items_error_waits_for_a_busy_node.py` shows it on some runs.
+**A second round.** Two of six runs on real nodes still gave no error. The node's own clock was still consulted, and could withdraw the probe just before it expired, so that nothing was counted. Now only the lease counts.
+If the busy node was the only one that had mapped anything, the others were never probed. They now are.
 
-Test: that seed, in `test_a_bad_item_is_not_tried_or_passed_on_for_ever`.
+Tests: that seed, in `test_a_bad_item_is_not_tried_or_passed_on_for_ever`, and `test_an_error_does_not_wait_for_a_busy_node_to_be_probed`.

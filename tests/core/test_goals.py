@@ -112,16 +112,16 @@ def test_under_on_error_a_first_window_of_bad_items_does_not_end_the_job():
     assert run.coordinator.goals.are_met and run.bad_items == {*bad}
 
 
-@pytest.mark.parametrize("returns", [True, False])
-def test_nodes_of_another_kind_do_not_finish_what_is_partly_delivered(monkeypatch, returns):
+@pytest.mark.parametrize(("fault", "returns"), [("kill", True), ("kill", False), ("raise_always", False)])
+def test_nodes_of_another_kind_do_not_finish_what_is_partly_delivered(monkeypatch, fault, returns):
     connected = Coordinator.node_connected
 
     def connect(self, node, address, *facts, **options):
         connected(self, node, address, *facts, **options, kind=Kind(True, address == "host0", address))
 
     monkeypatch.setattr(Coordinator, "node_connected", connect)
-    kill = Fault("kill", "map", 25, 20 if returns else None, (0,), 0)
-    run, _ = play(with_saves(healthy_job(2, 2, 64, 1.0, "even")), kill)
+    loss = Fault(fault, "map", 25, 20 if returns else None, (0,), 0)
+    run, _ = play(with_saves(healthy_job(2, 2, 64, 1.0, "even")), loss)
     others = [member.heard.work.items for member in run.coordinator.members.values() if member.address == "host1"]
     assert others == [0 if returns else 64]
 

@@ -49,9 +49,7 @@ def test_the_map_runs_further_ahead_to_prove_the_survivors_sound():
     assert loop.is_complete
 
 
-def test_a_long_run_of_bad_items_is_passed_in_ever_longer_runs(monkeypatch):
-    for module in ("node.doubts", "job.second_opinions"):
-        monkeypatch.setattr(f"treefold._core.{module}.MOST_IN_A_SEARCH", 64)
+def test_a_long_run_of_bad_items_is_passed_in_ever_longer_runs():
     scenario, away = healthy_job(3, 1, 1000, 1e-4, "even"), Fault("pause", "start", 0, None, (2,), 0)
     bad, loop = dict.fromkeys(range(600), "raises"), SectionsSpec(body_s=[1e-5] * 1000)
     job = replace(scenario.jobs[0], sections=loop, on_error=bad, buffer_sizes=[KB], partial_bytes=8, kind="whole")

@@ -1,5 +1,6 @@
 """In the simulator, an exception earns a stand-in only once another node has tried the item."""
 
+from collections import Counter
 from itertools import takewhile
 
 import pytest
@@ -45,7 +46,7 @@ def test_sick_nodes_cost_no_sound_item(nodes, retries, rebalance):
 
 
 def test_the_simulator_sees_a_stand_in_that_had_no_second_opinion(monkeypatch):
-    monkeypatch.setattr(SecondOpinions, "_candidates", lambda *_: [])
+    monkeypatch.setattr(SecondOpinions, "_go_on", lambda _, case, now: setattr(case, "is_upheld", True))
     with pytest.raises(Violation, match="needless replacement"):
         play(healthy_job(2, 2, 40, 1.0, "even"), sick(0), on_error={}, partial_bytes=8, heal_at=2000)
 
@@ -74,6 +75,30 @@ def test_survivors_that_recover_map_their_failed_items_again(survivors, at, sick
     scenario = healthy_job(survivors + 1, 2, 100 * survivors, 1.0, "even")
     world, coordinator = play(scenario, away, falls_sick, on_error={}, partial_bytes=8, heal_at=2000)
     assert (coordinator.attempts.fatal, world.ended["job0"].bad_items) == (None, set())
+
+
+@pytest.mark.parametrize("lag_s", [0, 2], ids=["together", "in turn"])
+@pytest.mark.parametrize(("at", "lasts_s"), [(0.3, 0.1), (0.3, 3), (0.9, 1), (0.9, 20)])
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_an_outage_of_all_nodes_costs_no_sound_item(nodes, at, lasts_s, lag_s):
+    outage = (Fault("garble_always", "map", at, lasts_s + lag_s * node, (node,), 0) for node in range(nodes))
+    dead = {7: "raises", 39: "raises"}
+    world, job = play(healthy_job(nodes, 2, 40 * nodes, 0.05, "even"), *outage, on_error=dead, partial_bytes=8)
+    assert (job.attempts.fatal, world.ended["job0"].bad_items) == (None, {*dead})
+    assert world.garbled
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_job_in_which_every_item_raises_soon_fails(nodes):
+    world, job = play(healthy_job(nodes, 2, 200, 0.01, "even"), sick(*range(nodes)), on_error={}, partial_bytes=8)
+    assert job.attempts.fatal.is_unsettled and world.clock.now < 30
+
+
+@pytest.mark.parametrize("away", [(), (1,)], ids=["healthy", "paused"])
+def test_a_node_gets_past_more_bad_tasks_than_it_can_hold(away):
+    bad, pause = dict.fromkeys(range(290), "raises"), Fault("pause", "start", 0.0, None, away, 0)
+    world, _ = play(healthy_job(2, 8, 300, 3.0, "even"), pause, on_error=bad, partial_bytes=8, heal_at=4000)
+    assert world.ended["job0"].bad_items == {*bad}
 
 
 @pytest.mark.parametrize("dead", [range(60), range(40, 100), range(0, 100, 7)], ids=str)
@@ -106,7 +131,8 @@ def test_bad_items_move_no_piece_and_take_few_tasks_and_no_new_worker(monkeypatc
     assert world.ended["job0"].bad_items == {*dead}
     assert len(coordinator.reduction.holders) == 2
     assert len({(node, worker) for node, _, worker in tasks}) == 4
-    assert 0 < sum(bool(task.doubted) for _, task, _ in tasks) < len(dead) / 10
+    tries = Counter(task.span for _, task, _ in tasks if task.doubted)
+    assert 0 < len(tries) < len(dead) / 10 and max(tries.values()) == 2
 
 
 def test_items_find_their_nodes_where_no_node_can_map_them_all(monkeypatch):
@@ -151,7 +177,7 @@ def test_a_verdict_names_its_wait_and_the_simulator_sees_one_that_does_not(monke
         play_a_long_wait()
 
 
-@pytest.mark.parametrize("seed", [275006073, 75006088, 275000009])
+@pytest.mark.parametrize("seed", [275006073, 75006088, 275000009, 8000247])
 def test_a_survivor_is_proved_sound_by_an_item_that_is_held_back_or_still_to_come(seed):
     assert not try_seed(seed)
 

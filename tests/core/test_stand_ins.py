@@ -40,7 +40,7 @@ def test_items_that_only_some_nodes_lack_are_mapped_by_the_node_that_has_them(mo
 
 
 def test_a_node_repeats_only_the_stand_ins_that_its_driver_has_yet_to_acknowledge():
-    dead = dict.fromkeys(range(400), "raises")
+    dead = {item: "raises" for item in range(400) if item % 4 != 3}
     world, coordinator = play(healthy_job(1, 1, 400, 3.0, "even"), on_error=dead, partial_bytes=8, heal_at=2000)
     (member,) = coordinator.members.values()
     assert world.ended["job0"].bad_items == {*dead}
@@ -184,19 +184,19 @@ def test_one_sound_item_is_found_wherever_it_is(nodes, workers, sound, kind):
     assert world.ended["job0"].bad_items == {*dead}
 
 
-@pytest.mark.parametrize("sound", [37, 50])
-def test_the_only_sound_item_is_found_although_a_sick_node_has_it(sound):
-    sick = Fault("raise_always", "start", 0.0, None, (1,), 0)
+@pytest.mark.parametrize(("sound", "nodes"), [(37, (1,)), (50, (1,)), (20, (0, 1)), (50, (1, 2))])
+def test_the_only_sound_item_is_found_although_a_sick_node_has_it(sound, nodes):
+    sick = Fault("raise_always", "start", 0.0, None, nodes, 0)
     dead = {item: "errs" for item in range(96) if item != sound}
     world, _ = play(healthy_job(3, 1, 96, 0.01, "even"), sick, on_error=dead, partial_bytes=8)
     assert world.ended["job0"].bad_items == {*dead}
 
 
-@pytest.mark.parametrize("nodes", [1, 3])
-def test_where_nothing_succeeds_each_item_is_tried_on_two_nodes_and_few_are_remembered(monkeypatch, nodes):
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_where_nothing_succeeds_each_item_is_tried_on_three_nodes_and_few_are_remembered(monkeypatch, nodes):
     tried, run = [], Workers.run
     monkeypatch.setattr(Workers, "run", lambda workers, task, worker: (tried.append(task), run(workers, task, worker)))
     dead = dict.fromkeys(range(500), "errs")
     _, coordinator = play(healthy_job(nodes, 2, 500, 0.01, "even"), on_error=dead, partial_bytes=8)
     assert coordinator.attempts.fatal and len(coordinator.attempts._items) < 20 * nodes
-    assert {task.span[0] for task in tried} == {*dead} and len(tried) < 500 * min(nodes, 2) + 60 * nodes
+    assert {task.span[0] for task in tried} == {*dead} and len(tried) < 500 * min(nodes, 3) + 60 * nodes

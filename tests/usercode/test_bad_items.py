@@ -93,6 +93,24 @@ def test_a_job_in_which_nothing_succeeds_still_fails(cluster, count):
         cluster.map_reduce(open, operator.add, ["/no/such/shot"] * count, on_error=operator.is_)
 
 
+@pytest.mark.parametrize("where", ["one_worker", "two_nodes"])
+def test_a_job_in_which_every_item_raises_fails(request, where):
+    with pytest.raises(treefold.JobError, match=r"ValueError.*was not applied"):
+        request.getfixturevalue(where).map_reduce(int, operator.add, ["corrupt"] * 40, on_error=operator.is_)
+
+
+@pytest.mark.parametrize("where", ["one_worker", "two_nodes"])
+def test_an_outage_of_all_nodes_costs_no_item(request, where, tmp_path):
+    def fn(item):
+        if item == 20 or os.listdir(tmp_path):
+            (tmp_path / os.urandom(8).hex()).touch()
+            if len(os.listdir(tmp_path)) < 12:
+                raise RuntimeError("no licence")
+        return 1
+
+    assert request.getfixturevalue(where).map_reduce(fn, operator.add, range(100), on_error=lambda *_: 0) == 100
+
+
 @pytest.mark.parametrize("failure", FAILURES)
 def test_on_error_may_raise(cluster, failure):
     def reraise(item, error):

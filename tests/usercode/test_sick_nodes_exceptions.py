@@ -83,11 +83,11 @@ def test_only_bad_items_are_tried_again_and_by_the_same_workers(two_nodes, tmp_p
 
     with pytest.warns(UserWarning, match="SolverError"):
         total = two_nodes.map_reduce(
-            fn, operator.add, [*range(500)], on_error=lambda *_: note("on_error") or 0, retries=retries
+            fn, operator.add, [*range(500)], on_error=lambda *_: note("on_error") or 0, retries=retries, rebalance=False
         )
     calls, workers, _ = zip(*(name.split() for name in os.listdir(tmp_path)), strict=True)
     assert total == 450
-    assert collections.Counter(calls) == {"on_error": 50} | {str(i): 1 if i % 10 else 2 for i in range(500)}
+    assert collections.Counter(calls) == {"on_error": 50} | {str(i): 1 if i % 10 else 3 for i in range(500)}
     assert len({*workers}) <= 4  # A node whose core is taken starts one more for a merge.
     assert [pid for pid in {*workers} if not os.path.exists(f"/proc/{pid}")] == []
 

@@ -503,6 +503,8 @@ class Status(Message):
     """Those that the driver has yet to acknowledge."""
     doubts: list[Doubt] = field(default_factory=list)
     """Their items are among `mapping`."""
+    is_full_of_doubts: bool = False
+    """It begins none of its items until some are settled."""
     opinions: dict[int, Opinion] = field(default_factory=dict)
     merged: int = 0
     """The serial of the `MergeOrder` whose value it has."""

@@ -15,7 +15,7 @@ from .. import ranges
 from ..messages import FailedAttempt, Probe, RetryPlan, Running, Status, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandInTable
-from ..timings import BLOCKED_S, OUTAGE_S, RETRY_S
+from ..timings import OUTAGE_S, RETRY_S
 from ..tree import Span
 from .census import Census
 from .member import Member
@@ -36,12 +36,13 @@ class Attempts:
         self._retries, self._replaces, self._roster, self._stalls = retries, replaces, roster, Stalls(roster)
         self._items: dict[Span, WorkRecord] = {}
         """Until they succeed."""
-        self._search = Search(roster)
+        self._search = Search(roster, retries)
         self._merges: dict[Span, WorkRecord] = {}
         self._undecided_merges: dict[WorkRecord, None] = {}
         self._records: dict[Member, NodeRecord] = defaultdict(NodeRecord)
         self._clock_offsets: dict[Member, float] = {}
         """What to add to each node's clock to get the driver's, by the quickest of its reports."""
+        self._dead: set[Member] = set()
         self._is_due = False
         self._retry_at = 0.0
         self._last_chances: Counter[tuple[Member, int]] = Counter()
@@ -68,7 +69,9 @@ class Attempts:
     @property
     def items(self) -> Ranges:
         """It places these itself."""
-        return ranges.union(self._items, self._suspects.waiting, *self._search.tried.values())
+        return ranges.union(
+            self._items, self._suspects.waiting, self._second_opinions.put_off, *self._search.tried.values()
+        )
 
     @property
     def _is_searching(self) -> bool:
@@ -146,8 +149,6 @@ class Attempts:
         if self._keeps_ranges and record.is_held and failure.work == "item" and attempt.is_first and not stalled_s:
             self._search.note_failure(member, span)
             return attempt
-        if failure.work == "probe" and member in self._second_opinions.unproven:
-            self._second_opinions.taint(member)
         if not self._retries and failure.kind != "stalled" and not (self._replaces and failure.work != "merge"):
             self.fatal = self.fatal or attempt
         if failure.work == "merge":
@@ -203,8 +204,10 @@ class Attempts:
             self._roster.recall_if_needed(now)
             return
         members = self._roster.members.values()
-        for member, record in self._records.items():
-            record.time_the_probe(member, now)
+        for member in members:
+            if member in self._records or member.ordered.retry_plan.retried:
+                (record := self._records[member]).lease.review(member, record.failures, now)
+        self._note_deaths()
         self._done = self._roster.done()
         sound = ranges.intersect(ranges.union(*(member.heard.sound for member in members)), self._done)
         self._sound = ranges.subtract(sound, self._suspects.replaced) or self._roster.goals.sound
@@ -214,6 +217,7 @@ class Attempts:
         self._census.take(now)
         self._has_hope = bool(self._census.available or self._census.missed) or self._may_be_an_outage(now)
         self._to_probe = set()
+        self._take_back_expired_retries()
         self._suspects.decide(self._done, now)
         self._seek_second_opinions(now)
         in_hand = ranges.union(*(member.may_be_mapping for member in members if member.answers))
@@ -233,6 +237,26 @@ class Attempts:
         is_open |= self._second_opinions.are_due  # Orders have to be changed once more when they are over.
         self._is_due = bool(self._items or self._suspects.waiting or self._undecided_merges or is_open)
 
+    def _note_deaths(self) -> None:
+        for member in self._roster.members.values() if self._roster.changed else ():
+            if Cause.GONE in member.causes and member not in self._dead:
+                self._dead.add(member)
+                for work in self._items.values():
+                    work.deaths[member.address] += ranges.contains(member.heard.mapping, work.span)
+
+    def _take_back_expired_retries(self) -> None:
+        """Where no other node can help, the job waits on."""
+        census = self._census
+        nodes = [member for member in census.available if member.live] or self._roster.live
+        for holder in filter(census.expiries, self._records):  # It may have stolen them.
+            better = [member for member in nodes if census.expiries(member) < census.expiries(holder)]
+            for work in (work for work in self._items.values() if ranges.contains(holder.unstarted, work.span)):
+                census.is_waiting = True
+                needs_a_new_node = work.reopened_for and census.lacks_agreement(work)
+                if any(not (needs_a_new_node and work.tries_on(member)) for member in better):
+                    work.runner, holder.reliefs = None, holder.reliefs + 1
+                    self._roster.take(holder, [work.span])
+
     def _find_room(self, work: WorkRecord, misfit: Attempt) -> None:
         nodes = (*self._census.present, *self._census.missed)
         larger = [member for member in nodes if member.memory > misfit.member.memory and not work.tries_on(member)]
@@ -246,7 +270,10 @@ class Attempts:
 
     def _seek_second_opinions(self, now: float) -> None:
         self._second_opinions.decide(now, can_probe=bool(self._sound or self._second_opinions.sound_items()))
-        self.fatal = self.fatal or self._second_opinions.unsettled
+        if (unsettled := self._second_opinions.unsettled) and not self.fatal:
+            # Where nothing has succeeded, a retried error is the likelier cause, and can be raised as it was.
+            retried = [attempt for work in self._items.values() for attempt in work.failures if not self._sound]
+            self.fatal = _typical(retried or [unsettled])
         for member, serial in self._second_opinions.unproven.items():
             record = self._records[member]
             record.last_serial = max(record.last_serial, serial)
@@ -312,7 +339,7 @@ class Attempts:
             or (has_rival and self._census.has_a_past(member))
         ):
             return False
-        may_confirm = member.live and not self._is_blocked(member) and bool(self._sound or not member.is_idle)
+        may_confirm = member.live and not self._census.expiries(member) and bool(self._sound or not member.is_idle)
         return attempt.is_confirmed or may_confirm
 
     def _is_worth_retrying(self, work: WorkRecord, now: float) -> bool:
@@ -371,7 +398,7 @@ class Attempts:
             return False
         if (
             not member.live
-            or self._is_blocked(member)
+            or self._census.expiries(member)
             or any(m.live and not work.tries_on(m) for m in self._census.available)
         ):
             return False
@@ -399,12 +426,15 @@ class Attempts:
         if self._sound:
             return not any(attempt.is_sound for attempt in self._records[member].recent)
         may_get_items = self._roster.changed or self._roster.has_loose_items  # those of a lost node
-        return bool(member.heard.mapping or member.outstanding or may_get_items or self._roster.goals.undealt)
+        own = ranges.union(member.heard.mapping, member.outstanding)
+        own = ranges.subtract(own, self._second_opinions.fruitless(member))
+        return bool(own or may_get_items or self._roster.goals.undealt)
 
     def _needs_a_probe(self, member: Member, record: NodeRecord, now: float) -> bool:
         if not (member.live and (member.is_failing or (member.ordered.retry_plan.probe and record.recent))):
             return False
-        if self._sound and not self._census.available:  # Only a probe that is repeated shows the end of an outage.
+        # Only a probe that is repeated shows the end of an outage.
+        if self._sound and all(map(self._census.expiries, self._census.available)):
             return record.has_rested(now)
         # Until such nodes have mapped an item, work that fails on them goes on to every other, and to each newcomer.
         works = (self._items.get(attempt.failure.span) for attempt in record.recent if not self._is_void(attempt))
@@ -443,7 +473,7 @@ class Attempts:
             standing = (member.is_failing, work.tries_on_its_like(member), member.is_flapping, not member.heard.may_map)
             # Where nodes have a time limit, the oldest is always the next to go.
             age = -inf if member in lasting else -member.joined_at if work.lost_tries else 0
-            return (*standing, age, not member.heard.work.returned, failures)
+            return (self._census.expiries(member), *standing, age, not member.heard.work.returned, failures)
 
         def rank(member: Member) -> tuple[float, ...]:
             load = (len(member.ordered.retry_plan.retried), not member.has_free_slot, ranges.size(member.unstarted))
@@ -525,9 +555,9 @@ class Attempts:
             if work in self._undecided_merges or (member.ordered.round and not member.live):
                 plans[member].held.append(work.span)
         self._second_opinions.add_to(plans)
-        # There may be only one item to probe with, so it goes to the node that has let the fewest probes expire.
+        # There may be only one item to probe with, so it goes to the node that has let the fewest leases expire.
         for member, record in sorted(
-            self._records.items(), key=lambda each: (each[1].expired_probes, each[0].is_failing)
+            self._records.items(), key=lambda each: (each[1].lease.expiries, each[0].is_failing)
         ):
             plan = plans[member]
             plan.acknowledged = record.acknowledged
@@ -537,23 +567,21 @@ class Attempts:
                 plan.retried.append(trial)
             if member in self._to_probe or self._needs_a_probe(member, record, now):
                 probe, serial = member.ordered.retry_plan.probe, record.last_serial
-                if probe and probe.after == serial and now <= record.probe_expires_at:
+                if probe and probe.after == serial and not record.lease.has_expired:
                     plan.probe = probe
                 elif (
                     (member.is_idle or plan.only_retried or member in self._second_opinions.unproven)
                     and sound
                     and not probe
                 ):
-                    plan.probe = Probe(item := (sound[0][0], sound[0][0] + 1), serial)
+                    own = member.heard.sound * self._replaces  # A sound node may lack other items' files.
+                    first = (ranges.intersect(sound, own) or sound)[0][0]
+                    plan.probe = Probe(item := (first, first + 1), serial)
                     sound = ranges.subtract(sound, [item])
         for member in self._roster.members.values():
             if member.ordered.retry_plan != plans[member]:
                 member.ordered.retry_plan = plans[member]
                 self._roster.touched.add(member.id)
-
-    def _is_blocked(self, member: Member) -> bool:
-        is_quiet = member.heard.status and member.heard.status.quiet_s > BLOCKED_S and not member.heard.mapping
-        return bool(is_quiet or self._records[member].expired_probes)
 
 
 def _typical(attempts: list[Attempt]) -> Attempt:

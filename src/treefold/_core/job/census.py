@@ -51,6 +51,9 @@ class Census:
             self.roster.recall(restarted, now)
         return bool(restarted)
 
+    def expiries(self, member: Member) -> int:
+        return self.records[member].lease.expiries if member in self.records else 0
+
     def has_a_past(self, member: Member) -> bool:
         """Whether something has failed there that succeeded elsewhere.
 
@@ -89,7 +92,7 @@ class Census:
         return len(clean) < min(self.retries + 1, 2)
 
     def may_be_tried_after_a_restart(self, work: WorkRecord) -> bool:
-        return bool(self._restarting - {attempt.member.address for attempt in work.attempts})
+        return bool(self._restarting - work.killed - {attempt.member.address for attempt in work.attempts})
 
     def awaits_a_restart(self, work: WorkRecord, since: float, now: float) -> bool:
         """A node that has not tried it gets one minute, unless two with a clean record agree on the item."""

@@ -378,10 +378,11 @@ class Coordinator:
 
     def _may_suit_other_nodes(self, fatal: Attempt, now: float) -> bool:
         """If `fn` only fails on the nodes of this kind, the job starts again on another, once for each."""
-        kinds = self.kinds
-        if not (self._may_leave_the_kind() or self.attempts.are_all_nodes_sick) or fatal.failure.work != "item":
+        kinds, are_sick = self.kinds, self.attempts.are_all_nodes_sick
+        if not (self._may_leave_the_kind() or are_sick) or fatal.failure.work != "item":
             return False
-        if self.goals.delivered and not (kinds.may_return(now) or kinds.is_back()):  # a new kind would void the saves
+        # A new kind maps the saved items again, which one bad item must not bring about.
+        if self.goals.delivered and not (are_sick or kinds.may_return(now) or kinds.is_back()):
             return False
         if kinds.try_another(now):
             self.attempts.fatal = None
@@ -558,7 +559,7 @@ class Coordinator:
             failing = f"{attempt.member.address} keeps failing: {attempt.summary}"
             self._fail(Fail(errors.OutOfMemory(f"no node can run the job. {reasons}; {failing}")))
         elif attempt.is_unsettled:
-            why = "`on_error` was not applied, as no item has succeeded there since, and some node could not try it"
+            why = "`on_error` was not applied, as no item has succeeded there since, so the nodes may be at fault"
             self._fail(Fail(errors.JobError(f"{attempt.verdict.text}. {why}{others}")))
         elif attempt.failure.kind == "raised":
             self._fail(Reraise(attempt.failure.exception, attempt.member.address + others))

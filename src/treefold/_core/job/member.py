@@ -137,14 +137,14 @@ class Member:
     def may_be_mapping(self) -> Ranges:
         """Now or before it next hears from the driver."""
         wanted = ranges.union(self.ordered.wanted, *(orders.wanted for orders, _ in self.ordered.in_force))
-        plans = (self.ordered.retry_plan, *(orders.retry_plan for orders, _ in self.ordered.in_force))
-        asked = (items.span for each in plans for items in each.asked.values())
-        return ranges.union(ranges.subtract(wanted, self.heard.done), self.heard.mapping, self.may_be_probing, asked)
+        return ranges.union(ranges.subtract(wanted, self.heard.done), self.heard.mapping, self.may_be_trying)
 
     @property
-    def may_be_probing(self) -> list[Span]:
+    def may_be_trying(self) -> list[Span]:
+        """Those of them whose values it drops: as a probe, or as a witness."""
         plans = (self.ordered.retry_plan, *(orders.retry_plan for orders, _ in self.ordered.in_force))
-        return [each.probe.item for each in plans if each.probe]
+        asked = [items.span for each in plans for items in each.asked.values()]
+        return asked + [each.probe.item for each in plans if each.probe]
 
     def is_blocked(self, overdue_s: float) -> bool:
         """It has had work for so long and runs none of it, as when other jobs have all its cores or memory."""

@@ -1,14 +1,15 @@
 """The rows of the table of attempts: one attempt, all those at one item or merge, and all those on one node."""
 
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from math import inf
 
 from .. import ranges
 from ..messages import FailedAttempt
-from ..timings import BLOCKED_S, FIRST_TRIAL_S, MOST_TRIAL_S, RETRY_S, STALL_TRIAL_S
+from ..timings import FIRST_TRIAL_S, MOST_TRIAL_S, RETRY_S, STALL_TRIAL_S
 from ..tree import Span
 from .goals import Verdict
+from .leases import Lease
 from .member import Member
 
 WAVES = 3
@@ -78,6 +79,13 @@ class WorkRecord:
     """On its retries that have failed."""
     lost_tries: int = 0
     """How often it was handed to a node that went before the try had ended."""
+    deaths: Counter[str] = field(default_factory=Counter)
+    """By address, the nodes that have died while they ran it."""
+
+    @property
+    def killed(self) -> set[str]:
+        """The addresses at which that has happened more than once. There it counts as a try."""
+        return {address for address, deaths in self.deaths.items() if deaths > 1}
 
     @property
     def failures(self) -> list[Attempt]:
@@ -89,7 +97,7 @@ class WorkRecord:
         return len(self.reopened_for) < MOST_REOPENINGS and not any(map(self.tries_on, self.reopened_for))
 
     def tries_on(self, member: Member) -> int:
-        return sum(attempt.member is member for attempt in self.attempts)
+        return sum(attempt.member is member for attempt in self.attempts) + (member.address in self.killed)
 
     def tries_on_its_like(self, member: Member) -> int:
         """Each stall doubles the next wait, so those on nodes that have mapped nothing count so for all such nodes."""
@@ -125,21 +133,7 @@ class NodeRecord:
     trial_item: Span | None = None
     failed_trials: int = 0
     """Since it last mapped an item."""
-    probe_expires_at: float = inf
-    """Unless it begins. That is on the driver's clock, since the node's own starts again whenever its queue empties."""
-    expired_probes: int = 0
-    """Since it last began anything."""
-    _tasks_seen: tuple[float, int] = (0.0, 0)
-
-    def time_the_probe(self, member: Member, now: float) -> None:
-        earlier, self._tasks_seen = self._tasks_seen, (member.heard.work.busy_s, self.failures)
-        if member.heard.runs_a_map or earlier != self._tasks_seen:
-            self.probe_expires_at, self.expired_probes = inf, 0
-        elif member.ordered.retry_plan.probe:
-            self.probe_expires_at = min(self.probe_expires_at, now + BLOCKED_S)
-            self.expired_probes += now > self.probe_expires_at
-        else:
-            self.probe_expires_at = inf
+    lease: Lease = field(default_factory=Lease)
 
     def has_rested(self, now: float) -> bool:
         """Since a probe last failed."""

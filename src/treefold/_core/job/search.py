@@ -15,8 +15,8 @@ from .roster import Roster
 
 
 class Search:
-    def __init__(self, roster: Roster) -> None:
-        self._roster = roster
+    def __init__(self, roster: Roster, retries: int) -> None:
+        self._roster, self._nodes = roster, max(retries + 1, 2)
         self.tried: dict[Member, Ranges] = {}
         self.failed_at = 0.0
         """When any attempt last did."""
@@ -37,15 +37,18 @@ class Search:
         return self._asks_others(done, retried) or self._starts_again(now)
 
     def _asks_others(self, done: Ranges, retried: Iterable[Span]) -> bool:
-        """Each goes to a second node, since the first may be sick. False if none is left."""
-        live, settled, has_asked = self._roster.live, ranges.union(done, retried), False
-        seen: Ranges = []
+        """Each goes to as many nodes as it has tries, since the first may be sick. False if none is left."""
+        live, has_asked = self._roster.live, False
+        tried_on: list[Ranges] = [[] for _ in range(self._nodes)]  # at least 1, 2, ... nodes
         for items in self.tried.values():
-            seen, settled = ranges.union(seen, items), ranges.union(settled, ranges.intersect(seen, items))
-        for member, other in zip(live, live[1:] + live[:1], strict=True) if len(live) > 1 else ():
-            for span in ranges.subtract(self.tried.get(member, []), settled):
+            for at, seen in enumerate(tried_on):
+                tried_on[at], items = ranges.union(seen, items), ranges.intersect(seen, items)
+        settled = ranges.union(done, retried, tried_on[-1])
+        for member, other in zip(live, live[1:] + live[:1], strict=True):
+            items = ranges.subtract(self.tried.get(member, []), ranges.union(settled, self.tried.get(other, [])))
+            settled, has_asked = ranges.union(settled, items), has_asked or bool(items)
+            for span in items:
                 self._roster.give(other, span)
-                has_asked = True
         return has_asked
 
     def _starts_again(self, now: float) -> bool:

@@ -57,7 +57,8 @@ class Stalls:
             usual_s = STALL_TIMES * (longest_item_s if task.is_map else longest_task_s)
             idle_s = max(usual_s, IDLE_STALL_S if longest_item_s else BUSY_STALL_S) * times
             busy_s = max(usual_s, BUSY_STALL_S) * times
-            is_over = task.idle_s >= idle_s or (task.item_s >= busy_s and self._is_nearly_done(done, task))
+            spins = task.item_s >= busy_s and (self._is_nearly_done(done, task) or self._may_be_sick(member, done))
+            is_over = task.idle_s >= idle_s or spins
             if is_over and not task.stopping_s and (member, task.task) not in self._stopped:
                 self._stopped.add((member, task.task))
                 stops.append(_PastStop(now, member, 2 * times))
@@ -73,6 +74,11 @@ class Stalls:
             ranges.size(ranges.intersect(items, done)) + held_up >= int(NEARLY_DONE * ranges.size(items))
             for items in wholes
         )
+
+    def _may_be_sick(self, member: Member, done: ranges.Ranges) -> bool:
+        """It has finished no item, while a node that has stands idle."""
+        has_a_better = any(other.heard.work.returned and other.is_idle for other in self._roster.live)
+        return has_a_better and not member.heard.work.returned and ranges.size(done) >= FEWEST_DONE
 
     def _judge_own_work(self, member: Member, allowance_s: float, now: float) -> None:
         """A thread cannot be stopped, so the only remedy is to map the node's items again."""

@@ -78,7 +78,8 @@ class Suspects:
         healers = sorted((m for m in self._roster.live if not m.is_failing), key=census.has_a_past)
         for work in works:
             doubted = [attempt for attempt in work.attempts if attempt.is_void or census.has_a_past(attempt.member)]
-            untried = (member for member in healers if not work.tries_on(member))
+            is_owed = census.lacks_agreement(work)  # Otherwise it does not wait for other jobs to end.
+            untried = (m for m in healers if not work.tries_on(m) and (is_owed or not census.expiries(m)))
             healer = next(
                 (m for m in untried if doubted or m.is_newcomer or m.recalls or Cause.SILENT in m.past_causes), None
             )
@@ -104,7 +105,7 @@ class Suspects:
         """On a node where nothing has failed. A success there shows the others' fault for later sections too."""
         records = self._census.records
         clean = (member for member in healers if not (member in records and records[member].failures))
-        healer = next((member for member in clean if member not in self._too_busy), None)
+        healer = next((m for m in clean if not (m in self._too_busy or self._census.expiries(m))), None)
         if healer and self._spare_tries_left and suspects:
             self._spare_tries[min(suspects)] = self._reopen(min(suspects), healer)
             self._spare_tries_left -= 1

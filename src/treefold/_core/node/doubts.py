@@ -7,7 +7,8 @@ from ..stand_ins import StandIns
 from ..tree import Span
 from .steps import Partial
 
-MOST_IN_A_SEARCH = 256  # each is in every status
+MOST_IN_A_SEARCH = 64  # each is in every status
+MOST_BYTES_IN_A_SEARCH = 64 << 20
 
 
 class Doubted(NamedTuple):
@@ -31,7 +32,8 @@ class Doubts:
 
     @property
     def are_too_many(self) -> bool:
-        return len(self.held) >= self._most + MOST_IN_A_SEARCH * self._searches
+        searches = self._searches and sum(each.form.nbytes for each in self.partials) < MOST_BYTES_IN_A_SEARCH
+        return len(self.held) >= self._most + MOST_IN_A_SEARCH * searches
 
     @property
     def partials(self) -> list[Partial]:

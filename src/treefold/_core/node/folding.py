@@ -143,7 +143,10 @@ class Folding:
         seconds = max(seconds, checking.seconds)  # Only the first leaves out waits for a stream, which may overlap.
         self.work.busy_s += seconds
         if step.opinion:
-            self.evidence.returned(step, self.doubts.answer(step.opinion, stand_ins, self._ledger.new_id()))
+            has_returned = self.doubts.answer(step.opinion, stand_ins, self._ledger.new_id())
+            self.evidence.returned(step, has_returned)
+            if has_returned and step.span in self.doubts.held:  # With errors at random, no long task would ever count.
+                self.backlog.interrupted(step.span, None)
             self._drop_value_of(task)
             return None
         self.work.added_s += seconds * (step.kind == "add")
@@ -284,7 +287,9 @@ class Folding:
     def is_retry(self, step: Step) -> bool:
         """Whether a failure would count against its work, or its node, beyond an earlier one."""
         if step.kind == "map":
-            return step.is_probe or step.span in self.backlog.retry_plan.retried
+            plan = self.backlog.retry_plan
+            follows_only_doubts = self._admit.has_on_error and not plan.acknowledged  # Those end no worker.
+            return (step.is_probe and not follows_only_doubts) or step.span in plan.retried
         return step.span in self.backlog.failed_merges
 
     def is_copying(self) -> bool:

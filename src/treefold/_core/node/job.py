@@ -299,6 +299,7 @@ class NodeJob:
             maker=folding.evidence.maker,
             stand_ins=list(folding.evidence.unheard),
             doubts=[each.doubt for each in folding.doubts.held.values()],
+            is_full_of_doubts=folding.doubts.are_too_many,
             opinions=dict(folding.doubts.opinions),
             merged=folding.shelf.drivers_merge.merged,
             unattended=backlog.unattended,
