@@ -274,3 +274,14 @@ The mends change the course of other seeds, so each full run has found new failu
 The mix has no sweeps, so 1,618 seeds of `sweeps.draw_sweep` ran by themselves at 76db74cc, from 0, 100,000,000 and 108,000,000 on.
 Two failed, and the fault was the check's. In 108000033 and 108000513 one worker was left for 1,256 and 925 s of items, and it was mapping steadily at the limit of 900 s.
 A sweep's work is now added to the limit, as that of a job with a checkpoint is, and both pass.
+
+## Owners of waits, sites, and checks that were restored
+
+`waits.py` had only bounded idleness, at 160 s. After each decision it now demands a task, a transfer, a named wait, the caller's own work, or one of six leases, each with its length.
+The leases are read from the job's state, since only those of probes and retries are records in the engine.
+
+No seed had given a job a head, lags, unfit nodes, kinds, earlier losses or a slow receiver. Those from 900,000,000 do, so that older seeds stay as they were.
+The real driver still sets these one by one, so a new input can be forgotten here. Seeds do not vary the caller's memory.
+
+The limit for a hang again allows a bad item only the tries that `retries` gives. Three exemptions of whole jobs are bounded by their causes:
+only large sums may stay apart, only items across a cut may be mapped twice, and a long item may cost a section one round for each other node.

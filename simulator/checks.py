@@ -8,7 +8,9 @@ from treefold._core.job.in_order import RUN_BYTES
 from treefold._core.job.member import Member
 from treefold._core.job.standing import Cause
 from treefold._core.messages import NodeId
-from treefold._core.timings import DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S
+from treefold._core.node.apart import LARGE_STORED_BYTES, LARGE_STORED_SHARE
+from treefold._core.node.ledger import usable_bytes
+from treefold._core.timings import BLIND_OVERDUE_S, DIAL_S, LEAST_OVERDUE_S, NO_NODES_S, RECONNECT_S
 
 from .cluster import Cluster
 from .common import Mishap
@@ -23,6 +25,8 @@ FOUND_WITHIN_S = DIAL_S + RECONNECT_S
 
 def check_outcome(world: Cluster, run: Run, outcome: set[int] | Exception) -> None:
     in_order = run.coordinator.in_order
+    if len({world.hosts[node].spec.processor for node in run.coordinator.reduction.holders.values()}) > 1:
+        raise Violation(f"wrong bits: {run.id} has partials of two kinds of processor")
     if in_order and in_order.failure and in_order.failure is run.coordinator.attempts.fatal:
         run.sections.check_error()
     elif isinstance(outcome, Exception):
@@ -56,7 +60,7 @@ def check_the_verdict(world: Cluster, run: Run) -> None:
 def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
     """A sound item is replaced only if passing faults struck it as often as a bad one is tried.
 
-    Or if it has raised, and has failed on another node too, where there was one.
+    Or if it has raised, twice on one node, and has failed on another node too, where there was one.
     """
     bad, unlucky = {*run.spec.bad_items}, sorted(run.bad_items - {*run.spec.bad_items})
     if not bad <= run.bad_items:
@@ -64,9 +68,9 @@ def _check_bad_items(world: Cluster, run: Run, outcome: set[int]) -> None:
     for item in unlucky:
         job = f"job{world.salt(run.id)}" if run.sections and item in run.sections.earlier_bad_items else run.id
         struck = [mishap for mishap in world.mishaps[job] if mishap.span[0] <= item < mishap.span[1]]
-        if raised_on := {*world.garbled.get((job, item), ())}:
-            has_failed_twice = len(raised_on | {mishap.node for mishap in struck}) > 1
-            if has_failed_twice or item in world.unwitnessed[job]:
+        if raised_on := world.garbled.get((job, item)):
+            tries = Counter([*raised_on, *(mishap.node for mishap in struck)])
+            if max(tries.values()) > 1 and (len(tries) > 1 or item in world.unwitnessed[job]):
                 continue
         if sum(mishap.has_passed for mishap in struck) <= run.spec.retries:
             raise Violation(f"needless replacement: item {item} of {run.id}")
@@ -93,7 +97,7 @@ def check_nothing_is_left(node: Node) -> None:
 def _is_undisturbed(world: Cluster, run: Run) -> bool:
     """A node that is late, or kept waiting by other jobs has its items done for it as if it had failed."""
     scenario = world.scenario
-    has_latecomers = scenario.churn or any(node.joins_at for node in scenario.nodes)
+    has_latecomers = scenario.churn or any(node.joins_at or node.is_unfit or node.processor for node in scenario.nodes)
     return not (scenario.faults or has_latecomers) and len(scenario.jobs) == 1
 
 
@@ -102,7 +106,7 @@ def _mapped_items_twice(world: Cluster, run: Run) -> bool:
     members = [member for member in run.coordinator.members.values() if not is_too_small(world, run, member.id)]
     mapped = sum(member.heard.status.work.items for member in members if member.heard.status)
     if run.coordinator.in_order and run.spec.stored_bytes > RUN_BYTES:  # a run that was too large may have been cut
-        return mapped > 2 * run.spec.count
+        mapped -= run.sections.items_across_cuts()
     return mapped > run.spec.count and not (run.spec.speculate and any(member.spares for member in members))
 
 
@@ -110,7 +114,7 @@ def _most_partials(world: Cluster, run: Run) -> int:
     """Of any node, but for those with items of a node that proved too small, or of a merge that was raced.
 
     A long merge seems stuck. If its copy wins, the node that began it is left with the pieces around it.
-    Sums of Windows that go to storage may stay apart.
+    Large sums of Windows that go to storage may stay apart.
     """
     members = run.coordinator.members.values()
     given = {member.id: world.contacts.given[member.id, run.id] for member in members}
@@ -123,7 +127,12 @@ def _most_partials(world: Cluster, run: Run) -> int:
         for span, node in run.coordinator.reduction.holders.items()
         if not (ranges.intersect([span], ranges.union(lost, raced)) or ranges.intersect(own[node], raced))
     )
-    return 0 if run.spec.boxes and run.spec.kind == "sparse" else max(partials.values(), default=0)
+    if run.spec.boxes and run.spec.kind == "sparse":
+        for node in [*partials]:
+            usable = usable_bytes(world.hosts[node].spec.memory)
+            are_large = partials[node] * run.spec.stored_bytes >= min(LARGE_STORED_SHARE * usable, LARGE_STORED_BYTES)
+            partials[node] *= not are_large
+    return max(partials.values(), default=0)
 
 
 def _check_partials_of_sections(world: Cluster, run: Run) -> None:
@@ -134,8 +143,9 @@ def _check_partials_of_sections(world: Cluster, run: Run) -> None:
     members = run.coordinator.members.values()
     if any(is_too_small(world, run, member.id) for member in members):
         return
-    again = [goal for goal, rounds in Counter(run.sections.rounds).items() if rounds > 1]
-    if again and not (run.spec.kind == "whole" and world.longest_item_s.get(run.id, 0) >= LEAST_OVERDUE_S):
+    longest_s = world.longest_item_s.get(run.id, 0) * (run.spec.kind == "whole")
+    most = 1 + (len(members) - 1) * (longest_s >= BLIND_OVERDUE_S)
+    if again := [goal for goal, rounds in Counter(run.sections.rounds).items() if rounds > most]:
         raise Violation(f"more than one partial a span: {run.id} has had further rounds for {again}")
     raced = ranges.union(*(member.spares for member in members if run.spec.speculate))
     moved = ranges.overlaps(world.contacts.given[member.id, run.id] for member in members)
@@ -169,6 +179,7 @@ def _has_no_sound_node(world: Cluster, run: Run, mishaps: list[Mishap], *, count
     return not any(
         node.alive
         and node not in struck
+        and not node.spec.is_unfit
         and not (node.machine.sickness or node.scheduler.departure)
         and not (node.machine.garbles_all and run.spec.on_error is not None)
         and node.spec.memory >= run.spec.enough_memory
@@ -199,8 +210,7 @@ def _has_no_witness(world: Cluster, run: Run) -> bool:
     live = [member for member in run.coordinator.members.values() if member.live]
     garbling = {node for (job, _), nodes in world.garbled.items() if job == run.id for node in nodes}
     sick = garbling | {mishap.node for mishap in world.mishaps[run.id]}
-    are_unproven = all(world.hosts[each.id] in sick for each in live) or len(run.spec.bad_items) == run.spec.count
-    return are_unproven and not (_is_undisturbed(world, run) and len(live) == len(run.coordinator.members))
+    return all(world.hosts[each.id] in sick for each in live) or len(run.spec.bad_items) == run.spec.count
 
 
 def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
@@ -210,7 +220,7 @@ def _has_long_lacked_a_node(world: Cluster, run: Run) -> bool:
         isinstance(node, Node)
         and node.spec.memory >= spec.enough_memory
         and node.spec.gpus >= spec.gpus_per_worker
-        and not (node.scheduler.departure or is_too_small(world, run, node.id))
+        and not (node.spec.is_unfit or node.scheduler.departure or is_too_small(world, run, node.id))
         and min(node.killed_at, now) > max(node.started_at + FOUND_WITHIN_S, now - NO_NODES_S + TRIED_WITHIN_S)
         for node in world.hosts.values()
     )
@@ -237,10 +247,10 @@ def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
         case errors.NoNodesLeft():
             return _has_long_lacked_a_node(world, run)
         case errors.EnvironmentMismatch():
-            return all(world.hosts[node].spec.gpus < spec.gpus_per_worker for node in run.coordinator.members)
+            return not any(_suits(world, run, node) for node in run.coordinator.members)
         case errors.InputTooLarge() | errors.OutOfMemory():
             left = [member for member in run.coordinator.members.values() if Cause.GONE not in member.causes]
-            left = [member for member in left if world.hosts[member.id].spec.gpus >= spec.gpus_per_worker]
+            left = [member for member in left if _suits(world, run, member.id)]
             small = [each for each in left if world.hosts[each.id].spec.memory < _enough_memory(world, run, each.id)]
             if small and run.coordinator.attempts.fatal:  # the others are sick
                 return _has_no_sound_node(world, run, _mishaps_of_the_fatal_item(world, run), counts_small=False)
@@ -248,6 +258,11 @@ def _is_justified(world: Cluster, run: Run, error: Exception) -> bool:
         case errors.JobError() if (fatal := run.coordinator.attempts.fatal) and fatal.is_unsettled:
             return _has_no_witness(world, run)
     return False
+
+
+def _suits(world: Cluster, run: Run, node: NodeId) -> bool:
+    spec = world.hosts[node].spec
+    return spec.gpus >= run.spec.gpus_per_worker and not spec.is_unfit
 
 
 def is_too_small(world: Cluster, run: Run, node: NodeId) -> bool:

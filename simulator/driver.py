@@ -99,6 +99,8 @@ class Driver(DriverState):
             run.connected(link)
 
     def _heard(self, link: Link, status: Status | Beat) -> None:
+        status.lag_s = status.lag_s or link.node.spec.lag_s
+        link.is_leaving |= isinstance(status, Status) and status.is_leaving
         self.world.contacts.heard(link.node.id, status)
         if (run := self.runs.get(status.job)) and isinstance(status, Beat):
             run.coordinator.heard_beat(link.node.id, status, self.clock.now)
@@ -107,6 +109,7 @@ class Driver(DriverState):
 
     def _forget(self, link: Link) -> None:
         del self.links[link.node.id]
+        self.gone_at[link.node] = self.clock.now
         control, link.control = link.control, None
         if control:
             control.abort()

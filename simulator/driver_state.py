@@ -19,6 +19,7 @@ class Link:
     opened_at: float = 0.0
     heard_at: float = 0.0
     silent: bool = False
+    is_leaving: bool = False
     wants_redial: bool = False
     changed: Signal = field(default_factory=Signal)
 
@@ -40,3 +41,4 @@ class DriverState(Host):
         self.crews = Crews(least_spared=1) if world.scenario.acts_large else Crews()
         self.link_rate: float | None = None
         self.silent_addresses: set[str] = set()
+        self.gone_at: dict[Node, float] = {}

@@ -1,5 +1,6 @@
 """The loop over an `imap`, after `_driver/yielder.py`, and the checks of what that promises."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Container, Iterable
 
 from treefold._core import ranges
@@ -21,6 +22,7 @@ class Loop(Sections):
         self.taken, self._is_busy = 0, False
         self._held: dict[int, Span] = {}
         self.most_ahead = 0
+        self._made: set[Span] = set()
 
     def begin(self, coordinator: Coordinator, driver: Host, on_saved: Callable[[], None]) -> None:
         self._coordinator, self._driver, self._on_taken = coordinator, driver, on_saved
@@ -54,6 +56,13 @@ class Loop(Sections):
         """A node that has not heard of a cut may cross an edge."""
         if not ranges.contains(self._coordinator.goals.scope, span):
             raise Violation(f"too far ahead: {node} makes {span}")
+        self._made.add(span)
+
+    def items_across_cuts(self) -> int:
+        """Those of partials that no run holds whole. They had to be mapped again."""
+        starts = sorted(start for start, _ in self.values)
+        across = (span for span in self._made if bisect_right(starts, span[0]) < bisect_left(starts, span[1]))
+        return ranges.size(ranges.union(across))
 
     def check_round(self, goal: Span, members: Iterable[Member]) -> None:
         self._added = [*self._coordinator.goals.open]

@@ -8,12 +8,14 @@ from treefold._core.blocks import DIGEST_BYTES, all_block_sizes, chunk_size
 from treefold._core.job.coordinator import ASSUMED_LINK_RATE, TICK_S, Fail, Reraise, Send, StartAgain
 from treefold._core.job.crews import Candidate
 from treefold._core.job.direct_runs import OVERDUE_S, PullRun, StopPull
+from treefold._core.job.kinds import Kind
 from treefold._core.job.policy import Policy
 from treefold._core.job.reduction import CollectRoot
+from treefold._core.job.refusals import refusal
 from treefold._core.job.remote_merge import CollectMerge
 from treefold._core.job.standing import Cause
 from treefold._core.job.waves import StreamUse
-from treefold._core.messages import Admit, End, Flow, JobId, Names, NodeId, Orders, Status
+from treefold._core.messages import DRIVER, Admit, End, Flow, JobId, Names, NodeId, Orders, Status
 from treefold._core.node.ledger import fit_chunks
 from treefold._core.stand_ins import Makers, in_a_row
 from treefold._core.timings import BLOCKED_S, DIAL_S, DRIVER_PATIENCE_S, PATIENCE_S, beat_s, status_s
@@ -60,6 +62,10 @@ class Run:
         now, self.sections = self._clock.now, driver.world.sections.get(job)
         policy = Policy(spec.rebalance, spec.speculate, spec.retries, spec.costs, spec.on_error is not None)
         policy = replace(policy, stream_use=StreamUse(False, False)) if spec.had_waves else policy
+        self._site = driver.world.scenario.site
+        if self._site:
+            able = (node for node in driver.gone_at if not refusal(admit, [(node.spec.memory, node.spec.gpus)]))
+            policy = replace(policy, away_since={node.machine.address: driver.gone_at[node] for node in able})
         policy = self._adapt(admit, policy)
         deadline = None if spec.timeout_s is None else now + spec.timeout_s - waited_s
         self.coordinator = driver.world.coordinator_type(
@@ -101,6 +107,8 @@ class Run:
 
     def _candidates(self) -> list[Candidate]:
         nodes = (link.node for link in self._driver.links.values() if link.control and not link.silent)
+        if any(spec.processor for spec in self._world.scenario.nodes):
+            return []
         return [Candidate(node.id, node.machine.address, "", node.spec.workers, node.spec.gpus) for node in nodes]
 
     def _call_in_the_others(self) -> None:
@@ -115,12 +123,14 @@ class Run:
         node, silent = link.node, link.silent or not link.control
         facts = (node.id, node.machine.address, node.spec.workers, node.spec.memory)
         rack = node.machine.uplink.address if self._world.scenario.tells_racks else ""
-        self.coordinator.node_connected(*facts, self._clock.now, rack=rack, silent=silent, gpus=node.spec.gpus)
+        traits = {"gpus": node.spec.gpus, "lag_s": node.spec.lag_s, "unfit": "another Python" * node.spec.is_unfit}
+        traits |= {"kind": Kind(processor=node.spec.processor)} if node.spec.processor else {}
+        self.coordinator.node_connected(*facts, self._clock.now, rack=rack, silent=silent, **traits)
         self._decide_soon()
 
     def gone(self, link: Link) -> None:
         self._world.trace(self.id, "has lost", link.node.id)
-        self.coordinator.node_gone(link.node.id, self._clock.now)
+        self.coordinator.node_gone(link.node.id, self._clock.now, was_leaving=bool(self._site) and link.is_leaving)
         self._decide_soon()
 
     def heard(self, node: NodeId, status: Status) -> None:
@@ -188,6 +198,11 @@ class Run:
         self.coordinator.reduction.collected(*self._progress, self._clock.now)
         if self._crew and self._driver.crews.falls_short(self.coordinator.members.values(), self._clock.now):
             self._call_in_the_others()
+        if site := self._site:
+            self.coordinator.lags(DRIVER, site.drivers_lag_s)
+            self.coordinator.expects_nodes = site.has_head
+            if self.sections and not self.coordinator.in_order and (times := self.sections.delivered_at.values()):
+                self.coordinator.goals.may_deliver = self._clock.now >= max(times) + site.receiving_s
         self.coordinator.silent_addresses = self._driver.silent_addresses
         linked = (link.node.machine.address for link in self._driver.links.values())
         self.coordinator.cannot_reach(
@@ -195,7 +210,8 @@ class Run:
         )
         end = (in_order := self.coordinator.in_order) and in_order.end
         commands = self.coordinator.decide(self._clock.now)
-        self._waits.check()
+        if not any(isinstance(command, Fail | Reraise | StartAgain) for command in commands):
+            self._waits.check()
         if in_order and in_order.end != end:
             self._world.item_failed(self)
         self._decide_in(self.coordinator.due_in_s)

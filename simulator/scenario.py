@@ -55,6 +55,18 @@ class NodeSpec:
     memory: int
     joins_at: float = 0.0
     gpus: int = 0
+    lag_s: float = 0.0
+    """How late it says that its event loop runs."""
+    is_unfit: bool = False
+    processor: str = ""
+
+
+@dataclass(frozen=True)
+class Site:
+    has_head: bool
+    drivers_lag_s: float
+    receiving_s: float
+    """For so long after a section has come, the caller has no room for another."""
 
 
 @dataclass(frozen=True)
@@ -221,6 +233,8 @@ class Scenario:
     uplink_rate: float = 0.0
     tells_racks: bool = False
     churn: Churn | None = None
+    site: Site | None = None
+    """With one, a driver also tells each job what its other jobs have learnt of nodes that leave or are lost."""
 
     @property
     def acts_large(self) -> bool:

@@ -14,13 +14,14 @@ from .scenario import (
     FIRST_WITH_SUBMIT,
     draw,
 )
+from .sites import FIRST_WITH_SITES, draw_at_a_site
 from .world import World
 
 FIRSTS = [
     hundred + offset
     for hundred in range(0, FIRST_WITH_IMAP + 1, FIRST_WITH_DEPARTURES)
     for offset in (*range(0, FIRST_WITH_DEPARTURES, FIRST_WITH_STREAMS), FIRST_AS_IF_LARGE)
-] + [FIRST_WITH_PERSIST, FIRST_WITH_OUT, FIRST_WITH_SUBMIT]
+] + [FIRST_WITH_PERSIST, FIRST_WITH_OUT, FIRST_WITH_SUBMIT, FIRST_WITH_SITES]
 """Of each kind of scenario."""
 
 
@@ -32,7 +33,8 @@ def mixed(number: int) -> int:
 def worlds_of(seed: int, **options) -> Iterator[World]:
     if FIRST_WITH_PERSIST <= seed < FIRST_WITH_OUT:
         return iter([ChainWorld(draw_chain(seed), **options)])
-    return (World(scenario, **options) for scenario in also_with_needs(draw(seed)))
+    drawn = draw_at_a_site(seed) if seed >= FIRST_WITH_SITES else draw(seed)
+    return (World(scenario, **options) for scenario in also_with_needs(drawn))
 
 
 def try_seed(seed: int) -> str:

@@ -84,11 +84,11 @@ class World(Cluster):
     def _owed_s(self, job: JobId) -> float:
         """What the manual has a job spend beyond its work, so that it is not counted against the limit.
 
-        A bad item may be tried once on every node, one at a time. Each run of an `imap` crosses the caller's link once.
+        A bad item has the tries that `retries` gives. Each run of an `imap` crosses the caller's link once.
         """
         spec, tries = self.specs[job], (each for (its_job, _), each in self.bad_tries_s.items() if its_job == job)
         runs = len(self.sections[job].delivered_at) if spec.sections and spec.sections.body_s else 0
-        tries_s = max((sum(each.values()) for each in tries), default=0)
+        tries_s = max((sum([*each.values()][: spec.retries + 1]) for each in tries), default=0)
         return tries_s + runs * spec.partial_bytes / self.scenario.link_rate
 
     def _mend_all_if_the_first_is_too_small(self) -> None:

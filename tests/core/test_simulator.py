@@ -17,6 +17,7 @@ from simulator.scenario import (
     draw,
 )
 from simulator.seeds import try_seed
+from simulator.sites import FIRST_WITH_SITES
 from simulator.values import Violation
 from simulator.workers import Workers
 from simulator.world import World
@@ -51,6 +52,11 @@ def test_seeds_keep_every_promise_when_callers_share_users_and_have_their_own_py
 
 @pytest.mark.parametrize("first", [FIRST_AS_IF_LARGE, FIRST_AS_IF_LARGE + FIRST_WITH_DEPARTURES])
 def test_seeds_keep_every_promise_with_summaries_beats_and_crews(first):
+    assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
+
+
+@pytest.mark.parametrize("first", [FIRST_WITH_SITES + 25, FIRST_WITH_SITES + 50])
+def test_seeds_keep_every_promise_with_heads_lags_and_nodes_that_differ(first):
     assert [failure for seed in range(first, first + 25) if (failure := try_seed(seed))] == []
 
 
