@@ -1,7 +1,5 @@
 """The main job, on nodes that may be sick. It is apart so that healthy runs ship none of the test bed to workers."""
 
-from pathlib import Path
-
 import numpy as np
 
 from benchmarks.job import Job
@@ -10,5 +8,5 @@ from testbed.sickness import fail_if_sick
 
 class SickJob(Job):
     def map(self, model: np.ndarray, i: int) -> np.ndarray:
-        fail_if_sick(Path(self.log).parent)
+        fail_if_sick()
         return super().map(model, i)

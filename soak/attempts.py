@@ -10,15 +10,12 @@ from pathlib import Path
 
 from soak.record import Recorder
 from soak.work import item_s
-from testbed.sickness import fail_if_sick
+from testbed.sickness import fail_if_sick, own_mark
 
 PULSE_S = 0.05
 MOST_RECORDED_ITEMS = 5000
-
-
-def mark_of_a_lost_mount(folder, host):
-    """While it is there, one item in five fails on that host."""
-    return Path(folder, f"{host} lacks a mount")
+LOST_MOUNT = "lost-mount"
+"""One item in five fails on a host with this mark."""
 
 
 def attempt(folder, spec, fn, item):
@@ -31,8 +28,8 @@ def attempt(folder, spec, fn, item):
         if is_recorded:
             Recorder(Path(folder, f"attempts-{host}.jsonl"))("attempt", name=name, state=state)
         if folder and state != "ended":
-            fail_if_sick(folder)
-            if index % 5 == 4 and mark_of_a_lost_mount(folder, host).is_symlink():
+            fail_if_sick()
+            if index % 5 == 4 and own_mark() == LOST_MOUNT:
                 raise OSError(errno.ESTALE, os.strerror(errno.ESTALE))
 
     try:

@@ -52,7 +52,9 @@ class Client:
         outputs_top: Path | None,
         long: bool,
         targets_top: Path | None,
+        rows: Path | None = None,
     ) -> None:
+        self._rows, self._stations = None if metered else rows, [*map(work.Station, range(jobs.STATIONS))]
         self._file, self._outputs_top, self._targets_top = file, outputs_top, None if metered else targets_top
         self._chain, self._targets = Chain(cluster, record, folder), dict[int, Target]()
         usual = jobs.draw_saved if saves else jobs.draw_long if long else jobs.draw
@@ -78,6 +80,8 @@ class Client:
         waiters = []
         for place in range(1 if self._metered or self._saves else self._rng.randint(1, MOST_AT_ONCE)):
             spec = self._next_spec()
+            if self._rows:
+                spec = features.draw_crowding(self._rng, spec, is_the_neighbour=self._draw is jobs.draw_long)
             spec["priority"] = place * (spec["seed"] % 3 == 0)  # so that it overtakes those that are running
             if self._file:
                 self._write_file(spec, str(spec["seed"]))
@@ -141,11 +145,13 @@ class Client:
         own = {"add": treefold.add, "window": treefold.Window, "read_file": self._file.read_text if self._file else str}
         model = treefold.stream(self._model) if spec["stream"] else self._model
         records = self._chain.items() if spec["chain"] else self._records
-        fn, op, items, initial, scratch, on_error = jobs.build(captured, model, records, **own)
+        fn, op, items, initial, scratch, on_error = jobs.build(captured, model, records, **own, stations=self._stations)
         work.latest_seed = spec["seed"]
         fn = functools.partial(work.with_the_calls_global, spec["seed"], fn)
         if folder := outputs.folder_for(self._outputs_top, spec):
             fn = functools.partial(outputs.writing, folder, captured, fn)
+        if self._rows and spec["habit"] not in work.REFUSED_HABITS:
+            fn = functools.partial(outputs.printing, spec["seed"], fn)
         fn = functools.partial(attempt, self._folder, captured, fn)
         if spec["trouble"] == "too large":  # pages that are never written cost this process nothing
             ballast = [np.zeros(BALLAST_BYTES, np.uint8) for _ in range(self._largest_node_bytes // BALLAST_BYTES + 1)]
@@ -277,6 +283,10 @@ class Client:
                 self._record("target", call=number, **facts)
             if folder := outputs.folder_for(self._outputs_top, spec):
                 self._record("outputs", call=number, missing=outputs.missing(folder, spec))
+            if self._rows:
+                self._record("rows", call=number, **outputs.count_rows(self._rows, spec))
+            if spec["kind"] == "stations":
+                value = [each.number if each in self._stations else -1 for each in value]
             value, draws = work.without_draws(value) if spec["kind"] == "unseeded" else (value, 0)
             self._record("end", call=number, at=at, result=fingerprint(value), writable=writable, draws=draws)
 
@@ -316,7 +326,12 @@ def main() -> None:
     parser.add_argument(
         "--targets", type=Path, metavar="FOLDER", help="a shared one for out=. Jobs then also use persist and stream"
     )
+    parser.add_argument(
+        "--rows", type=Path, metavar="FILE", help="for what items print. Jobs then also return the caller's objects"
+    )
     options = parser.parse_args()
+    if options.rows:
+        os.dup2(os.open(options.rows, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666), 1)
     if options.saves:
         options.saves.mkdir(exist_ok=True)
     record = Recorder(options.record, driver=f"{options.seed}-{secrets.token_hex(2)}")
@@ -326,7 +341,8 @@ def main() -> None:
         deadline, stop = time.monotonic() + options.seconds, threading.Event()
         faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)
         places = options.attempts, options.saves, options.file, options.outputs
-        client = Client(cluster, record, options.seed, options.metered, *places, options.long, options.targets)
+        extras = options.long, options.targets, options.rows
+        client = Client(cluster, record, options.seed, options.metered, *places, *extras)
         # A gap between ticks tells the checker that this process was not running.
         watchers = [_repeat(lambda: record("tick"), TICK_S, stop), _repeat(client.record_status, STATUS_S, stop)]
         client.resume()

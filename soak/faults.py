@@ -14,9 +14,9 @@ from pathlib import Path
 
 import psutil
 
-from soak.attempts import mark_of_a_lost_mount
+from soak.attempts import LOST_MOUNT
 from soak.site import SAVING_HOST, Site
-from testbed.sickness import SICKNESSES, repeat
+from testbed.sickness import SICKNESSES, mark, repeat
 
 LONG_EPISODE_S = (25.0, 70.0)
 DRAIN_S = 180.0
@@ -40,8 +40,8 @@ class Nemesis:
         self._site, self._bed, self._rng = site, site.bed, random.Random(seed)
         self._spare_nodes: list[int] = []
         self._spare_drivers: list[int] = []
-        kinds = [kind for kind in KINDS if (site.is_wider or kind not in WIDER_KINDS) and kind not in CHURN_KINDS]
-        self._kinds = list(only or kinds + [*CHURN_KINDS] * 2 * site.has_churn)
+        kinds = [*FIRST_KINDS, *[*WIDER_KINDS] * site.is_wider, *ROOTS_KINDS, *[*CHURN_KINDS] * 2 * site.has_churn]
+        self._kinds = list(only or kinds + [*CROWDED_KINDS] * 2 * site.is_crowded)
         self._deck: list[str] = []
 
     def run(self) -> None:
@@ -184,8 +184,7 @@ class Nemesis:
 
     def _lose_a_mount(self) -> Fault:
         (host,) = self._nodes(1)
-        (mark := mark_of_a_lost_mount(self._site.folder, self._bed.hostname(host))).symlink_to("nowhere")
-        return Fault([host], mark.unlink)
+        return Fault([host], mark(LOST_MOUNT, self._site.nodes, host))
 
     def _clean_temporary_files(self) -> Fault:
         """The nodes share one $TMPDIR."""
@@ -241,8 +240,15 @@ class Nemesis:
         self._bed.kill(host)
         return Fault([], lambda: self._site.start_client(host), details={"pid": self._site.clients[host].pid})
 
+    def _power_off_the_saving_driver(self) -> Fault:
+        """Its job runs on, until its restart ends that."""
+        if SAVING_HOST not in self._spare_drivers:
+            return self._kill_driver()
+        self._bed.isolate(SAVING_HOST)
+        return self._kill_driver(SAVING_HOST)
 
-KINDS: dict[str, Callable[[Nemesis], Fault]] = {
+
+FIRST_KINDS: dict[str, Callable[[Nemesis], Fault]] = {
     "killed": lambda self: self._kill(self._nodes(1)),
     "many killed": lambda self: self._kill(self._nodes(self._rng.choice([3, len(self._spare_nodes)]))),
     "powered off": Nemesis._power_off,
@@ -271,6 +277,6 @@ KINDS: dict[str, Callable[[Nemesis], Fault]] = {
 }
 WIDER_KINDS = {"one mount lost": Nemesis._lose_a_mount, "temporary files removed": Nemesis._clean_temporary_files}
 CHURN_KINDS = {"churn": lambda self: self._churn(0), "churn with notice": lambda self: self._churn(3)}
-KINDS |= WIDER_KINDS | CHURN_KINDS
-if os.geteuid() == 0:  # Linux lets nobody else rewrite packets
-    KINDS["corruption"] = Nemesis._corrupt
+CROWDED_KINDS = {"cut off driver killed": Nemesis._power_off_the_saving_driver}
+ROOTS_KINDS = {"corruption": Nemesis._corrupt} if os.geteuid() == 0 else {}  # Linux lets nobody else rewrite packets.
+KINDS = FIRST_KINDS | WIDER_KINDS | CHURN_KINDS | CROWDED_KINDS | ROOTS_KINDS

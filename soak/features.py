@@ -10,6 +10,7 @@ from soak.work import words
 
 CHAIN_SHAPES = [(24, 200_000), (100, 20_000), (600, 2), (5, 1000)]
 CHAIN_MODEL_WORDS = 50_000
+NEIGHBOURS_ITEM_S = 6.0
 LINK_NAME = "a link"
 STORED_KINDS = {"striped": "f4", "maximum": "f4", "window": "f4", "unseeded": "i8"}
 
@@ -49,3 +50,15 @@ def draw_ways(rng: random.Random, spec: Spec) -> Spec:
     """Whether the model is a stream, and whether the result goes into `out=`."""
     may_store = spec["kind"] in STORED_KINDS and not spec["imap"]
     return spec | {"stream": rng.random() < 0.3, "out": rng.choice(["", "zarr", "zarr", "array"]) if may_store else ""}
+
+
+def draw_crowding(rng: random.Random, spec: Spec, *, is_the_neighbour: bool) -> Spec:
+    """The neighbour's long items take every core. Others' results may be objects, and their persisted items bad."""
+    if is_the_neighbour:
+        calm = {"replaced": "", "bad_item": None, "straggler": None}
+        return spec | calm | {"count": 32, "item_s": NEIGHBOURS_ITEM_S} if rng.random() < 0.5 else spec
+    if spec["kind"] in ("hash", "list") and not spec["saved"] and rng.random() < 0.5:
+        spec = spec | {"kind": "stations"}
+    if spec["chain"] and not (spec["trouble"] or spec["habit"]) and rng.random() < 0.5:
+        spec = spec | {"replaced": "raises", "bad_item": rng.randrange(spec["count"])}
+    return spec

@@ -8,7 +8,7 @@ import math
 import operator
 import random
 import types
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -24,6 +24,7 @@ ARRAY_KINDS = {"striped": "f4", "maximum": "f4", "whole": "f8", "in place": "f4"
 HABITS = {"": 75, "work array": 12, "listed work array": 6, "impure": 7}
 RECORD_SHAPES = [(60, 20_000), (700, 1000), (150, 2), (9000, 1), (17_000, 100)]  # items, and words in each
 TROUBLES = {"": 80, "cancel": 5, "timeout": 4, "raises": 4, "crashes": 4, "too large": 3}
+STATIONS = 12
 METERED_MODEL_BYTES = 64 * MIB
 MOST_RESULT_ELEMENTS = 1_000_000
 MOST_ELEMENTS_A_JOB = 12_000_000
@@ -48,11 +49,13 @@ def build(
     add: Callable[..., Any],
     window: Callable[..., Any],
     read_file: Callable[[], str] = str,
+    stations: Sequence[Any] = range(STATIONS),
 ) -> Built:
     """The functions are treefold's and a real file's in the client, and the checker's own in the checker."""
     value_of, op = {
         "hash": (work.digest, work.hash_pair),
         "list": (work.singleton, operator.add),
+        "stations": (functools.partial(work.station, stations), operator.add),
         "striped": (work.singles, operator.add),
         "maximum": (work.singles, np.maximum),
         "whole": (work.doubles, work.damp),

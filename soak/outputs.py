@@ -1,7 +1,8 @@
-"""Files that a job's items write, and that have to be there when its result comes."""
+"""Files and rows that a job's items write, and that have to be there when its result comes."""
 
 import functools
 import os
+import re
 import socket
 from pathlib import Path
 
@@ -33,6 +34,20 @@ def writing(folder, spec, fn, item):
     return value
 
 
+def printing(seed, fn, item):
+    value = fn(item)
+    print(seed, item[0] if isinstance(item, tuple) else item)
+    return value
+
+
+def count_rows(file, spec):
+    rows = re.findall(rb"^%d (\d+)$" % spec["seed"], file.read_bytes(), re.MULTILINE)
+    return {"missing": _lacking(map(int, rows), spec), "repeated": len(rows) - len({*rows})}
+
+
 def missing(folder, spec):
-    written = {int(word) for path in Path(folder).iterdir() for word in path.read_text().split()}
-    return sorted({*range(spec["count"])} - written - {spec["bad_item"]})
+    return _lacking((int(word) for path in Path(folder).iterdir() for word in path.read_text().split()), spec)
+
+
+def _lacking(written, spec):
+    return sorted({*range(spec["count"])} - {*written, spec["bad_item"]})

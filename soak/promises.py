@@ -236,31 +236,30 @@ def only_bad_items_replaced(history: History) -> Findings:
 def saves_are_kept(history: History) -> Findings:
     """Calls with one seed and one input file are one job, which was repeated after its driver was killed."""
     saved: dict[tuple[int, str], int] = {}
-    began: dict[tuple[int, str], float] = {}
     for call in sorted((call for call in history.calls if call.spec["saved"]), key=lambda call: call.start):
         job = call.spec["seed"], call.spec["file"]
-        since = began.setdefault(job, call.start)
-        if (before := saved.get(job, 0)) and call.report and not _a_mark_has_changed(history, call, since):
+        if (before := saved.get(job, 0)) and call.report:
             resumed, notes = call.report["items_resumed"], call.report["checkpoint_notes"]
             yield _unless(resumed >= before, call, f"it resumed {resumed} items of {before} that were saved: {notes}")
         saved[job] = max(before, call.later.get("saved", {}).get("items", 0))
-
-
-def _a_mark_has_changed(history: History, call: Call, since: float) -> bool:
-    """Items look for the marks of some faults, so those are inputs, and a job rightly starts afresh if one differs."""
-    marks = dict.fromkeys(IN_FN, "is sick") | {"one mount lost": "lacks a mount"}
-    hosts = {address: host for each in history.events["hosts"] for host, address in each["addresses"].items()}
-    faults = [each for each in history.faults_during(since, call.stop) if each["kind"] in marks and each["at"] >= since]
-    made = tuple(f"/{hosts[node]} {marks[fault['kind']]}" for fault in faults for node in fault["nodes"])
-    notes = call.report["checkpoint_notes"] if call.report else []
-    reasons = (note.partition("saved in ")[2].split(", ") for note in notes if note.startswith("starting afresh"))
-    return any(all(each.endswith(made) for each in differences) for differences in reasons)
 
 
 def outputs_are_there(history: History) -> Findings:
     for call in (call for call in history.calls if "outputs" in call.later):
         missing = call.later["outputs"]["missing"]
         yield _unless(not missing, call, f"its result came without the output of items {missing}")
+
+
+def rows_are_there(history: History) -> Findings:
+    """Only a fault, a restart or `on_error` can have an item mapped twice."""
+    for call in (call for call in history.calls if "rows" in call.later):
+        rows = call.later["rows"]
+        may_repeat = call.spec["replaced"] or call.spec["saved"] or not history.was_healthy(call)
+        facts = {
+            f"its result came without the rows of items {rows['missing'][:20]}": not rows["missing"],
+            f"{rows['repeated']} rows came twice": may_repeat or not rows["repeated"],
+        }
+        yield _all_hold(facts, call)
 
 
 def chains_grow(history: History) -> Findings:
@@ -575,6 +574,7 @@ PROMISES: list[Callable[[History], Findings]] = [
     only_bad_items_replaced,
     saves_are_kept,
     outputs_are_there,
+    rows_are_there,
     chains_grow,
     chains_are_freed,
     target_is_never_torn,

@@ -31,6 +31,8 @@ FIRST_CHURN_SEED = 2_000_000
 """From here on nodes are also replaced in turn, and one driver's jobs last long enough to lose several."""
 FIRST_CHAIN_SEED = 3_000_000
 """From here on jobs also read persisted values and streams, and sum into `out=`."""
+FIRST_CROWDED_SEED = 8_000_000
+"""From here on items print and return the caller's objects, a neighbour fills the nodes, and a driver loses power."""
 
 
 class Nodes(BedCluster):
@@ -47,6 +49,7 @@ class Site:
     def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: int, scratch: str) -> None:
         self.bed, self.folder, self.scratch, self.is_wider = bed, folder, scratch, seed >= FIRST_WIDER_SEED
         self.has_churn, self._has_chains = seed >= FIRST_CHURN_SEED, seed >= FIRST_CHAIN_SEED
+        self.is_crowded = seed >= FIRST_CROWDED_SEED
         self.record = Recorder(folder / "faults.jsonl")
         hosts = range(drivers, bed.hosts)
         options = {"workers": WORKERS, "memory": memory, "hosts": hosts, "tell_racks": bool(bed.rack_size)}
@@ -69,6 +72,7 @@ class Site:
         argv += ["--attempts", self.folder, *["--outputs", self.folder / "outputs"] * self.is_wider]
         argv += ["--long"] * (self.has_churn and host == LONG_HOST)
         argv += ["--targets", self.folder / "targets"] * self._has_chains
+        argv += ["--rows", self.folder / f"rows{host}.txt"] * self.is_crowded
         if host == SAVING_HOST:
             argv += ["--saves", self.folder / "saves", "--file", self.folder / "input.txt"]
         self.clients[host] = start_logged(self.bed, host, argv, self.folder / f"client{seed}.log", self.nodes.env)

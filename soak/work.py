@@ -23,6 +23,13 @@ class BadShot(ValueError):
     pass
 
 
+class Station:
+    """It compares by identity, so only the caller's own will do in a result."""
+
+    def __init__(self, number):
+        self.number = number
+
+
 def words(seed, count):
     return np.random.PCG64(seed).random_raw(count)
 
@@ -88,6 +95,10 @@ def digest(seed, size):
 
 def singleton(seed, size):
     return [seed]
+
+
+def station(stations, seed, size):
+    return [stations[seed % len(stations)]]
 
 
 def singles(seed, size):

@@ -126,6 +126,9 @@ class Testbed:
     def hostname(self, i: int) -> str:
         return keeper.hostname(self._checked(i))
 
+    def set_domain_name(self, i: int, name: str) -> None:
+        subprocess.run([*self._enter(self._holder(i)), "--uts", "domainname", name], check=True)
+
     def rack(self, i: int) -> int:
         return max(self._checked(i) - 1, 0) // (self.rack_size or self.hosts)
 

@@ -1,6 +1,6 @@
 """Ways in which a node is sick but not dead. `SICKNESSES[name](nodes, host)` begins one, and returns what ends it.
 
-Those of `IN_FN` strike only jobs whose `fn` calls `fail_if_sick(nodes.logs)`. Nothing here imports treefold.
+Those of `IN_FN` strike only jobs whose `fn` calls `fail_if_sick()`. Nothing here imports treefold.
 """
 
 from __future__ import annotations
@@ -9,7 +9,6 @@ import errno
 import functools
 import os
 import signal
-import socket
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -26,11 +25,14 @@ LIFE_S = 2.0  # time to start, to join a job and to begin its items
 IN_FN = ("crashing", "raising", "no-memory")
 
 
-def fail_if_sick(folder: str | Path) -> None:
+def own_mark() -> str:
+    """It is the host's domain name. A file would be an input, so a checkpoint would start afresh when it changed."""
+    return Path("/proc/sys/kernel/domainname").read_text().strip()
+
+
+def fail_if_sick() -> None:
     """In `fn`: do what this host's sickness does to every item."""
-    try:
-        sickness = os.readlink(Path(folder, f"{socket.gethostname()} is sick"))
-    except FileNotFoundError:
+    if (sickness := own_mark()) not in IN_FN:
         return
     if sickness == "crashing":
         os.kill(os.getpid(), signal.SIGKILL)
@@ -58,10 +60,9 @@ def repeat(strike: Callable[[], Callable[[], object]], down_s: float, up_s: floa
     return end
 
 
-def _in_fn(sickness: str, nodes: BedCluster, host: int) -> Undo:
-    mark = nodes.logs / f"{nodes.bed.hostname(host)} is sick"
-    mark.symlink_to(sickness)  # unlike a file, it appears together with its text
-    return mark.unlink
+def mark(sickness: str, nodes: BedCluster, host: int) -> Undo:
+    nodes.bed.set_domain_name(host, sickness)
+    return lambda: nodes.bed.set_domain_name(host, "sound")
 
 
 def _flap(nodes: BedCluster, host: int, cut_s: float = CUT_S, joined_s: float = JOINED_S) -> Undo:
@@ -77,7 +78,7 @@ def _keep_restarting(nodes: BedCluster, host: int, life_s: float = LIFE_S) -> Un
 
 
 SICKNESSES: dict[str, Callable[..., Undo]] = {
-    **{name: functools.partial(_in_fn, name) for name in IN_FN},
+    **{name: functools.partial(mark, name) for name in IN_FN},
     "gray-out": lambda nodes, host: nodes.bed.black_hole(host, None),
     "gray-in": lambda nodes, host: nodes.bed.black_hole(None, host),
     "flapping": _flap,

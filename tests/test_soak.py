@@ -151,6 +151,7 @@ class SoundRecord:
         self.add("saved", call=saving["call"]["call"], items=1)
         self.resumed["report"]["items_resumed"] = 1
         self.outputs = self.add("outputs", call=self.plain["call"]["call"], missing=[])
+        self.rows = self.add("rows", call=self.plain["call"]["call"], missing=[], repeated=0)
         self.replaced = self.call(replaced="raises", bad_item=0, **tiny)
         self.replaced["report"]["bad_items"] = {"0": "BadShot"}
         self.add("chain", is_held=True)
@@ -311,11 +312,13 @@ PLANTED = {
     "a good item replaced": ("only_bad_items_replaced", lambda r: r.plain["report"].update(bad_items={"3": "OSError"})),
     "a bad item not listed": ("only_bad_items_replaced", lambda r: r.replaced["report"].update(bad_items={})),
     "a save lost": ("saves_are_kept", lambda r: r.resumed["report"].update(items_resumed=0)),
-    "a save lost for a mark that no fault made": (
+    "a save lost for a sick host": (
         "saves_are_kept",
         lambda r: r.resumed["report"].update(items_resumed=0, checkpoint_notes=["starting afresh: host5 is sick"]),
     ),
     "output lost": ("outputs_are_there", lambda r: r.outputs.update(missing=[3])),
+    "a row lost": ("rows_are_there", lambda r: r.rows.update(missing=[3])),
+    "a row doubled": ("rows_are_there", lambda r: r.rows.update(repeated=1)),
     "a link that fails": ("chains_grow", lambda r: r.link.update(error=error("InputChanged"))),
     "a value of an earlier link": ("chains_grow", lambda r: r.link.update(chain=CHAIN | {"links": 3})),
     "released values kept": ("chains_are_freed", lambda r: r.holding.update(asked_at=r.holding["at"] + 12)),

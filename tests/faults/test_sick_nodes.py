@@ -39,7 +39,7 @@ def test_sick_nodes_are_named_and_the_others_finish(new_stage, sickness, when):
     stage = new_stage(workers=2)
     sick, options = (
         stage.hosts[-count:],
-        {"before_item": lambda trace, _: fail_if_sick(trace.folder), "timeout": HUNG_S},
+        {"before_item": lambda *_: fail_if_sick(), "timeout": HUNG_S},
     )
     if sickness == "restarting":
         stage.ended.update(sick)
