@@ -32,15 +32,16 @@ def test_a_node_that_is_started_with_sigchld_blocked_replaces_a_crashed_worker(t
         assert cluster.map_reduce(fn, operator.add, range(4), timeout=60) == 6
 
 
-@pytest.mark.parametrize(("variables", "printed"), [({}, "trapped\n"), ({"PBS_JOBID": "7"}, "")])
-def test_fns_programs_ignore_a_batch_systems_warnings_only_in_its_jobs(monkeypatch, variables, printed):
+@pytest.mark.parametrize("variables", [{}, {"PBS_JOBID": "7"}])
+def test_fns_programs_can_trap_a_batch_systems_warnings_and_outlive_them_only_in_its_jobs(monkeypatch, variables):
     def fn(name):
-        return [subprocess.check_output(f"trap 'echo trapped' {name}; kill -{name} $$", shell=True, text=True)]
+        trapping = subprocess.check_output(f"trap 'echo trapped' {name}; kill -{name} $$", shell=True, text=True)
+        return [(trapping, subprocess.call(f"kill -{name} $PPID $$", shell=True) == 0)]
 
     for name, value in variables.items():
         monkeypatch.setenv(name, value)
     with treefold.Cluster.local(workers=1, memory="1GB") as cluster:
-        assert cluster.map_reduce(fn, operator.add, ["USR1", "USR2"]) == [printed] * 2
+        assert cluster.map_reduce(fn, operator.add, ["USR1", "USR2"]) == [("trapped\n", bool(variables))] * 2
 
 
 def test_a_warning_that_comes_while_nodes_start_reaches_the_script(tmp_path):

@@ -21,6 +21,12 @@ STARTS = {
     "before a lone quote": lambda: subprocess.call("solver <<E\nAna's model\nE", shell=True),
     "a package's command": lambda: subprocess.call(["wavelib"]),
     "by os.system": lambda: os.system("solver") >> 8,
+    "in the text of bash -c": lambda: subprocess.call(["bash", "-c", "true && solver"]),
+    "by a node's variable": lambda: subprocess.call("$ROOT/bin/solver", shell=True),
+    "after cd": lambda: subprocess.call("cd $ROOT && bin/solver", shell=True),
+    "through an item's link": lambda: subprocess.call("cd $(mktemp -d); ln -s $ROOT/bin/solver it; ./it", shell=True),
+    "its library": lambda: subprocess.call(["linked"]),
+    "imported under if": lambda: subprocess.call([sys.executable, "-c", "if True: import wavelib"]),
     "imported in a function": lambda: subprocess.call([sys.executable, "-c", "def main(): import wavelib\nmain()"]),
 }
 
@@ -30,9 +36,18 @@ def build(path, version):
     path.chmod(0o755)
 
 
+def compile_to(path, source, *options):
+    subprocess.run(["cc", "-g", "-xc", "-", "-o", path, *options], input=source, text=True, cwd=path.parent, check=True)
+    return str(path)
+
+
 @pytest.mark.filterwarnings("ignore:.*sat the job out")
 @pytest.mark.parametrize(
-    ("how", "versions"), [*((each, (1, 2)) for each in STARTS), ("by name", (1, 1)), ("a package's command", (1, 1))]
+    ("how", "versions"),
+    [
+        *((each, (1, 2)) for each in STARTS),
+        *((each, (1, 1)) for each in ("by name", "a package's command", "its library", "imported under if")),
+    ],
 )
 def test_only_nodes_with_the_same_build_take_part(start_node, tmp_path, monkeypatch, how, versions):
     addresses, start, begun = [], STARTS[how], tmp_path / "begun"
@@ -43,7 +58,13 @@ def test_only_nodes_with_the_same_build_take_part(start_node, tmp_path, monkeypa
         python = f"{os.path.dirname(sys.executable)}/{'python3' if addresses else 'python'}"
         (programs / "wavelib").write_text(f"#!{python}\nimport wavelib")
         (programs / "wavelib").chmod(0o755)
+        if how == "its library":  # Each copy has its folder's name in it.
+            compile_to(programs / "libwave.so", f"int wave() {{ return {version}; }}", "-shared", "-fPIC")
+            compile_to(
+                programs / "linked", "int wave(); int main() { return wave(); }", "-L.", "-lwave", "-Wl,-rpath,$ORIGIN"
+            )
         with monkeypatch.context() as patch:
+            patch.setenv("ROOT", str(site))
             patch.setenv("PATH", str(programs), prepend=os.pathsep)
             addresses.append(start_node(site).address)
 
@@ -72,12 +93,64 @@ def test_a_program_that_is_replaced_during_a_call_is_refused(one_worker, tmp_pat
     assert one_worker.map_reduce(fn, operator.add, [0, 2]) == 4
 
 
-def test_items_may_write_their_own_programs(one_worker, tmp_path):
+@pytest.fixture
+def apart(start_node, tmp_path):
+    """A node that its caller has not started."""
+    (site := tmp_path / "site").mkdir()
+    build(site / "solver", 1)
+    with treefold.Cluster(start_node(site).address) as cluster:
+        yield cluster
+
+
+def test_a_program_that_is_replaced_while_the_first_item_runs_it_is_refused(apart, tmp_path):
+    def fn(_):
+        status = subprocess.call([tmp_path / "site/solver"])
+        build(tmp_path / "new", 2), os.rename(tmp_path / "new", tmp_path / "site/solver")
+        return {status}
+
+    time.sleep(2)  # It is to be plainly older than the call.
+    with pytest.raises(treefold.EnvironmentMismatch, match="solver is another"):
+        apart.map_reduce(fn, operator.or_, range(4))
+
+
+@pytest.fixture
+def told(monkeypatch):
+    """Gives the builds that a worker would tell its caller of, an hour into the call."""
+
+    def builds():
+        asked = []
+        program_builds.ProgramBuilds(lambda what, it: (3600,) if what == "age" else (asked.extend(it),)).difference()
+        return asked
+
+    monkeypatch.setattr("tempfile.tempdir", "/var/tmp")
+    return builds
+
+
+def test_a_program_is_no_items_own_if_it_is_older_than_a_late_node(tmp_path, monkeypatch, told):
+    build(tmp_path / "solver", 1)
+    monkeypatch.setattr(program_builds, "STARTED_AT_NS", time.time_ns() + 10**9)
+    program_builds.note(["./solver"], str(tmp_path), "")
+    assert {is_young for *_, is_young in told()} == {False}
+
+
+@pytest.mark.parametrize("versions", [(1, 1), (1, 2)])
+def test_a_command_in_another_python_has_the_build_of_what_is_installed_there(tmp_path, told, versions):
+    for name, version in zip("ab", versions, strict=True):
+        (packages := tmp_path / name / "lib/python3.11/site-packages").parent.mkdir(parents=True)
+        install_files(packages, "wavelib", version, {"wavelib.py": ""})
+        build(tool := tmp_path / name / "tool", 0)
+        tool.write_text(f"#!{tmp_path}/{name}/bin/python\nimport wavelib")
+        program_builds.note([str(tool)], "/", "")
+    assert len({digest for _, digest, _ in told()}) == len({*versions})
+
+
+@pytest.mark.parametrize("cluster", ["one_worker", "apart"])
+def test_items_may_write_their_own_programs(request, cluster, tmp_path):
     def fn(item):
         build(tmp_path / "step", item)
         return subprocess.call(["./step"], cwd=tmp_path)
 
-    assert one_worker.map_reduce(fn, operator.add, range(20)) == 190
+    assert request.getfixturevalue(cluster).map_reduce(fn, operator.add, range(20)) == 190
 
 
 LABELLED = """

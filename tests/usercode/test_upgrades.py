@@ -393,4 +393,4 @@ def test_what_only_a_child_python_imports_has_one_build(start_node, tmp_path, ho
 
     with treefold.Cluster(addresses, min_nodes=2) as cluster:
         found = cluster.map_reduce(fn, lambda a, b: {k: a.get(k, set()) | b.get(k, set()) for k in a | b}, range(2))
-    assert [len(workers) for workers in found.values()] == [2 if how in ("in a block", "its own path") else 1]
+    assert [len(workers) for workers in found.values()] == [1]

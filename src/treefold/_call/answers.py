@@ -123,8 +123,8 @@ class Answers:
         self._inputs.calls_builds.callers(imported if is_shared else (top for top in workers if workers[top]))
         return self._inputs.calls_builds.compare(workers, imported, has_failed)
 
-    def first_program(self, name: str, digest: bytes, binds: bool) -> bytes:
-        return self._inputs.calls_builds.first_program(name, digest, binds)
+    def other_program(self, builds: tuple[tuple[str, bytes, bool], ...]) -> str:
+        return self._inputs.calls_builds.other_program(builds)
 
     def file(self, module: str) -> list[int]:
         """The numbers of the bundles that a worker needs in order to import it."""

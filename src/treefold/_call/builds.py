@@ -1,6 +1,6 @@
 """A call computes with one build of each distribution: the caller's, or else the first that a worker has loaded."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from treefold._errors import EnvironmentMismatch
 from treefold._pack.packages import Builds, builds_for, by_distribution, core_builds, differences
@@ -16,6 +16,8 @@ class CallsBuilds:
         """The distributions of each top-level module. One that workers do without has none."""
         self._callers = {*core}
         self.programs: dict[str, bytes] = {}
+        self._young_programs: dict[str, set[bytes]] = {}
+        """Items may have made these, so they need not agree with each other."""
 
     def adopt(self, builds: dict[str, str]) -> None:
         """Those that have made a checkpoint's values."""
@@ -39,8 +41,22 @@ class CallsBuilds:
                 found.append(differences(ours, theirs, "here" if top in self._callers else "where the job began"))
         return ", ".join(dict.fromkeys(filter(None, found)))
 
-    def first_program(self, name: str, digest: bytes, binds: bool) -> bytes:
-        return self.programs.setdefault(name, digest) if binds else self.programs.get(name, digest)
+    def other_program(self, builds: Sequence[tuple[str, bytes, bool]]) -> str:
+        """Each has a name, a digest and whether it is young. It gives a name that differs, or else adopts them all."""
+        old, young = dict[str, bytes](), self._young_programs
+        for name, digest, is_young in builds:
+            if not (is_young or digest in young.get(name, ())):  # A restarted node finds what its items had made.
+                if name in young and name not in self.programs:
+                    return name
+                old[name] = digest
+        for name, digest, _ in builds:
+            if self.programs.get(name, old.get(name, digest)) != digest:
+                return name
+        self.programs |= old
+        for name, digest, _ in builds:
+            if name not in self.programs:
+                young.setdefault(name, set()).add(digest)
+        return ""
 
     def _first(self, top: str, builds: dict[str, str]) -> dict[str, str]:
         self._builds = builds | self._builds

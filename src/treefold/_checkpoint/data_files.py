@@ -227,12 +227,12 @@ class DataFiles:
     def programs_to_keep(self, lists: list[FileList]) -> dict[str, bytes]:
         """The builds that have made a save, if any node still has them. Else no node could take part."""
         programs = {use.name: use.state for use in _uses_in(lists) if use.how == PROGRAM}
-        paths = [(INSTALLED, name) for name in programs if name.startswith("/")]
+        paths = [(PROGRAM, name) for name in programs if name.startswith("/")]
         present = set[str]().union(*self._states_on_nodes(paths))
         if paths and not self._is_vouched_for:  # These have been compared.
             read = {use.name for use in _uses_in(lists) if use.how in ("read", INSTALLED)}
-            present |= {programs[path] for path in read & programs.keys()}
-        return {name: digest.encode() for name, digest in programs.items() if digest in present}
+            present |= {programs[path].split()[0] for path in read & programs.keys()}
+        return {name: digest.encode() for name, digest in programs.items() if digest.split()[0] in present}
 
     def obstacle(self, lists: list[FileList], *, is_finished: bool = False) -> Obstacle | None:
         """For a save whose inputs are the same, as far as anybody can tell."""

@@ -23,6 +23,7 @@ from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import digest_at, digest_of_part, opened, times_of, with_any_ctime
 from treefold._system.machine import core_versions, installs, versions_in
 from treefold._system.threads import Threads
+from treefold._tracing.program_files import examine
 
 VERSION = 4
 """Of what is noted, and what it means. A save of another is not resumed, even if its build has the same name."""
@@ -327,6 +328,8 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
         if how in ("link", OUTPUTS_LINK):
             is_cleared = os.path.realpath(name) == os.path.normpath(name) and not exists(os.path.dirname(name))
             return MISSING if how == OUTPUTS_LINK and is_cleared else os.path.realpath(name)
+        if how == PROGRAM:
+            return examine(name, opened).digest.decode()
         if how == DENIED:
             return f"rights {rights_to(name)}"
         if how == FOLDERS_TIME:

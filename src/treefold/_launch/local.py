@@ -9,6 +9,7 @@ from treefold._launch.launch import Launch
 from treefold._launch.resources import available_cores, available_memory
 from treefold._launch.supervised import LOOPBACK, NodeOptions, under_env
 from treefold._sizes import parse_size
+from treefold._system.environment import LOCAL_NODE
 from treefold._system.gpus import NODES_GPUS, visible_gpus
 
 
@@ -29,7 +30,7 @@ def local_launches(nodes: int, workers: int | None, memory: int | str | None, po
     command = NodeOptions(sys.executable, workers, memory_bytes, ports).command(LOOPBACK)
     gpus = visible_gpus() if nodes > 1 else []
     shares = ([f"{NODES_GPUS}={','.join(gpus[index::nodes])}"] for index in range(nodes))
-    commands = (under_env(share, command) if gpus else command for share in shares)
+    commands = (under_env([f"{LOCAL_NODE}=1", *(share if gpus else ())], command) for share in shares)
     return [Launch(f"local node {index}", each) for index, each in enumerate(commands)]
 
 

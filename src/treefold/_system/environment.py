@@ -5,6 +5,9 @@ import os
 import time
 from pathlib import Path
 
+LOCAL_NODE = "TREEFOLD_LOCAL_NODE"
+"""It is set for a node that has its caller's machine and variables, as have all others of its cluster."""
+
 
 def _read() -> dict[bytes, bytes]:
     """`setproctitle` writes over the kernel's copy. Then the environment at treefold's import has to stand for it."""

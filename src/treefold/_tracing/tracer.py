@@ -2,7 +2,8 @@
 
 It *guards* a thread while that runs code again, and then stops it at every call. It *watches* a whole worker for good,
 and then a seccomp filter picks the calls. A seccomp listener would be simpler, but a signal can then make `stat` fail,
-and so change an answer. A worker may be waiting for it to start, so it imports little.
+and so change an answer. It *follows* the programs that `fn` starts.
+A worker may be waiting for it to start, so it imports little.
 """
 
 import contextlib
@@ -23,6 +24,7 @@ from treefold._tracing.damage import Damage
 from treefold._tracing.interruptions import STOP_SIGNALS, Interruptions, shield
 from treefold._tracing.late_cut import LateCut
 from treefold._tracing.new_output import NewOutput
+from treefold._tracing.programs import FollowedPrograms, Origin, Used
 from treefold._tracing.set_up import SetUp
 from treefold._tracing.system_calls import MACHINES, SHIELDED, bytes_at, names_of_calls, path_of, ptrace, put_bytes
 
@@ -34,6 +36,8 @@ _GET_REGISTERS, _SET_REGISTERS, _SEIZE, _INTERRUPT, _LISTEN = 0x4204, 0x4205, 0x
 _MARK_CALLS, _AT_A_CALL = 1, signal.SIGTRAP | 0x80
 _FOLLOW_ALL, _STOP_FOR_SECCOMP, _KILL_AT_EXIT = 0x1E, 0x80, 1 << 20
 _BIRTHS, _EXECUTED, _FILTERED, _STOPPED, _ANY_CHILD = (1, 2, 3), 4, 7, 128, 0x40000000
+_OPTIONS = _FOLLOW_ALL | _MARK_CALLS | _STOP_FOR_SECCOMP | _KILL_AT_EXIT
+_SET_OPTIONS, _STOP_AT_EXIT, _EXITING = 0x4200, 0x40, 6
 _IDLE_S = 0.5  # Another import often follows.
 _KEPT_S = 10.0  # So does another call, with its trial of `op`. To start a tracer costs more than a tiny job.
 _REST_S = 86400.0
@@ -87,7 +91,7 @@ class SystemCallTracer:
         self._orders: weakref.WeakKeyDictionary[_Guard, Orders] = weakref.WeakKeyDictionary()
         self._held: dict[int, tuple[AnyWrite, float, int]] = {}
         """Other threads that are about to write. With each: since when, and the guarded thread's CPU time then."""
-        self._kept_until = 0.0
+        self._kept_until, self._programs = 0.0, FollowedPrograms(self._machine)
         self._set_up: SetUp | None = None
         """The one that is under way. It follows every thread, since a library may leave its files to any."""
         self._with_programs: dict[object, SetUp] = {}
@@ -111,7 +115,9 @@ class SystemCallTracer:
         while True:
             has_threads = self._serve_stops()
             self._judge_the_held()
-            is_wanted = self._guards or self._with_programs or time.monotonic() < self._kept_until
+            is_wanted = (
+                self._guards or self._programs.used or self._with_programs or time.monotonic() < self._kept_until
+            )
             try:
                 if thread := int((text := os.read(arrivals, 64)) or 0):
                     os.write(replies, b"%d" % self._admit(thread))
@@ -122,7 +128,9 @@ class SystemCallTracer:
                 if is_idle and has_served and not (has_threads or is_wanted):
                     return
             # Its processor time counts as its worker's, so needless wakes would hide an item that hangs.
-            may_rest = self._is_watching and has_threads and not (self._held or self._newborn)
+            may_rest = (
+                (self._is_watching or self._programs.followed) and has_threads and not (self._held or self._newborn)
+            )
             is_idle = not signal.sigtimedwait(
                 {signal.SIGCHLD, signal.SIGIO}, _REST_S if may_rest and is_idle else _IDLE_S
             )
@@ -154,6 +162,17 @@ class SystemCallTracer:
             self._set_up.put_within(outer)
         self._stop_the_others(thread)
         return True
+
+    def follow_a_program(self, thread: int, origin: Origin | None) -> None:
+        """The next that the thread starts, or none."""
+        self._programs.starting.pop(thread, None)
+        if origin:
+            self._programs.starting[thread] = origin
+
+    def take_programs(self, thread: int, is_first: bool) -> tuple[list[Used], bool]:
+        """With whether any still runs."""
+        self._kept_until = time.monotonic() + _KEPT_S
+        return self._programs.take(MESSAGE_BYTES // 2, is_first), bool(self._programs.followed)
 
     def has_looked(self, thread: int) -> bool:
         """Whether the set-up may have named any file. A filter hides most calls."""
@@ -326,14 +345,14 @@ class SystemCallTracer:
             self._stopped(thread, _AT_A_CALL << 8 | 0x7F)
 
     def _admit(self, thread: int) -> int:
-        if not (code := self._seize(thread)):
+        if not (code := 0 if thread in self._threads else self._seize(thread)):
             self._arriving.add(thread)
             ptrace(_INTERRUPT, thread, 0)
         return code
 
     def _seize(self, thread: int) -> int:
         # Without a tracer the filtered calls would fail, and `fn` might take that for an answer.
-        if ptrace(_SEIZE, thread, _FOLLOW_ALL | _MARK_CALLS | _STOP_FOR_SECCOMP | _KILL_AT_EXIT):
+        if ptrace(_SEIZE, thread, _OPTIONS):
             return ctypes.get_errno()
         self._threads[thread] = None
         return 0
@@ -347,6 +366,7 @@ class SystemCallTracer:
                     return True
                 if not os.WIFSTOPPED(status):
                     self._forget(thread)
+                    self._programs.forget(thread)
                     for guard in (each for each in self._against_any_write() if each.thread == thread):
                         del self._guards[self._orders[guard][0]]
                 elif thread in self._threads:
@@ -374,8 +394,13 @@ class SystemCallTracer:
         return self._threads.pop(thread, None)
 
     def _stopped(self, thread: int, status: int) -> None:
-        event, number = status >> 16, os.WSTOPSIG(status)
+        event, number, programs = status >> 16, os.WSTOPSIG(status), self._programs
+        if event == _EXITING:
+            programs.note_libraries(thread)
+            ptrace(_CONTINUE, thread, 0)
+            return
         if event in _BIRTHS and (child := _message_of(thread)):
+            programs.born(thread, child)
             self._born(child, self._threads[thread], self._filtered.get(thread))
         elif event == _EXECUTED:  # It has taken the id of its process.
             is_filtered, guard = self._filtered.get(former := _message_of(thread)), self._forget(former)
@@ -385,6 +410,10 @@ class SystemCallTracer:
         vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
         if event not in _BIRTHS and not ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
             before = bytes(registers)
+            if event == _EXECUTED and former in programs.followed:
+                is_free = not (self._is_watching or thread in self._filtered or self._stops_at_every_call(thread))
+                programs.executed(former, thread, registers, can_be_let_go=is_free and vector[1] == len(before))
+                ptrace(_SET_OPTIONS, thread, _OPTIONS | _STOP_AT_EXIT)
             try:
                 if vector[1] != len(before):
                     raise OSError("fn ran a 32-bit program")
@@ -394,14 +423,16 @@ class SystemCallTracer:
                     observer.lose_sight(str(error))
             if before != bytes(registers):
                 ptrace(_SET_REGISTERS, thread, ctypes.addressof(vector), 1)
-        passed_on = 0 if event or number == _AT_A_CALL else number
+        passed_on = 0 if event or number == _AT_A_CALL or programs.withholds(thread, number) else number
         if thread in self._held:
             return
         if event == _STOPPED and number in STOP_SIGNALS:
             ptrace(_LISTEN, thread, 0)
         elif self._stops_at_every_call(thread):
             ptrace(_TO_THE_CALL, thread, passed_on)
-        elif self._is_watching or thread in self._filtered:
+        elif self._is_watching or any(
+            thread in each for each in (self._filtered, programs.starting, programs.followed)
+        ):
             ptrace(_CONTINUE, thread, passed_on)
         else:
             ptrace(_DETACH, thread, passed_on)

@@ -33,18 +33,22 @@ def install() -> None:
 
     @functools.wraps(execute)
     def note_and_execute(process: Any, command: Any, program: Any, *rest: Any, **options: Any) -> Any:
+        words = []
         with contextlib.suppress(*_BAD_COMMANDS):
             folder, variables, _, _, is_for_a_shell = rest[3:8]
             words = [*map(os.fsdecode, command if isinstance(command, list | tuple) else [command])]
             words = _words_in(words[0]) if is_for_a_shell else [os.fsdecode(program or words[0]), *words[1:]]
             _note(words, folder, variables)
-        return execute(process, command, program, *rest, **options)
+        with program_builds.following(words):
+            return execute(process, command, program, *rest, **options)
 
     @functools.wraps(system)
     def note_and_run(command: Any) -> int:
+        words = []
         with contextlib.suppress(*_BAD_COMMANDS):
-            _note(_words_in(os.fsdecode(command)), None, None)
-        return system(command)
+            _note(words := _words_in(os.fsdecode(command)), None, None)
+        with program_builds.following(words):
+            return system(command)
 
     popen._execute_child, os.system = note_and_execute, _Unbound(note_and_run)
     vars(posix)["system"] = os.system

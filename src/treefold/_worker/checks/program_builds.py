@@ -1,7 +1,12 @@
-"""The programs that `fn` starts. A call computes with one build of each: the first that a worker tells of."""
+"""The programs that `fn` starts, and their libraries. A call computes with one build of each: the first told of.
+
+The tracer sees what is really executed. A command's words count too, since `srun solver` runs it elsewhere, and since
+some nodes forbid `ptrace`.
+"""
 
 import contextlib
 import functools
+import hashlib
 import itertools
 import os
 import re
@@ -9,93 +14,191 @@ import shutil
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 from typing import Any
 
 from treefold._pack.packages import is_library_module, top_of
 from treefold._python.frames import callers
 from treefold._system.accounts import NameService
-from treefold._system.file_stamps import digest_of_part, opened
-from treefold._worker.checks.unseen_looks import version_of
+from treefold._system.environment import LOCAL_NODE, STARTED_AT_NS, VARIABLES_AT_START
+from treefold._system.file_stamps import opened
+from treefold._system.machine import ALWAYS_COMPARED, canonical, installs, versions_in
+from treefold._system.signals import handling_batch_warnings, ignores_batch_warnings
+from treefold._tracing import tracing
+from treefold._tracing.program_files import ProgramFile, examine
+from treefold._tracing.programs import Origin, Used, is_the_systems
 
-_SYSTEMS_TOOLS = ("/bin/", "/sbin/", "/usr/bin/", "/usr/sbin/")
 _CLOCK_TICK_S = 0.02
 _NUMBER = re.compile(r"[-+]?[\d.]+([eE][-+]?\d+)?")
+_VERSION = re.compile(r"(?<=\.so)[.\d]+$")
+_NOT_COMPARED_HERE = {"pip", "setuptools", "wheel", *ALWAYS_COMPARED}
+_MAY_BE_UNREADABLE = {"sudo", "ssh", "scp"}
+"""Some systems let nobody read these setuid programs or their helpers. A tracer then cannot give them their rights."""
 python_scripts: set[str] = set()
 """The programs that this worker's Python runs, whose imports have yet to be compared."""
 _words: set[tuple[str, str, bool]] = set()
 """Since the last look, each with the path that was searched and whether a library started it."""
 
 
+class _Following:
+    is_wanted = LOCAL_NODE.encode() not in VARIABLES_AT_START
+    """On the caller's own machine, a loop would meet the same builds."""
+    worker = 0
+    has_news = False
+
+
 def note(words: Iterable[str], folder: str, search_path: str) -> None:
     """Any word of a command but a number may be a program, as in `mpirun -n 4 solver`."""
-    others = (name for name, _ in callers() if top_of(name) not in sys.stdlib_module_names)
-    is_a_librarys = is_library_module(next((name for name in others if top_of(name) != "treefold"), None))
+    is_a_librarys = _is_for_a_library()
     for word in itertools.filterfalse(_NUMBER.fullmatch, words):
         _words.add((os.path.normpath(os.path.join(folder, word)) if "/" in word else word, search_path, is_a_librarys))
+
+
+@contextlib.contextmanager
+def following(words: list[str]) -> Iterator[None]:
+    """Around the start of a command."""
+    with contextlib.ExitStack() as stack:
+        is_wanted = (_Following.is_wanted or ignores_batch_warnings()) and os.getpid() == _Following.worker
+        if is_wanted and _MAY_BE_UNREADABLE.isdisjoint(map(os.path.basename, words)):
+            with contextlib.suppress(OSError):
+                tracing.ask("follow_a_program", Origin(_is_for_a_library(), ignores_batch_warnings()))
+                stack.callback(tracing.tell_if_traced, "follow_a_program", None)
+                stack.enter_context(handling_batch_warnings())
+                _Following.has_news = True
+        yield
+
+
+def _is_for_a_library() -> bool:
+    others = (name for name, _ in callers() if top_of(name) not in sys.stdlib_module_names)
+    return is_library_module(next((name for name in others if top_of(name) != "treefold"), None))
 
 
 class ProgramBuilds:
     """One job's."""
 
     def __init__(self, ask: Callable[..., tuple[Any, Any]]) -> None:
-        self._ask, self._agreed = ask, set[tuple[str, bytes]]()
+        self._ask, self._agreed, _Following.worker = ask, set[tuple[str, Used]](), os.getpid()
 
     def difference(self) -> str:
-        if not _words:
+        if not (_words or _Following.has_news):
             return ""
         with NameService.unwatched():  # A checkpoint depends only on what the command itself looks at.
-            return self._compare()
-
-    def _compare(self) -> str:
-        for name, path in sorted(_take()):
-            with contextlib.suppress(OSError):
-                changed_at = os.stat(path).st_ctime
-                digest, is_for_this_python = _examine(path, version_of(path), changed_at)
-                if is_for_this_python:
-                    python_scripts.add(path)
-                if digest and (name, digest) not in self._agreed:
-                    # Items may write or compile their own, so one that is younger than the call binds no other.
-                    if self._ask("first_program", name, digest, changed_at < self._began_at)[0] != digest:
-                        return f"the program {name} is another there than the job began with"
-                    self._agreed.add((name, digest))
+            news = {*_named(), *(("", each) for each in _executed())}
+            python_scripts.update(each.program for _, each in news if _is_for_this_python(each.file))
+            builds = {build for word, each in news - self._agreed for build in self._builds_of(word, each)}
+        if builds and (name := self._ask("other_program", tuple(sorted(builds)))[0]):
+            return f"{name} is another there than the job began with"
+        self._agreed |= news
         return ""
+
+    def _builds_of(self, word: str, used: Used) -> Iterator[tuple[str, bytes, bool]]:
+        """Each of its names, with its digest and whether items may have written or compiled it."""
+        if not (used.library or used.is_a_librarys) and (
+            _is_this_python(used.program) or _is_for_this_python(used.file)
+        ):
+            yield from self._packages
+        if used.file.digest and not _is_spared(used):
+            names = {word or used.program, *_names_of(used.program)}
+            if used.library:
+                pairs = itertools.product(_names_of(used.library), names)
+                names = {f"the library {_VERSION.sub('', library)} of {program}" for library, program in pairs}
+                names.add(used.library)
+            digest = used.file.digest + _digest_of_another_python(used.file)
+            yield from ((name, digest, used.file.changed_at >= self._began_at) for name in names)
+
+    @functools.cached_property
+    def _packages(self) -> list[tuple[str, bytes, bool]]:
+        """Nothing shows which a child Python imports. But an upgrade during the call may be of one that it does not."""
+        found = (each for _, entries in installs(sys.path) for each in entries) if _Following.is_wanted else ()
+        old = {canonical(name.partition("-")[0]) for name, changed_ns in found if changed_ns / 1e9 < self._began_at}
+        old -= _NOT_COMPARED_HERE
+        builds = versions_in(sys.path).items() if old else ()
+        return [
+            (f"the package {name}, which a child Python may import,", build.encode(), False)
+            for name, build in builds
+            if name in old
+        ]
 
     @functools.cached_property
     def _began_at(self) -> float:
-        """By this machine's clock, and never too late."""
+        """When an item may first have run on this node. It is by this machine's clock, and never too late."""
         now = time.time()
         age_s: float = self._ask("age", f"{os.getpid()} {now}")[0]
-        return now - age_s - _CLOCK_TICK_S
+        return max(now - age_s - _CLOCK_TICK_S, STARTED_AT_NS / 1e9)
 
 
-def _take() -> set[tuple[str, str]]:
-    """Each program's names and its path. A bare name counts unless the item has chosen where to search."""
-    found = set[tuple[str, str]]()
+def _executed() -> Iterator[Used]:
+    is_first, _Following.has_news = _Following.has_news, False
+    batch: list[Used] = []
+    while is_first or batch:
+        (batch, _Following.has_news), is_first = tracing.ask("take_programs", is_first), False
+        yield from batch
+
+
+def _named() -> Iterator[tuple[str, Used]]:
+    """With each: its bare name, unless the item has chosen where to search."""
     while _words:
         word, search_path, is_a_librarys = _words.pop()
-        with contextlib.suppress(ValueError):
-            path = shutil.which(word, path=search_path) or ""
-            if path.startswith("/") and not _is_spared(path, is_a_librarys):
+        with contextlib.suppress(ValueError, OSError):
+            if (path := shutil.which(word, path=search_path) or "").startswith("/"):
                 is_usual = search_path == os.pathsep.join(os.get_exec_path())
-                found |= {(path, path), (word if is_usual else path, path)}
-    return found
+                yield word if is_usual else "", (used := Used(path, "", examine(path, opened), is_a_librarys))
+                yield "", used._replace(program=os.path.realpath(path))
 
 
-def _is_spared(path: str, is_a_librarys: bool) -> bool:
-    """Libraries ask the system's tools about the machine. Python is compared by its version."""
-    spared = f"{tempfile.gettempdir()}/", *(_SYSTEMS_TOOLS if is_a_librarys else ())
-    return path.startswith(spared) or os.path.realpath(path) == os.path.realpath(sys.executable)
+def _names_of(path: str) -> Iterator[str]:
+    """Those by which an item may have reached it. On another node, they may lead elsewhere."""
+    yield path
+    if shutil.which(name := os.path.basename(path), path=tracing.variable("PATH")) == path:
+        yield name
+    for variable, folders in _nodes_folders().items():
+        for rest in {path.removeprefix(each) for each in folders if path.startswith(f"{each}/")}:
+            with contextlib.suppress(OSError):
+                if os.path.samefile(next(filter(os.path.exists, (each + rest for each in folders)), path), path):
+                    yield f"${variable}{rest}"
 
 
-@functools.lru_cache(maxsize=256)
-def _examine(path: str, *version: object) -> tuple[bytes, bool]:
-    """Its digest, or nothing for data that only has the mode of a program, and whether it names this worker's Python.
+@functools.cache
+def _nodes_folders() -> dict[str, list[str]]:
+    """Those that each of its variables names, also without their links."""
+    return {
+        os.fsdecode(name): [
+            form(each)
+            for each in os.fsdecode(value).split(":")
+            if each[:1] == "/"
+            for form in (os.path.normpath, os.path.realpath)
+        ]
+        for name, value in VARIABLES_AT_START.items()
+        if b"://" not in value
+    }
 
-    That line is left out of the digest, since pip writes each environment's own path there.
-    """
-    with opened(os.fsencode(path)) as file:
-        if not (line := os.pread(file, 256, 0).partition(b"\n")[0]).startswith((b"#!", b"\x7fELF")):
-            return b"", False
-        is_ours = os.fsdecode(line).rstrip(".0123456789") == f"#!{os.path.dirname(sys.executable)}/python"
-        return digest_of_part(file, len(line) if is_ours else 0, os.fstat(file).st_size).encode(), is_ours
+
+def _is_spared(used: Used) -> bool:
+    """Libraries ask the system's tools about the machine. Python and its own parts are compared by its version."""
+    if (path := used.library or used.program).startswith(f"{tempfile.gettempdir()}/"):
+        return True
+    if used.is_a_librarys and is_the_systems(used.program):
+        return True
+    if used.library:
+        return "/lib-dynload/" in path or (
+            _is_this_python(used.program) and ("/libpython" in path or is_the_systems(path))
+        )
+    return os.path.realpath(path) == os.path.realpath("/bin/sh") or _is_this_python(path)
+
+
+def _is_this_python(path: str) -> bool:
+    return os.path.realpath(path) == os.path.realpath(sys.executable)
+
+
+def _is_for_this_python(file: ProgramFile) -> bool:
+    return os.path.dirname(file.python) == os.path.dirname(sys.executable)
+
+
+def _digest_of_another_python(file: ProgramFile) -> bytes:
+    """Of all that is installed in it, since this worker cannot tell what a script imports there."""
+    if not file.python or _is_for_this_python(file):
+        return b""
+    folders = sorted(Path(file.python).parent.parent.glob("lib/python*/site-packages"))
+    installed = [each.parent.name for each in folders], sorted(versions_in(map(str, folders)).items())
+    return b" " + hashlib.sha256(ascii(installed if folders else file.python).encode()).hexdigest()[:32].encode()
