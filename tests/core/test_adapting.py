@@ -219,3 +219,10 @@ def test_held_jobs_are_withdrawn_after_the_last_call_unless_others_would_replace
         batch |= {str(next(numbers)): BatchJob(is_held=True) for _ in range(changes.submit)}
         assert not changes.failed
     assert (len(batch), next(numbers)) == (left, 8)
+
+
+def test_a_job_that_is_requeued_after_its_successor_has_started_is_withdrawn():
+    adapting, calls, busy = Adapting(0, 1, IDLE_NODE_S, 32), [Need(1000, 1, 0)], NodeUse(32, 0, True, 0, False)
+    adapting.decide({"1": BatchJob(True)}, {"1": busy}, calls, 0)
+    assert adapting.decide({}, {}, calls, 1).submit == 1
+    assert adapting.decide({"1": BatchJob(), "2": BatchJob(True)}, {"2": busy}, calls, 9).withdraw == ["1"]

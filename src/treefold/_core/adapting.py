@@ -105,9 +105,10 @@ class Adapting:
         # Until then it keeps its successor off its machine. After that, a quota may be what that one waits for.
         unfit = [job for job in kept if now >= self._useless_since.get(job, inf) + self._idle_s]
         changes.drain, changes.idle = changes.drain + idle + unfit, idle + unfit
+        queued = [job for job in lasting if not batch[job].is_running and job not in self._joined]
+        changes.withdraw = queued[::-1][: max(len(lasting) - self._most, 0)]  # A job was requeued, or has woken.
         # A place in the queue costs nothing, and the next call of a loop will want it.
         if idle or now >= self._called_at + self._idle_s:
-            queued = [job for job in lasting if not batch[job].is_running and job not in self._joined]
             changes.withdraw = queued[::-1][: max(len({*lasting} - {*idle}) - needed, 0)]
             if sum(not batch[job].is_held for job in lasting) >= needed:  # or others would be asked for, and held
                 changes.withdraw += [job for job in stalled if batch[job].is_held and not batch[job].is_running]
