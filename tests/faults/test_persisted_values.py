@@ -180,6 +180,32 @@ def test_a_librarys_objects_and_their_children_have_two_copies_at_once_and_again
     assert [*values] == expected and [*children] == [*range(SHOTS)]
 
 
+@contextlib.contextmanager
+def paused(nodes):
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            node.suspend()
+            stack.callback(node.resume)
+        yield
+
+
+def test_they_get_a_new_copy_if_a_holder_goes_silent_between_calls(cluster):
+    expected = [*(values := cluster.persist(tagged, range(SHOTS)))]
+    first, second, *_ = holders(cluster)
+    with paused([first]):
+        wait_until(lambda: held(cluster) == 2 * SHOTS)
+        kill(second)
+        assert [*values] == expected
+
+
+def test_a_call_waits_for_silent_holders_of_what_no_repair_brings_back(cluster, caplog):
+    expected = [*(values := cluster.persist(tagged, [0]))]
+    with paused(holders(cluster)):
+        job = cluster.submit(lambda it: [it], operator.add, values)
+        wait_until(lambda: job.done() or "only on nodes that are silent" in caplog.text)
+    assert job.result() == expected
+
+
 @pytest.mark.parametrize("fault", [kill, psutil.Process.suspend])
 def test_those_that_are_lost_before_their_copy_are_made_anew(cluster, monkeypatch, fault):
     finish, struck = persist.Persisting.finish, []

@@ -68,10 +68,12 @@ class Holdings:
         """Those that count if the repair's digests do."""
         self._wanted: dict[SeriesId, Series] = {}
         """Somebody has asked for a value of these that no node has."""
+        self.awaiting_holders: set[Series] = set()
+        """Those of them that a repair has failed for. From then on, what silent nodes have is not mapped again."""
         self._repair: Repair | None = None
         self._served: list[Series] = []
         """Those that were wanted when it began."""
-        self._is_cancelled = self._has_news = self._may_lack_copies = False
+        self.is_repair_cancelled = self._has_news = self._may_lack_copies = False
 
     # The caller's events
 
@@ -151,8 +153,9 @@ class Holdings:
         return found
 
     def not_fetched(self, asker: NodeId, parcel: Parcel, source: Peer) -> None:
-        """The next try goes through the driver. After that the copy counts as lost."""
-        if (series := self.kept.get(parcel.series)) and source.id in series.holders.get(parcel, ()):
+        """The next try goes through the driver. After that the copy counts as lost, unless its node is silent."""
+        series = self.kept.get(parcel.series)
+        if series and source.id in self._nodes and source.id in series.holders.get(parcel, ()):
             if source.via_driver or source.id == asker or (asker == DRIVER and (asker, source.id) in self._cut):
                 self._drop(series, parcel, [source.id])
                 self._has_news = self._may_lack_copies = True
@@ -161,17 +164,22 @@ class Holdings:
     def repaired(self, *, has_failed: bool) -> list[Series]:
         """It gives those that it has failed for. They are tried again when they are next asked for."""
         assert self._repair
+        served = self._served
         series, digests, self._repair, self._served = self._repair.series, self._repair.digests, None, []
-        if not (has_failed or self._is_cancelled):
+        if not (has_failed or self.is_repair_cancelled):
             if digests:
                 self._go_by(series, bytes(digests))
             self._note_new_values(series)
         while self._candidates:
             self._add(*self._candidates.pop())
         self._has_news = True
-        failed = [each for each in self._wanted.values() if has_failed and self._needs([each]).get(series)]
-        for each in failed:
-            del self._wanted[each.id]
+        failed = []
+        for each in [*self._wanted.values()] if has_failed else ():
+            needed, gone = (self._needs([each], counts_the_silent=it).get(series) for it in (False, True))
+            if gone and (gone == needed or (each in self.awaiting_holders and each in served)):
+                failed.append(self._wanted.pop(each.id))
+            elif needed:
+                self.awaiting_holders.add(each)
         return failed
 
     # The nodes' events
@@ -237,20 +245,22 @@ class Holdings:
             self._has_news = False
             needs = self._needs([each for each in self._wanted.values() if each.users])
             self._wanted = {key: series for key, series in self._wanted.items() if series.users and needs[series]}
+            self.awaiting_holders &= {*self._wanted.values()}
             commands += self._plan_repair(needs)
             self._keep_only(needs)
         keeps, self._keeps = self._keeps, defaultdict(Keep)
         return [*(SendKeep(node, keep) for node, keep in keeps.items()), *commands]
 
-    def _needs(self, wanted: list[Series]) -> dict[Series, Ranges]:
+    def _needs(self, wanted: list[Series], *, counts_the_silent: bool = False) -> dict[Series, Ranges]:
         """What has to be mapped again for these. It has their parents too, even where nothing of those is lost."""
-        needs = {series: series.missing(self._nodes) for series in wanted}
+        nodes = None if counts_the_silent else self._nodes
+        needs = {series: series.missing(nodes) for series in wanted}
         pending = {series.id: series for series in wanted}
         while pending:  # A child is younger than its parents.
             series = pending.pop(max(pending))
             needs[series] = series.with_a_sound_item(needs[series])
             for parent in series.parents if needs[series] else ():
-                lost = ranges.intersect(needs[series], parent.missing(self._nodes))
+                lost = ranges.intersect(needs[series], parent.missing(nodes))
                 needs[parent], pending[parent.id] = ranges.union(needs.get(parent, ()), lost), parent
         return needs
 
@@ -258,14 +268,19 @@ class Holdings:
         """The oldest goes first. One that has lost its own inputs would wait for the repair behind it."""
         if repair := self._repair:
             lost = (ranges.intersect(repair.items, parent.missing(self._nodes)) for parent in repair.series.parents)
-            if self._is_cancelled or (any(series.users for series in self._served) and not any(lost)):
+            if self.is_repair_cancelled or (any(series.users for series in self._served) and not any(lost)):
                 return []
-            self._is_cancelled = True
+            self.is_repair_cancelled = True
             return [CancelRepair(repair)]
+        served = [*self._wanted.values()]
+        if waiting := self.awaiting_holders:  # They come last.
+            others = [each for each in served if each not in waiting]
+            served = others or [each for each in served if each.missing(None)]
+            needs = self._needs(served, counts_the_silent=not others)
         if not (oldest := min(filter(needs.get, needs), key=lambda series: series.id, default=None)):
             return []
         self._repair = Repair(oldest, needs[oldest], None if oldest.is_settled else bytearray(oldest.digests))
-        self._served, self._is_cancelled = [*self._wanted.values()], False
+        self._served, self.is_repair_cancelled = served, False
         return [self._repair]
 
     def _keep_only(self, needs: dict[Series, Ranges]) -> None:

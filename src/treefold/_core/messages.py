@@ -247,7 +247,7 @@ class Orders(Message):
     job: JobId
     serial: int
     wanted: list[Span]
-    """It stops any task that maps other items."""
+    """It stops any task that maps other items, at the end of the item that it is on."""
     offered: list[Span]
     """Wanted items that another node may get. It begins no more of them."""
     sources: Sources | None
@@ -292,6 +292,8 @@ class Orders(Message):
     """That in which it fetches the streams' blocks, after all others."""
     maps_early: bool = False
     """Whether it maps while the streams arrive. If not, it stops any item that waits for them."""
+    allowances_s: tuple[float, float] = (0.0, 0.0)
+    """An item that is no longer wanted is killed once it has been idle for the first, or has run for the second."""
 
 
 class End(Message):
@@ -518,6 +520,8 @@ class Status(Message):
     """How many of `mapping` are in fact done."""
     crowd: float = 0.0
     """How many users' shares it has to serve, for each of its cores."""
+    cut_files: list[tuple[int, str]] = field(default_factory=list)
+    """Items that were no longer wanted and then hung, each with a file that it was writing when it was stopped."""
 
 
 class Beat(Message):

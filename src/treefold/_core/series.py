@@ -84,9 +84,9 @@ class Series:
                 bucket = self._by_bucket.get((level, number), ())
                 yield from (parcel for parcel in bucket if parcel.start < span[1] and span[0] < parcel.stop)
 
-    def missing(self, nodes: Container[NodeId]) -> Ranges:
-        """The items whose values none of those has."""
-        held = (parcel.span for parcel, holders in self.holders.items() if any(node in nodes for node in holders))
+    def missing(self, nodes: Container[NodeId] | None) -> Ranges:
+        """The items whose values none of those has, or with None, no node at all."""
+        held = (it.span for it, holders in self.holders.items() if nodes is None or any(n in nodes for n in holders))
         return ranges.subtract([(0, self.count)], ranges.union(held))
 
     def with_a_sound_item(self, items: Ranges) -> Ranges:

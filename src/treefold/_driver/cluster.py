@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import os
 import secrets
+import sys
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterable
@@ -51,7 +52,7 @@ from .._report.status import format_status
 from .._report.whole_lines import take_turns
 from .._report.words import count, first_few
 from .._system.machine import raise_descriptor_limit
-from .._system.waiting import seconds_until
+from .._system.waiting import Latch, seconds_until
 from .._wire.addresses import join_address, split_address
 from .._wire.handshake import credentials
 from .._wire.pool import in_background
@@ -60,6 +61,7 @@ from .admission import admit_for
 from .batch import ReportFiles
 from .call import Call, LastReport
 from .checkpointing import Checkpointing
+from .custody import Custody
 from .ending import Ending
 from .imap import start_imap
 from .job import Job, UsersThreads
@@ -128,7 +130,9 @@ class Cluster:
             start_repair, self._session, weakref.WeakMethod(self._launch)
         )
         self._resources.callback(self._loop.post, self._session.close)
-        self._resources.callback(_cancel_all, self._jobs)
+        self._is_impatient = Latch()
+        self._end_jobs = functools.partial(_end_jobs, self._jobs, self._loop, self._session.custody, self._is_impatient)
+        self._resources.callback(self._end_jobs)
         try:
             refused_s = SEEDS_REFUSE_S if min_nodes is None else connect_timeout
             self._await(self._session.links.wait_for_nodes(min_nodes, connect_timeout, refused_s))
@@ -145,7 +149,7 @@ class Cluster:
             started = stack.enter_context(contextlib.closing(LocalNodes(nodes, workers, memory, key)))
             cluster = cls(started.address, min_nodes=nodes, key=key)
             cluster._resources.push(stack.pop_all())
-        cluster._resources.callback(_cancel_all, cluster._jobs)  # or they would see their nodes go
+        cluster._resources.callback(cluster._end_jobs)  # or they would see their nodes go
         return cluster
 
     @classmethod
@@ -183,7 +187,7 @@ class Cluster:
     def _on(cls, system: System, key: str, connect_timeout: float) -> Self:
         cluster = cls._owning(system.first_nodes(connect_timeout), key, connect_timeout)
         cluster._resources.enter_context(growing(system, Shortage(cluster._session, cluster._loop)))
-        cluster._resources.callback(_cancel_all, cluster._jobs)  # or they would see their nodes go
+        cluster._resources.callback(cluster._end_jobs)  # or they would see their nodes go
         return cluster
 
     @classmethod
@@ -284,6 +288,8 @@ class Cluster:
         self._close(is_patient=True)
 
     def _close(self, *, is_patient: bool) -> None:
+        if not is_patient:
+            self._is_impatient.set()
         self._finalizer()
         if self._pid == os.getpid():
             self._threads.wait()
@@ -535,6 +541,16 @@ def _show_progress(job: Job[Any], progress: ProgressOption, updates: Updates) ->
             job.set_exception(error)
         except InvalidStateError:  # the job is over
             raise error from None
+
+
+def _end_jobs(jobs: set[Job[Any]], loop: LoopThread, custody: Custody, is_impatient: Latch) -> None:
+    """A repair's running items are waited for, since they may be writing again what `persist` had finished."""
+    may_wait = not (is_impatient.is_set or isinstance(getattr(sys, "last_value", None), IMPATIENT) or loop.is_current)
+    try:
+        if custody.is_repairing and may_wait:
+            loop.run(custody.end_the_repair())
+    finally:
+        _cancel_all(jobs)
 
 
 def _cancel_all(jobs: set[Job[Any]]) -> None:

@@ -14,7 +14,7 @@ from .._core.messages import Admit, NodeId
 from .._core.parcels import Holds, SeriesId, Source
 from .._core.ranges import Ranges
 from .._core.series import Series
-from .._core.timings import ABSENCE_S
+from .._core.timings import ABSENCE_S, PING_S
 from .._errors import JobError
 from .._wire.channel import Channel
 from .._wire.pool import Cancelled
@@ -29,7 +29,9 @@ Found = TypeVar("Found")
 
 
 class Custody:
-    def __init__(self, links: Links) -> None:
+    def __init__(self, links: Links, call_off: Callable[[Job[object]], None], warn: Callable[[str], None]) -> None:
+        """`call_off` cancels a job once the items that have begun are over."""
+        self._call_off, self._warn = call_off, warn
         self._links, self.holdings, self._loop = links, Holdings(), asyncio.get_running_loop()
         self.start_repair: Callable[[Repair, dict[NodeId, Ranges], Job[object]], None] = lambda *_: None
         self.dropped: list[SeriesId] = []
@@ -79,7 +81,7 @@ class Custody:
             if series := self.holdings.kept.get(self.dropped.pop()):
                 self.holdings.release(series, None)
         if looks_at_nodes:
-            self._watch_copiers()
+            self._watch_nodes()
             self.holdings.note_nodes({node: link.facts.address for node, link in links.items() if not link.silent})
         for command in self.holdings.decide():
             match command:
@@ -88,7 +90,25 @@ class Custody:
                 case Repair():
                     self._repair(command)
                 case CancelRepair() if self._repair_job:
-                    self._repair_job.cancel()
+                    self._call_off(self._repair_job)
+
+    async def let_go(self, series: Series, user: object) -> None:
+        """As `release`. If that calls a repair off, it waits for its items, which may be writing their files again."""
+        self.release([series], user)
+        while self._repair_job and self.holdings.is_repair_cancelled:
+            await asyncio.sleep(LOOK_S)
+
+    async def end_the_repair(self) -> None:
+        """Before the cluster is closed."""
+        self.start_repair = lambda *_: None
+        if job := self._repair_job:
+            self._call_off(job)
+            while not job.done():
+                await asyncio.sleep(LOOK_S)
+
+    @property
+    def is_repairing(self) -> bool:
+        return self._repair_job is not None
 
     async def locate(
         self, read: Sequence[Series], items: Ranges, asker: NodeId, failed: list[Source], is_over: Callable[[], bool]
@@ -118,14 +138,16 @@ class Custody:
             await asyncio.sleep(LOOK_S)
         raise Cancelled
 
-    def _watch_copiers(self) -> None:
-        """There may be no job to find out that one has gone silent."""
-        now = time.monotonic()
-        for link in filter(None, map(self._links.by_node.get, self.holdings.copiers)):
-            if link.asked_at <= link.heard_at:
+    def _watch_nodes(self) -> None:
+        """There may be no job to find out that one has gone silent, which holds up a copy or calls for a new one."""
+        now, links, copiers = time.monotonic(), self._links.by_node, self.holdings.copiers
+        needs_copies = any(series.irreplaceable for series in self.holdings.kept.values())
+        for link in filter(None, map(links.get, links if needs_copies else copiers)):
+            if link.asked_at > link.heard_at:
+                link.silent |= now - link.asked_at > COPIERS_SILENCE_S
+            elif link.facts.node in copiers or now - link.heard_at > PING_S:
                 link.asked_at = now
                 link.send(AskStamp(b"/"))
-            link.silent |= now - link.asked_at > COPIERS_SILENCE_S
 
     def serve(self, channel: Channel, request: Locate, admit: Admit, is_over: Callable[[], bool]) -> None:
         async def locate() -> list[Source]:
@@ -146,10 +168,15 @@ class Custody:
         holdings = self.holdings
 
         def repaired(error: BaseException | None) -> None:
-            self._repair_job = None
+            self._repair_job, waiting = None, {*holdings.awaiting_holders}
             for series in holdings.repaired(has_failed=error is not None):
                 assert error
                 self._errors[series] = time.monotonic(), _as_a_loss(error, series, repair.series)
+            for series in holdings.awaiting_holders - waiting:
+                self._warn(
+                    f"values of {series.name} are only on nodes that are silent, and computing them again failed. "
+                    "The call waits for those nodes, until its timeout= if it has one"
+                )
             self.decide()
 
         def tell(job: Future[object]) -> None:

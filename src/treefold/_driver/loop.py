@@ -54,8 +54,12 @@ class LoopThread:
 
     def close(self) -> None:
         self.post(self._loop.stop)
-        if self._thread is not threading.current_thread():
+        if not self.is_current:
             self._thread.join()
+
+    @property
+    def is_current(self) -> bool:
+        return self._thread is threading.current_thread()
 
     def _wait_for(self, outcome: Outcome[Result], meanwhile: Callable[[], None] = lambda: None) -> Result:
         while not outcome._ended.wait(_LOOK_S):

@@ -121,6 +121,8 @@ class Persisted(Generic[Value]):
             try:
                 loop.call(custody.use, [series], user)
                 yield from self._in_steps(series, span, way)
+                if custody.is_repairing:
+                    loop.run(custody.let_go(series, user))
             finally:
                 _post(pid, loop, custody.release, [series], user)
 

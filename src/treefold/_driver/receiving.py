@@ -68,7 +68,8 @@ class Receiving:
         root = dict(tiny).get(self._coordinator.goals.whole, b"")
         if holder and root:
             plan = replace(plan, makers=dict(holder.pieces)[self._coordinator.goals.whole].makers)
-        if root and packed and not (packed.is_submitted or self.sections):
+        is_at_hand = root and packed and not (packed.is_submitted or self.sections)
+        if is_at_hand and not self._coordinator.repeats.may_run_on(time.monotonic()):  # The loop cannot wait for them.
             self.collector.received_bytes += len(root)
             self._take_root(memoryview(root), plan.makers)
             return True

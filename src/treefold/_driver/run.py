@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import queue
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Executor, InvalidStateError
@@ -11,7 +12,7 @@ from typing import Any
 
 from .._call.packed_job import PackedJob
 from .._core.blocks import digest
-from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send, StartAgain
+from .._core.job.coordinator import TICK_S, Coordinator, Fail, Reraise, Send, StartAgain, WoundDown
 from .._core.job.crews import Candidate, Crews
 from .._core.job.direct_runs import PullRun, StopPull
 from .._core.job.kinds import Kind
@@ -26,6 +27,7 @@ from .._pack.buffers import Buffer
 from .._pack.packages import OTHER_SOFTWARE
 from .._python.frames import without_our_frames
 from .._report.model import Progress
+from .._system.waiting import Latch
 from .._wire.channel import Channel
 from .._wire.codec import Encoder
 from .._wire.pool import Cancelled, Pool, Scope, dial_ahead, in_background
@@ -91,6 +93,7 @@ class Run:
         self._timer = self._loop.call_later(0, self._decide)
         self._last_update, self._glance_at = ("", 0.0), time.monotonic() + GLANCE_S
         self._yet_to_end: set[NodeId] | None = None
+        self._wound_down, self._is_called_off, self._loops_thread = Latch(), False, threading.current_thread()
         tally.admitted_at = time.monotonic()
         self._crews, self._needs_nodes = crews, False
         self._crew = [] if taker or coordinator.admit.reads or coordinator.admit.keeps else self._choose_crew()
@@ -216,6 +219,7 @@ class Run:
             return
         self.tally.ended_at = self.tally.ended_at or time.monotonic()
         self.coordinator.end(self.tally.ended_at)
+        self._wound_down.set()
         self._crews.release(self.id)
         self._scope.cancel()
         self._receiving.end_rounds()
@@ -319,7 +323,21 @@ class Run:
         with contextlib.suppress(RuntimeError):  # the cluster has been closed
             self._loop.call_soon_threadsafe(act)
 
+    def call_off(self) -> None:
+        """It is cancelled once the items that have begun are over."""
+        self._is_called_off = True
+        self.post(self._wind_down)
+
+    def _wind_down(self) -> None:
+        if not self.ended:
+            self.coordinator.wind_down(time.monotonic())
+            self._receiving.collector.close()
+
     def finish(self, deliver: Callable[[PackedJob], Any]) -> None:
+        may_wait = threading.current_thread() is not self._loops_thread
+        if may_wait and self.coordinator.repeats.may_run_on(time.monotonic()):
+            self.post(self._wind_down)
+            self._wound_down.wait()
         packed, self.packed = self.packed, None  # so that a round that was planned meanwhile finishes nothing
         if packed:
             packed.delivery.add_warning(self._kinds_warning)
@@ -406,6 +424,11 @@ class Run:
                         if self.job.done():  # once the caller is awake, the loop waits long for the GIL
                             self._free_the_nodes()
                         return
+                case WoundDown() if self._is_called_off:
+                    self.job.cancel()
+                    return
+                case WoundDown():
+                    self._wound_down.set()
                 case PullRun():
                     self._receiving.pull(command)
                 case StopPull(pull):

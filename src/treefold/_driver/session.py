@@ -86,7 +86,7 @@ class Session:
         self.heads = Heads(self.links, self.warn, self._coordinator_of)
         self.witnesses = Witnesses(self.links)
         self.node_states = NodeStates(self.links)
-        self.custody = Custody(self.links)
+        self.custody = Custody(self.links, self._call_off, self.warn)
         self.pool = Pool(self._connect, self.links.lag)
         self._busy_at = self._pinged_at = self._loop.time()
         self._scope, self._encoders = Scope(), Threads(MOST_ENCODERS, "treefold-encode")
@@ -200,6 +200,12 @@ class Session:
 
     def _coordinator_of(self, job: JobId) -> Coordinator | None:
         return run.coordinator if (run := self.runs.get(job)) else None
+
+    def _call_off(self, job: Job[Any]) -> None:
+        if run := self.runs.get(job.id):
+            run.call_off()
+        else:
+            job.cancel()
 
     def run_closed(self, run: Run) -> None:
         del self.runs[run.id]

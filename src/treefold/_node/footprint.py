@@ -1,12 +1,13 @@
 """What /proc says of a process: its own memory, and whether it is working. Most reads take microseconds at any size."""
 
+import contextlib
 import glob
 import mmap
 import os
 import re
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from .._supervision.orphans import UNMARKED, worker_of
 
@@ -15,6 +16,7 @@ _TABLES = re.compile(rb"\nVmPTE:\s+(\d+) kB")
 _RESIDENT = re.compile(rb"^VmRSS:\s+(\d+) kB", re.MULTILINE)
 _OF_FILES = re.compile(rb"^RssFile:\s+(\d+) kB", re.MULTILINE)
 _COPIED = re.compile(rb"^(?:Private_Dirty|Anonymous):\s+(\d+) kB", re.MULTILINE)
+_NO_FILE = re.compile(r"[^/]|/(proc|sys|dev(?!/shm/))/|.* \(deleted\)$")
 _PF_FORKNOEXEC = 0x40
 _WALK_SHARE = 0.02  # of the node's time, for each process
 _TABLES_S, _TABLES_PAGES = 2.0, 256
@@ -134,8 +136,22 @@ def activity(pid: int) -> int:
     """A number that changes when it, or any process that it has started, uses the processor, reads or writes."""
     ticks = _stat(pid)[11:15]
     characters = _read(f"/proc/{pid}/io").split()[1:4:2]
-    children = (child for path in glob.glob(f"/proc/{pid}/task/*/children") for child in _read(path).split())
-    return sum(map(int, ticks + characters)) + sum(activity(int(child)) for child in children)
+    return sum(map(int, ticks + characters)) + sum(map(activity, _all_threads_children(pid)))
+
+
+def files_being_written(pid: int) -> Iterator[str]:
+    """By it or any process that it has started, other than by appending. It touches none, since their disk may hang."""
+    for link in glob.glob(f"/proc/{pid}/fd/*"):
+        with contextlib.suppress(OSError, IndexError):  # It has been closed.
+            path, flags = os.readlink(link), int(_read(link.replace("/fd/", "/fdinfo/")).split()[3], 8)
+            if flags & os.O_ACCMODE and not flags & os.O_APPEND and not _NO_FILE.match(path):
+                yield path
+    for child in _all_threads_children(pid):
+        yield from files_being_written(child)
+
+
+def _all_threads_children(pid: int) -> list[int]:
+    return [int(child) for path in glob.glob(f"/proc/{pid}/task/*/children") for child in _read(path).split()]
 
 
 def parent_of(pid: int) -> int:

@@ -101,6 +101,10 @@ class Launcher:
             with contextlib.suppress(OSError):
                 (os.killpg if is_for_its_group else os.kill)(process.pid, number)
 
+    def folder_of(self, worker: WorkerId) -> str:
+        """Its temporary files are somewhere in this."""
+        return self._zygote_of[worker].folder
+
     def end_zygote(self, python: str) -> None:
         """It has no workers."""
         if zygote := self._serving.pop(python, None):

@@ -39,7 +39,7 @@ from .._supervision.protocol import (
 from .._system.threads import Threads
 from .arena import Segment, check_on_disk, parts_of
 from .disk import FULL_DISK, NoRoom
-from .footprint import activity
+from .footprint import activity, files_being_written
 from .job_transfers import JobTransfers
 from .launcher import Launcher
 from .outbox import UNREAD_S
@@ -69,6 +69,7 @@ class Tasks:
         self._processes = self._launcher.processes
         self._gpus, self._sample_at = gpus, 0.0
         scheduler.workers.has_loaded = self._has_loaded
+        scheduler.workers.stop_after_item = self._stop_after_item
         scheduler.workers.interpreters.size_of = lambda python: pythons[python].nbytes
         self.end_interpreter = self._launcher.end_zygote
 
@@ -201,10 +202,40 @@ class Tasks:
                     signs = sum(map(activity, [process.pid, *process.orphans])) if process.pid else 0
                     scheduler.workers.all[process.id].is_held_up = process.client.outbox.held_up_s > 0
                     scheduler.sampled(process.id, process.item(), signs, time.monotonic())
+                    self._end_if_it_hangs_unwanted(process)
 
     def job_closed(self) -> None:
         for process in self._processes.values():
             self._unload_ended_jobs(process)
+
+    def _stop_after_item(self, worker: WorkerId, only_if_writing: bool) -> bool:
+        if not (process := self._processes.get(worker)) or not (process.task and process.task.kind == "map"):
+            return False
+
+        def goes_on() -> bool:
+            return process.item() is not None and bool(not only_if_writing or self._file_written_by(process))
+
+        if not self._scheduler.workers.all[worker].is_to_stop:
+            process.set_stop(True)
+        if goes_on():
+            return True
+        self.pause(worker, True)  # or it might begin before it is killed
+        if has_begun := goes_on():
+            self.pause(worker, False)
+        return has_begun
+
+    def _end_if_it_hangs_unwanted(self, process: WorkerProcess) -> None:
+        worker = self._scheduler.workers.all[process.id]
+        if (job := worker.job) and worker.is_dismissed and worker.is_overdue and not worker.ending:
+            # In a race, it is the later attempt that has finished the file.
+            if worker.item is not None and not job.admit.speculates and (path := self._file_written_by(process)):
+                job.cut_files.append((worker.item, ascii(path)))
+            self._scheduler.retire(process.id)
+
+    def _file_written_by(self, process: WorkerProcess) -> str:
+        temporary = os.path.join(self._launcher.folder_of(process.id), "")
+        paths = (path for pid in (process.pid, *process.orphans) for path in files_being_written(pid))
+        return next((path for path in paths if not path.startswith(temporary)), "")
 
     def _note_waits(self, process: WorkerProcess) -> None:
         if process.task and (job := self._jobs.get(process.task.job)) and job.admit.streamed:
@@ -315,6 +346,9 @@ class Tasks:
         else:
             task = process.task
             assert task
+            is_past_its_item = isinstance(message, Stopped | Need | Written | Computed | Raised)
+            if is_past_its_item and self._scheduler.workers.all[process.id].is_dismissed:
+                self._scheduler.retire(process.id)
             with self._owners.owned_by(task.job):
                 if isinstance(message, Stopped):
                     process.task = self._scheduler.task_stopped(process.id, message.reached)

@@ -31,12 +31,14 @@ from .reduction import CollectRoot, Reduction
 from .refusals import refusal
 from .relays import Relays
 from .remote_merge import CollectMerge, RemoteMerge
+from .repeats import Repeats
 from .roster import Roster
 from .safekeeping import Safekeeping
 from .sections import Sections
 from .sending_ahead import SendingAhead
 from .slow_links import SlowLinks
 from .speculation import SpeculativeAssignment
+from .stalls import allowances_s
 from .standing import Cause
 from .streaming import Streaming
 from .unattended import Unattended
@@ -73,7 +75,11 @@ class StartAgain:
     processor: str
 
 
-Command = Send | CollectRoot | CollectMerge | DialAhead | Fail | Reraise | StartAgain | PullRun | StopPull
+class WoundDown:
+    """No node that answers is still at an item."""
+
+
+Command = Send | WoundDown | CollectRoot | CollectMerge | DialAhead | Fail | Reraise | StartAgain | PullRun | StopPull
 
 
 class Coordinator:
@@ -127,10 +133,11 @@ class Coordinator:
         self.in_order = InOrder(roster, pieces, sections, self.reduction) if admit.in_order else None
         self._slow_links = SlowLinks(roster, pieces, self.reduction)
         self._latecomers = Latecomers(roster)
+        self.repeats, self._longest_item_s = Repeats(roster), 0.0
         self._losses = Losses(roster, now)
         self.safekeeping = Safekeeping(roster, self._losses, pieces, sections, self.reduction)
         self._likely_peers = LikelyPeers(admit.count, roster)
-        self._started = self._over = self._pieces_changed = False
+        self._started = self._over = self._is_winding_down = self._pieces_changed = False
         self._kind: Kind | None = None
         self._first_processor = policy.agenda.processor if policy.agenda else ""
         self._first_round = 0
@@ -208,6 +215,11 @@ class Coordinator:
         member = self.members[node]
         earlier, was_silent = member.heard.status, not member.answers
         member.update(status, self.goals.delivered, now)
+        self._longest_item_s = max(self._longest_item_s, status.work.longest_item_s)
+        if loss := self.repeats.loss_on(member):
+            self._fail(Fail(errors.JobError(loss)))
+        if self.repeats.awaited and status.failure and status.failure.kind == "cancelled":
+            self._node_failed(member, status.failure, now)
         if self._over:
             return
         self._assignment.heard(member)
@@ -302,6 +314,14 @@ class Coordinator:
             ranges.union(member.may_be_mapping, member.heard.done)
         )
 
+    def wind_down(self, now: float) -> None:
+        """The job needs no more items. `WoundDown` follows once those that have begun are over."""
+        if not self._over:
+            self._over = self._is_winding_down = True
+            self.repeats.wind_down(now)
+            for member in filter(_is_addressed, self.members.values()):
+                self._send_orders(member, now)
+
     def end(self, now: float) -> None:
         """The job is over, however that came about."""
         self._over = True
@@ -339,15 +359,26 @@ class Coordinator:
                 self._streaming.plan(now)
             if not self._over and (merge := self.remote_merge.plan(now)):
                 self._commands.append(merge)
+        elif self._is_winding_down:
+            self._health.wake(now)
+            if self.repeats.have_ended(now):
+                self._commands.append(WoundDown())
+            elif self._deadline is not None and now >= self._deadline:
+                self._fail(Fail(errors.JobTimeout(f"the job timed out, waiting for {self.waiting_for()}")))
         for node in sorted(roster.touched):
             member = self.members[node]
             if not self._over and _is_addressed(member):
-                self._commands.append(Send(node, member.orders(self.admit.job, self.goals, now)))
+                self._send_orders(member, now)
                 member.note_activity(now)
         roster.touched.clear()
         commands, self._commands = self._commands, []
         # The collector's threads would hold up the orders, and it has nothing to collect until those have arrived.
         return sorted(commands, key=lambda command: isinstance(command, CollectRoot))
+
+    def _send_orders(self, member: Member, now: float) -> None:
+        orders = member.orders(self.admit.job, self.goals, now)
+        orders.allowances_s = allowances_s(self._longest_item_s, has_mapped=self._longest_item_s > 0)
+        self._commands.append(Send(member.id, orders))
 
     def _keep_order(self, in_order: InOrder, fatal: Attempt | None, now: float) -> Attempt | None:
         """Gives the failure that ends the job now, if any."""
@@ -410,6 +441,8 @@ class Coordinator:
 
     def waiting_for(self) -> str:
         """Why nothing is happening, or "" if something is."""
+        if self.repeats.awaited:
+            return "the repeat of an item to end"
         if (
             self.attempts.awaits_a_node
             and self._roster.live
@@ -539,7 +572,7 @@ class Coordinator:
         return fit or [*self.members.values()]
 
     def _fail(self, command: Fail | Reraise) -> None:
-        self._over = True
+        self._over, self._is_winding_down = True, False
         self._commands.append(command)
 
     def _blame(self, attempt: Attempt) -> None:

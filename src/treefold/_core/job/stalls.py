@@ -54,9 +54,8 @@ class Stalls:
         for member, task in long:
             stops = self._stops[task.span if task.item is None else task.item]
             times = _times([stop for stop in stops if stop.at <= now - task.item_s], member, task)
-            usual_s = STALL_TIMES * (longest_item_s if task.is_map else longest_task_s)
-            idle_s = max(usual_s, IDLE_STALL_S if longest_item_s else BUSY_STALL_S) * times
-            busy_s = max(usual_s, BUSY_STALL_S) * times
+            longest_s = longest_item_s if task.is_map else longest_task_s
+            idle_s, busy_s = (each * times for each in allowances_s(longest_s, has_mapped=longest_item_s > 0))
             spins = task.item_s >= busy_s and (self._is_nearly_done(done, task) or self._may_be_sick(member, done))
             is_over = task.idle_s >= idle_s or spins
             if is_over and not task.stopping_s and (member, task.task) not in self._stopped:
@@ -93,6 +92,12 @@ class Stalls:
             roster.mark(member, Cause.STALLED, now, f"{waited_s:.0f} s")
         else:
             roster.needs_more_nodes = True
+
+
+def allowances_s(longest_s: float, *, has_mapped: bool) -> tuple[float, float]:
+    """For an idle task, and for a busy one."""
+    usual_s = STALL_TIMES * longest_s
+    return max(usual_s, IDLE_STALL_S if has_mapped else BUSY_STALL_S), max(usual_s, BUSY_STALL_S)
 
 
 def _own_work_s(member: Member) -> float:

@@ -48,6 +48,7 @@ class NodeJob:
     traffic: Traffic = field(default_factory=Traffic)
     notes: dict[bytes, None] = field(default_factory=dict)
     """What its workers have had to tell the driver, each once."""
+    cut_files: list[tuple[int, str]] = field(default_factory=list)
     busy_at: float = 0.0
     """When it last had work here, or was fetching its inputs."""
     wanted_at: float = 0.0
@@ -293,6 +294,7 @@ class NodeJob:
             since=self.asked_at,
             failed_at=self.failed_at,
             notes=list(self.notes),
+            cut_files=list(self.cut_files),
             most_jobs=most_jobs,
             padding=self.padding,
             is_leaving=backlog.is_closed,

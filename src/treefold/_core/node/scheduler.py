@@ -392,7 +392,9 @@ class Scheduler:
                 job.progress_at = now
                 job.forget_what_was_not_proved()
                 job.folding.failed(task, task.span[0], "too large", worker.why_too_large)
-            elif worker.ending or (self.departure and self.departure.explains_a_crash(task, now)):
+            elif (
+                worker.ending or worker.is_dismissed or (self.departure and self.departure.explains_a_crash(task, now))
+            ):
                 job.folding.interrupted(task)
             else:
                 job.progress_at = job.failed_at = now
@@ -563,7 +565,7 @@ class Scheduler:
             job.folding.obey(orders)
             for worker in self.workers.working_for(job):
                 if worker.task and job.folding.is_unwanted(worker.task):
-                    self.workers.end(worker, patience_s=inf)
+                    self.workers.dismiss(worker)
             if orders.sources and job.is_fetching:
                 self._commands.append(FetchBlocks(orders.job, orders.sources, orders.block_order))
 

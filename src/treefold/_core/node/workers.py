@@ -58,6 +58,8 @@ class WorkerState:
     stop_at: float = inf
     """When its task will have overrun."""
     is_to_stop: bool = False
+    is_dismissed: bool = False
+    """Its task is no longer wanted, and it is ended once its item is over."""
     ending: bool = False
     why_too_large: str = ""
     """It is ending because its item cannot fit on this node."""
@@ -96,7 +98,7 @@ class WorkerState:
         if seconds > 0 and self.job:
             self.waited_at = now
             self.job.folding.work.for_streams_s += seconds
-            if self.job.may_map and not self.ending:
+            if self.job.may_map and not (self.ending or self.is_dismissed):
                 self.since, self.stop_at, self.job.progress_at = self.since + seconds, self.stop_at + seconds, now
                 self.item_s, self.idle_s, self.activity = 0.0, 0.0, None
 
@@ -105,6 +107,12 @@ class WorkerState:
         """It has done nothing for as long as a driver allows, going by this node's tasks."""
         longest_s = self.job.folding.work.longest_task_s if self.job else 0.0
         return self.idle_s >= (max(STALL_TIMES * longest_s, IDLE_STALL_S) if longest_s else BUSY_STALL_S)
+
+    @property
+    def is_overdue(self) -> bool:
+        """Its item has outrun either of its driver's allowances."""
+        idle_s, busy_s = self.job.orders.allowances_s if self.job and self.job.orders else (0.0, 0.0)
+        return self.idle_s >= idle_s or self.item_s >= busy_s
 
     def awaits_a_stream(self, now: float) -> bool:
         return self.job is not None and self.job.is_fetching and now - self.waited_at < WAITING_S
@@ -115,7 +123,8 @@ class WorkerState:
         return self.stopping_s >= self.patience_s or min(self.stopping_s, self.idle_s) >= CLOSING_S
 
     def running(self, task: Task, now: float) -> Running:
-        facts = (self.item, self.item_s, self.idle_s, self.stopping_s)
+        # One that is dismissed counts as stopping, but its time for that has yet to run.
+        facts = (self.item, self.item_s, self.idle_s, self.stopping_s or SAMPLE_S * self.is_dismissed)
         return Running(task.span, now - self.since, task.kind == "map", task.id, *facts)
 
     @property
@@ -136,6 +145,8 @@ class WorkerTable:
         self.busy: dict[WorkerId, WorkerState] = {}
         self.has_loaded: Callable[[WorkerId, JobId], bool] = lambda worker, job: False
         """Whether the process has yet to say that it has let go of the job."""
+        self.stop_after_item: Callable[[WorkerId, bool], bool] = lambda worker, only_if_writing: False
+        """Has the process begin no further item. True if it is in one, which it goes on with."""
 
     def working_for(self, job: NodeJob) -> list[WorkerState]:
         return [worker for worker in self.busy.values() if worker.job is job]
@@ -204,6 +215,15 @@ class WorkerTable:
         if not worker.ending:
             worker.ending = True
             self._commands.append(EndWorker(worker.id))
+
+    def dismiss(self, worker: WorkerState) -> None:
+        """Its task is no longer wanted. To kill it in mid-item could cut short a file that another attempt finished."""
+        if (job := worker.job) and not worker.is_dismissed:
+            if not (worker.ending or worker.has_unfinished_output or worker.is_overdue):
+                # A race, or a move away from a slow stream, would gain nothing if the loser were always waited for.
+                worker.is_dismissed = self.stop_after_item(worker.id, job.admit.speculates or job.is_fetching)
+            if not worker.is_dismissed:
+                self.end(worker, patience_s=inf)
 
     def pause(self, worker: WorkerState, is_paused: bool) -> None:
         if worker.is_paused != is_paused:

@@ -1,0 +1,146 @@
+"""A repeat that is no longer wanted still ends its item, so it leaves no finished item's file cut short."""
+
+import contextlib
+import operator
+import os
+import signal
+import sys
+import time
+
+import psutil
+import pytest
+
+import treefold
+from tests.answers.test_imap import wait_until
+from treefold._supervision.protocol import CLOSE_FILES
+
+
+def attempt(folder, item):
+    """Its number, from 0. It leaves the process id of its node."""
+    for number in range(sys.maxsize):
+        with contextlib.suppress(FileExistsError):
+            os.symlink(str(psutil.Process().parent().ppid()), folder / f"attempt {item} {number}")
+            return number
+
+
+def node_of(folder, item, number):
+    wait_until((link := folder / f"attempt {item} {number}").is_symlink)
+    return psutil.Process(int(os.readlink(link)))
+
+
+def until_unwanted():
+    wait_until(lambda: signal.getsignal(CLOSE_FILES).__self__._position[1])
+    time.sleep(1)  # for a kill to arrive
+
+
+def from_the_caller(name):
+    """A worker has to ask for a global that no code names."""
+    return globals()[name.upper()]
+
+
+TEXT = "whole"
+
+
+@pytest.fixture
+def cluster():
+    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        yield cluster
+
+
+def overtaken_by_a_returning_node(cluster, folder, in_the_repeat):
+    def fn(item):
+        is_a_repeat = attempt(folder, item)
+        if item == 1:
+            wait_until((folder / "paused").exists)
+        elif is_a_repeat:
+            in_the_repeat(node_of(folder, 0, 0).resume)
+        else:
+            node_of(folder, 1, 0)
+            (folder / "shot").write_text("whole")
+        return bytes(1_000_000)
+
+    job = cluster.submit(fn, operator.add, range(2), rebalance=False)
+    wait_until(lambda: any(each["items_done"] for node in cluster.status() for each in node.get("jobs", ())))
+    node_of(folder, 0, 0).suspend()
+    (folder / "paused").touch()
+    assert job.result() == bytes(2_000_000)
+
+
+def test_a_call_waits_for_a_repeat_that_has_no_file_open_yet(cluster, tmp_path):
+    def in_the_repeat(wake_the_first):
+        (tmp_path / "shot").unlink()
+        wake_the_first()
+        until_unwanted()
+        (tmp_path / "shot").write_text("whole")
+
+    overtaken_by_a_returning_node(cluster, tmp_path, in_the_repeat)
+    assert (tmp_path / "shot").read_text() == "whole"
+
+
+def test_one_that_hangs_in_mid_write_is_stopped_and_its_file_is_named(cluster, tmp_path):
+    def in_the_repeat(wake_the_first):
+        with open(tmp_path / "shot", "w"):
+            wake_the_first()
+            time.sleep(1000)
+
+    with pytest.raises(treefold.JobError, match=r"repeat of item 0 hung .*/shot"):
+        overtaken_by_a_returning_node(cluster, tmp_path, in_the_repeat)
+
+
+def test_one_on_a_paused_node_holds_up_no_call(cluster, tmp_path):
+    def in_the_repeat(wake_the_first):
+        wake_the_first()
+        until_unwanted()
+        node_of(tmp_path, 0, 1).suspend()
+
+    try:
+        overtaken_by_a_returning_node(cluster, tmp_path, in_the_repeat)
+    finally:
+        node_of(tmp_path, 0, 1).resume()
+
+
+CALLS = {
+    "map_reduce": lambda cluster, fn: cluster.map_reduce(fn, operator.add, range(2), speculate=True),
+    "submit": lambda cluster, fn: cluster.submit(fn, operator.add, range(2), speculate=True).result(),
+    "imap": lambda cluster, fn: [item for [item] in cluster.imap(fn, range(2), speculate=True)],
+    "persist": lambda cluster, fn: [item for [item] in cluster.persist(fn, range(2), speculate=True)],
+}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_the_loser_of_a_race_ends_its_write_and_gets_the_callers_answers(cluster, tmp_path, call):
+    def fn(item):
+        if item == 0:
+            is_a_repeat = attempt(tmp_path, item)
+            with open(tmp_path / "shot", "w") as file:
+                if is_a_repeat:
+                    (tmp_path / "emptied").touch()
+                    until_unwanted()
+                file.write(from_the_caller("text"))
+            wait_until((tmp_path / "emptied").exists)
+        return [item]
+
+    assert CALLS[call](cluster, fn) == [0, 1]
+    assert (tmp_path / "shot").read_text() == "whole"
+
+
+@pytest.mark.parametrize("ending", ["its value has come", "the cluster is closed"])
+def test_a_repair_that_is_called_off_ends_its_items(cluster, tmp_path, ending):
+    def fn(item):
+        with open(tmp_path / "shot", "w") as file:
+            if attempt(tmp_path, item):
+                node_of(tmp_path, item, 0).resume()
+                until_unwanted()
+            file.write("whole")
+        return item
+
+    values = cluster.persist(fn, [7])
+    node_of(tmp_path, 7, 0).suspend()
+    if ending == "its value has come":
+        assert values[0] == 7
+    else:
+        loop = iter(values)
+        assert next(loop) == 7
+        cluster.close()
+        loop.close()
+    assert (tmp_path / "shot").read_text() == "whole"
