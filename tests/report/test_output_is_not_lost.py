@@ -9,6 +9,7 @@ import functools
 import gc
 import gzip
 import io
+import logging
 import multiprocessing
 import operator
 import os
@@ -17,6 +18,7 @@ import sys
 import textwrap
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
@@ -289,7 +291,7 @@ def test_it_waits_longer_unless_the_script_waits_for_the_job(cluster, tmp_path, 
         (tmp_path / "printed").touch()
 
     monkeypatch.setattr("treefold._report.whole_lines.LONGEST_LINE_S", 0.01)
-    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_BUSY_LINE_S", 1000)
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_OTHER_LINE_S", 0.01)
     with contextlib.redirect_stdout(io.StringIO()) as rows:
         job = cluster.submit(print_when_told, max, [0])
         print("script", end=",")
@@ -315,6 +317,96 @@ def test_no_call_waits_for_a_line_of_dots(cluster, monkeypatch):
         print(end=".")
         job.result()
     assert sorted(rows.getvalue().replace("\n", "")) == [*"....0123"]
+
+
+def sleep_until(is_so):
+    """To treefold, this thread seems to be at work."""
+    deadline = time.monotonic() + 60
+    while not is_so():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+@pytest.mark.parametrize("then", ["sleeps", "is idle"])
+def test_nor_for_another_threads(cluster, then):
+    with contextlib.redirect_stdout(io.StringIO()) as rows, ThreadPoolExecutor(1) as pool:
+        cluster.map_reduce(abs, max, [0])
+        pool.submit(print, end=".").result()
+        pool.submit(sleep_until, lambda: then == "is idle" or "7" in rows.getvalue())
+        assert cluster.map_reduce(print_a_row, max, [7], timeout=50) == 7
+    assert rows.getvalue() == ".7\n"
+
+
+@pytest.mark.parametrize("watcher", ["callback", "thread"])
+def test_nor_for_a_script_that_learns_of_its_end_from_a_watcher(cluster, tmp_path, monkeypatch, watcher):
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_LINE_S", 0.01)
+    with contextlib.redirect_stdout(io.StringIO()) as rows, ThreadPoolExecutor(1) as pool:
+        job, ended = cluster.submit(lambda go: sleep_until(go.exists) or print(7), max, [tmp_path / "go"]), []
+        print(end=".")
+        (tmp_path / "go").touch()
+        if watcher == "callback":
+            job.add_done_callback(ended.append)
+        else:
+            pool.submit(lambda: ended.append(job.result()))
+        sleep_until(lambda: ended)
+    assert rows.getvalue() == ".7\n"
+
+
+@contextlib.contextmanager
+def logging_to(stream):
+    """Gives the records that have passed its handler."""
+    logger, last, handled = logging.getLogger("rows"), logging.Handler(), []
+    last.emit = handled.append
+    logger.handlers = [logging.StreamHandler(stream), last]
+    try:
+        yield handled
+    finally:
+        logger.handlers = []
+
+
+def log_when_told(go):
+    sleep_until(go.exists)
+    logging.getLogger("rows").warning("worker")
+
+
+@pytest.mark.parametrize("to", ["stdout", "another stream of its file", "a file that is not stdout"])
+def test_a_record_waits_for_the_scripts_line_without_its_handlers_lock(cluster, tmp_path, to):
+    with (
+        open(tmp_path / "rows", "a") as file,
+        open(tmp_path / "rows", "a") as other,
+        contextlib.redirect_stdout(io.StringIO() if "is not" in to else file),
+        logging_to(other if "another" in to else file) as handled,
+    ):
+        job = cluster.submit(log_when_told, max, [tmp_path / "go"])
+        print("script", end=",", file=file, flush=True)
+        (tmp_path / "go").touch()
+        sleep_until(lambda: handled)
+        print("end", file=file, flush=True)
+        job.result()
+        assert (tmp_path / "rows").read_text() == "script,end\nworker\n"
+
+
+def test_a_record_that_waited_and_cannot_be_written_fails_its_job(cluster, tmp_path):
+    class Full(io.StringIO):
+        def write(self, text):
+            if "worker" in text:
+                raise OSError(errno.ENOSPC, "No space left on device")
+
+    with contextlib.redirect_stdout(Full()) as full, logging_to(full) as handled:
+        job = cluster.submit(log_when_told, max, [tmp_path / "go"])
+        print("script", end=",")
+        (tmp_path / "go").touch()
+        sleep_until(lambda: handled)
+        print("end")
+        with pytest.raises(treefold.JobError, match="No space left"):
+            job.result()
+
+
+@pytest.mark.parametrize("write", [staticmethod(lambda row: row), classmethod(lambda _, row: row), lambda _, row: row])
+def test_a_streams_write_works_as_before_after_a_job(cluster, write):
+    with contextlib.redirect_stdout(type("Stream", (), {"write": write})()) as stream:
+        cluster.map_reduce(abs, max, [0])
+    assert (stream.write("a"), stream.write(row="b")) == ("a", "b") and stream.write.__name__
 
 
 class Tee:

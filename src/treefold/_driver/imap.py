@@ -14,7 +14,7 @@ from .._options import CallOptions, for_imap
 from .._python.frames import without_our_frames
 from .._python.listing import in_a_list
 from .._python.notes import add_note
-from .._report.whole_lines import take_turns
+from .._report.whole_lines import note_a_job, take_turns
 from .call import Call, LastReport, last_blocking
 from .job import Job
 from .links import Link
@@ -94,6 +94,7 @@ def _values(
         cluster._start(call, fn, operator.add, items, given, updates, purpose=purpose)
         yield None
         job._streams.take_the_current()  # as for `map`, whose items run only from here on
+        note_a_job(job)
         take_turns()
         yield from yielder.values()
     except BaseException as error:

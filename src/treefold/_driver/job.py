@@ -5,18 +5,20 @@ import dataclasses
 import functools
 import threading
 import traceback
+import weakref
 from collections.abc import Callable
 from concurrent.futures import InvalidStateError
 from typing import Any, TypeVar
 
 from .._errors import JobError, JobTimeout, OutOfMemory
 from .._python.company import as_company
+from .._python.frames import callers
 from .._report.lines import describe
 from .._report.model import Progress
 from .._report.notebook import bar_html, text_html
 from .._report.report import Report
 from .._report.streams import Streams
-from .._report.whole_lines import note_a_poll, note_a_wait
+from .._report.whole_lines import note_a_job, note_a_poll, note_a_wait
 from .._storage.out import Out
 from .._system.waiting import Latch
 from .outcome import Outcome
@@ -83,13 +85,17 @@ class Job(Outcome[Result]):
         """As in `treefold status`."""
         self._streams = Streams()
         self._streams.take_the_current()
+        self._streams.is_awaited = functools.partial(_is_awaited, weakref.ref(self))
+        self._thread, self._has_a_watcher = threading.get_ident(), False
         self._progress: Progress | None = None
         self._out: Out | None = None
         """That of a submitted job, which is closed before the job is seen to have ended."""
         # To the base class it stays pending, which is what lets it be cancelled.
         self.add_done_callback(lambda job: job.cancelled() and job.set_running_or_notify_cancel())
+        note_a_job(self)
 
     def add_done_callback(self, fn: Callable[[Any], object]) -> None:
+        self._has_a_watcher |= not next(callers(), ("", ""))[0].startswith("treefold.")
         super().add_done_callback(as_company(fn))
 
     def set_result(self, result: Result) -> None:
@@ -141,6 +147,8 @@ class Job(Outcome[Result]):
 
     def done(self) -> bool:
         note_a_poll()
+        if not (self._has_a_watcher or threading.get_ident() == self._thread):
+            self._has_a_watcher |= not threading.current_thread().name.startswith("treefold")
         return super().done()
 
     def running(self) -> bool:
@@ -166,6 +174,11 @@ class Job(Outcome[Result]):
     def report(self) -> Report:
         """What the job did. Waits for it to end, with a result or without."""
         return self._reporter.report()
+
+
+def _is_awaited(held: "weakref.ref[Job[Any]]") -> bool:
+    job = held()
+    return job is None or bool(job._has_a_watcher or job._waiters or job._out or job._afterwards or job._ended.is_set)
 
 
 def outcome_of(job: Job[Any]) -> str:

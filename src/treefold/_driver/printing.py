@@ -15,6 +15,7 @@ from collections import deque
 from collections.abc import Callable
 
 from .._errors import JobError, JobTimeout
+from .._report import whole_lines
 from .._report.output import ANY_JOB, OutputPrinter
 from .._report.streams import Streams
 from .._report.transcript import Line, Transcript
@@ -24,6 +25,9 @@ from .._wire.pool import in_background
 from .._wire.protocol import Logged, Output, size_of
 
 BRIEF_S, DEADLOCK_S = 1.0, 120.0
+LONGEST_UNSAVED_S = 100.0
+"""A save waits so long for a line of the script's, behind which its items' output is put by."""
+_LOOK_S = 0.01
 MOST_WAITING_BYTES = 16 << 20
 IMPATIENT = (KeyboardInterrupt, JobTimeout)
 """After these, the caller waits only briefly for a reader."""
@@ -38,7 +42,10 @@ class Printing:
         self._held_up: deque[tuple[int, Callable[[], None]]] = deque()
         """What goes on once so many bytes have been shown."""
         self._room, self._counting = threading.Lock(), threading.Lock()
-        self._flushes: set[Latch] = set()
+        self._flushes: dict[Latch, Callable[[], float]] = {}
+        """With each, how long a line of the script's may stay open."""
+        self._behind_lines: dict[Latch, Callable[[], bool]] = {}
+        self._next_cut_at = 0.0
         self._busy_since: float | None = None
         atexit.register(self._flush_at_exit)
         self._thread = in_background(self._print)
@@ -90,11 +97,17 @@ class Printing:
     def warn(self, text: str) -> None:
         self._put(functools.partial(logging.getLogger("treefold").warning, "treefold: %s", text))
 
-    def flush(self, timeout: float | None = BRIEF_S, *, stuck_s: float = STUCK_S) -> bool:
+    def flush(
+        self,
+        timeout: float | None = BRIEF_S,
+        *,
+        stuck_s: float = STUCK_S,
+        patience_s: Callable[[], float] = lambda: whole_lines.LONGEST_LINE_S,
+    ) -> bool:
         """Wait until what has come so far is out, and say whether it is. One line may take up to `stuck_s`."""
         if not self._has_printed or self._thread is threading.current_thread():
             return True
-        self._flushes.add(flushed := Latch())
+        self._flushes[flushed := Latch()] = patience_s
         self._actions.put(self._flush_streams)
         self._actions.put(flushed)
         deadline = None if timeout is None else time.monotonic() + timeout
@@ -106,12 +119,20 @@ class Printing:
 
     def _flush_streams(self) -> None:
         self._printer.flush()
-        self._flushed_bytes = self._shown_bytes
+        if not whole_lines.is_any_put_by():
+            self._flushed_bytes = self._shown_bytes
+
+    def _patience_s(self, call: str, deadline: float | None = None) -> float:
+        """A job whose end nobody can see may as well wait for the script's line."""
+        if deadline is not None and deadline - time.monotonic() < BRIEF_S:
+            return 0.0
+        return whole_lines.LONGEST_LINE_S if self._printer.streams.get(call, Streams()).is_awaited() else math.inf
 
     def finish(self, call: str, called_at: float, deadline: float | None) -> None:
         """A call succeeds only once what has come so far is written and flushed."""
         is_out = self._flushed_bytes == self._taken_bytes or _holds_a_handlers_lock()
-        is_out = is_out or self.flush(seconds_until(deadline), stuck_s=DEADLOCK_S)
+        patience_s = functools.partial(self._patience_s, call, deadline)
+        is_out = is_out or self.flush(seconds_until(deadline), stuck_s=DEADLOCK_S, patience_s=patience_s)
         self.check(call, called_at)
         if not is_out and seconds_until(deadline) == 0:
             raise JobTimeout("the job timed out while the caller was writing what its items had printed and logged")
@@ -123,7 +144,8 @@ class Printing:
 
     def has_handled_all(self, call: str, called_at: float) -> bool:
         """It waits for what has come so far, unless a handler is stuck."""
-        return self.flush(None) and call not in self._printer.errors and self._failure_since(call, called_at) is None
+        is_out = self.flush(None, patience_s=lambda: min(self._patience_s(call), LONGEST_UNSAVED_S))
+        return is_out and call not in self._printer.errors and self._failure_since(call, called_at) is None
 
     def _failure_since(self, call: str, moment: float) -> BaseException | None:
         failures = filter(None, map(self._printer.failures.get, (call, ANY_JOB)))
@@ -160,14 +182,21 @@ class Printing:
                 os.write(2, b"treefold: nothing is reading the output, so the rest of the workers' is dropped\n")
 
     def _print(self) -> None:
-        while action := self._actions.get():
+        is_closed = False
+        while not is_closed or self._behind_lines:
+            try:
+                is_behind = self._behind_lines or whole_lines.is_any_put_by()
+                action = self._actions.get(timeout=_LOOK_S if is_behind else None)
+            except queue.Empty:
+                action = self._look_at_the_lines
+            is_closed |= action is None
             self._busy_since = time.monotonic()
             try:
-                if isinstance(action, Latch):
-                    self._flushes.discard(action)
-                    action.set()
+                if action is None or isinstance(action, Latch):
+                    self._behind_lines[action or Latch()] = whole_lines.mark_what_is_put_by()
                 else:
                     action()
+                self._look_at_the_lines()
             except BaseException:  # the caller's own stream or log handler, whose call may have ended
                 with contextlib.suppress(Exception):
                     traceback.print_exc()
@@ -176,6 +205,15 @@ class Printing:
         for flushed in self._flushes.copy():
             flushed.set()
         atexit.unregister(self._flush_at_exit)
+
+    def _look_at_the_lines(self) -> None:
+        if time.monotonic() >= self._next_cut_at:
+            whole_lines.cut_overdue_lines(min((each() for each in self._flushes.copy().values()), default=math.inf))
+            self._next_cut_at = time.monotonic() + _LOOK_S
+        for flushed in [each for each, is_out in self._behind_lines.items() if is_out()]:
+            del self._behind_lines[flushed]
+            self._flushes.pop(flushed, None)
+            flushed.set()
 
 
 def _holds_a_handlers_lock() -> bool:

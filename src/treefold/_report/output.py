@@ -12,7 +12,7 @@ import threading
 import time
 import warnings
 import weakref
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable
 from contextvars import Context, copy_context
 from dataclasses import dataclass, field
 from logging.handlers import BaseRotatingHandler
@@ -25,7 +25,7 @@ from treefold._report.log_records import Assembler, SentRecord
 from treefold._report.progress import bars_hidden
 from treefold._report.streams import Streams
 from treefold._report.transcript import Line, Passage, Transcript, serials
-from treefold._report.whole_lines import between_lines, writing
+from treefold._report.whole_lines import between_lines, log_between_lines, writing
 from treefold._report.written_files import before_writing, ends_in_a_file
 from treefold._system.appending import append_with
 
@@ -103,8 +103,8 @@ class OutputPrinter:
         file = self._file_for(jobs[0], stream)
         if file is not None and not is_watched(file):
             (at_stake := self._unflushed.setdefault(id(file), (file, set()))[1]).update(jobs)
-            with self._noting_failure(at_stake), bars_hidden(), between_lines(file):  # It may lead to the console too.
-                _write_as_it_is(file, text)
+            with bars_hidden():  # It may lead to the console too.
+                between_lines(file, functools.partial(self._try, at_stake, _write_as_it_is, file, text), len(text))
             return
         text = text.encode(errors="surrogateescape").decode(errors="replace")
         with self._lock:
@@ -121,17 +121,21 @@ class OutputPrinter:
 
     def _log(self, node: str, call: str, sent: SentRecord, passage: Passage) -> None:
         try:
-            if sent.fields["name"].startswith(loguru_files.SINK):
-                loguru_files.write(sent.fields["name"], sent.fields["msg"], passage)
-            elif sent.fields["name"] == loguru_files.RECORD:
-                loguru_files.emit(sent.load(), passage)
-            elif sent.fields["name"] == workers_warnings.RECORD:
-                workers_warnings.show(sent.load(), functools.partial(self.write, node, 2), passage)
-            else:
-                log_contexts.made_of(sent.context).run(self._handle, node, sent, passage)
+            handle = functools.partial(self._pass_to_its_library, node, sent, passage)
+            log_between_lines(handle, functools.partial(self.errors.setdefault, call))
         except BaseException as error:
             if self.errors.setdefault(call, error) is error:
                 raise
+
+    def _pass_to_its_library(self, node: str, sent: SentRecord, passage: Passage) -> None:
+        if sent.fields["name"].startswith(loguru_files.SINK):
+            loguru_files.write(sent.fields["name"], sent.fields["msg"], passage)
+        elif sent.fields["name"] == loguru_files.RECORD:
+            loguru_files.emit(sent.load(), passage)
+        elif sent.fields["name"] == workers_warnings.RECORD:
+            workers_warnings.show(sent.load(), functools.partial(self.write, node, 2), passage)
+        else:
+            log_contexts.made_of(sent.context).run(self._handle, node, sent, passage)
 
     def _handle(self, node: str, sent: SentRecord, passage: Passage) -> None:
         """As `Logger.handle` does, but for the handlers whose work the worker's own have done."""
@@ -169,14 +173,11 @@ class OutputPrinter:
                 self._forget_oldest()
         while self._unflushed:
             _, (file, at_stake) = self._unflushed.popitem()
-            with self._noting_failure(at_stake), between_lines(file):
-                if hasattr(file, "flush") and not getattr(file, "closed", False):
-                    file.flush()
+            between_lines(file, functools.partial(self._try, at_stake, _flush, file))
 
-    @contextlib.contextmanager
-    def _noting_failure(self, jobs: set[str]) -> Iterator[None]:
+    def _try(self, jobs: set[str], step: Callable[..., None], *arguments: Any) -> None:
         try:
-            yield
+            step(*arguments)
         except Exception as error:
             self.failures |= dict.fromkeys(jobs, (time.monotonic(), error))
 
@@ -238,6 +239,11 @@ def _write_as_it_is(file: Any, text: str) -> None:
     file.flush()
 
 
+def _flush(file: Any) -> None:
+    if hasattr(file, "flush") and not getattr(file, "closed", False):
+        file.flush()
+
+
 def _print_line(file: Any, line: str, origin: str, suffix: str) -> None:
     if file is None:
         return
@@ -264,7 +270,7 @@ def _handle_or_raise(handler: logging.Handler, record: logging.LogRecord) -> Non
             raise error
         usual(failed)
 
-    with handler.lock or contextlib.nullcontext(), between_lines(getattr(handler, "stream", None)):
+    with handler.lock or contextlib.nullcontext(), writing:
         usual, is_its_own = handler.handleError, "handleError" in vars(handler)
         vars(handler)["handleError"] = raise_it
         try:

@@ -3,12 +3,15 @@
 import contextlib
 import sys
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 
 class Streams:
     def __init__(self) -> None:
         self._held: dict[int, weakref.ref[Any]] = {}  # weakly, so that a dropped file is closed
+        self.is_awaited: Callable[[], bool] = lambda: True
+        """Whether anything may depend on the job's end."""
 
     def take_the_current(self) -> None:
         held = {}
