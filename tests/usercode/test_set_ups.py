@@ -251,6 +251,37 @@ def test_a_cached_reader_may_remove_its_own_items_file(cluster, out, is_a_proper
     assert [cluster.map_reduce(fn, operator.add, range(8)) for _ in range(2)] == [28, 28]
 
 
+def test_a_cached_step_may_renew_its_own_file_beside_its_items(one_worker, out):
+    @functools.cache
+    def prepare(shot):
+        (folder := out / str(shot)).mkdir(exist_ok=True)
+        (folder / "times").write_text("1")
+        subprocess.run(["gzip", "-f", folder / "times"], check=True)
+        return folder
+
+    for _ in range(2):
+        one_worker.map_reduce(lambda shot: add_a_row(prepare(shot), shot) or shot, max, range(2))
+    assert [(out / f"{shot}/table").read_text() for shot in range(2)] == ["0\n0\n", "1\n1\n"]
+
+
+@pytest.mark.parametrize("calls_before", [0, 3000])
+def test_but_a_sweep_is_refused_before_it_has_removed_its_own(out, calls_before):
+    @functools.cache
+    def start():
+        scan(calls_before)
+        (folder := out / "store").mkdir(exist_ok=True)
+        for each in sorted(folder.iterdir()):
+            each.unlink()
+        (folder / "header").write_text("shot")
+        return folder
+
+    with treefold.Cluster.local(workers=1) as cluster:
+        cluster.map_reduce(lambda shot: add_a_row(start(), shot), max, [0])
+        with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+            cluster.map_reduce(lambda shot: add_a_row(start(), shot), max, [1])
+    assert sorted(os.listdir(out / "store")) == ["header", "table"]
+
+
 def test_but_two_workers_may_not_sweep_with_the_same_arguments(cluster, tmp_path, out):
     sweep = functools.cache(lambda folder: remove_its_files(folder))
     with pytest.raises(treefold.ImpureFunction, match=f"has removed {out}/table"):

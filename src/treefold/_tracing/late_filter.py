@@ -11,7 +11,7 @@ from collections.abc import Generator
 from typing import Any
 
 from treefold._tracing.interruptions import block, set_mask
-from treefold._tracing.set_up import CHANGING_CALLS
+from treefold._tracing.set_up import FOLLOWED_CALLS
 from treefold._tracing.system_calls import (
     FILTER_ALL_THREADS,
     PR_SET_NO_NEW_PRIVS,
@@ -56,7 +56,7 @@ def install(thread: int, machine: Architecture, registers: Any, request: int) ->
     flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
     page = failure = yield from call(numbers["mmap"], 0, mmap.PAGESIZE, *flags, -1)
     if page > 0:
-        code = narrow_filter(machine, CHANGING_CALLS, request)
+        code = narrow_filter(machine, FOLLOWED_CALLS, request)
         put_bytes(thread, page, code + struct.pack("HP", len(code) // 8, page))
         yield from call(_PRCTL[machine.column], PR_SET_NO_NEW_PRIVS, 1)
         failure = yield from call(machine.seccomp, *FILTER_ALL_THREADS, page + len(code))

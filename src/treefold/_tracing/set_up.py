@@ -12,7 +12,8 @@ from treefold._tracing.damage import HOLDS_NO_DATA, WRITES, entry_in
 from treefold._tracing.database_rows import DatabaseRows
 from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
 
-CHANGING_CALLS = ("open", "creat", "truncate", "ftruncate", "unlink", "rmdir", "rename", "mkdir")
+_CHANGING_CALLS = ("open", "creat", "truncate", "ftruncate", "unlink", "rmdir", "rename", "mkdir")
+FOLLOWED_CALLS = (*_CHANGING_CALLS, "getdents")
 _JOURNALS = ("-journal", "-wal")
 """SQLite empties and removes them under its locks, once the database has their data."""
 _MOST_TOLD = 15  # of the longest paths fit an answer
@@ -28,7 +29,7 @@ class SetUp:
         self._writes = AnyWrite(thread, {}, temp_folders, ())
         self._beside_caches = AnyWrite(thread, variables, temp_folders, ())
         self.outer: SetUp | None = None
-        self.has_looked, self._touched = False, set[str]()
+        self.has_looked, self._touched, self._listed = False, set[str](), set[str]()
         self.earlier: dict[str, int] = {}
         """What became of the paths that the same code made in the caller's earlier calls."""
         self._changes: dict[str, tuple[int, float]] = {}
@@ -55,12 +56,14 @@ class SetUp:
         return self._stops_left > 0
 
     def put_within(self, outer: "SetUp") -> None:
-        self.outer, self.calls, self._touched = outer, outer.calls, outer._touched
+        self.outer, self.calls, self._touched, self._listed = outer, outer.calls, outer._touched, outer._listed
 
     def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
         self.has_looked |= call not in ("mmap", "fcntl") and call not in WRITES
         self._follow_databases(thread, call, arguments)
-        for path in self._changed_by(thread, call, arguments) if call.startswith(CHANGING_CALLS) else ():
+        if call.startswith("getdents"):
+            self._listed.add(path_of(thread, arguments[0]))
+        for path in self._changed_by(thread, call, arguments) if call.startswith(_CHANGING_CALLS) else ():
             if f"{path}/".startswith(self._private) or HOLDS_NO_DATA.search(path) or path.endswith(_JOURNALS):
                 continue
             if not (how := _effect_on(path, thread, call, arguments)):
@@ -100,9 +103,10 @@ class SetUp:
         return self._beside_caches.changed_by(thread, call, arguments) if is_a_caches_way else paths
 
     def _has_earlier_output(self, path: str, *, is_removed: bool) -> bool:
-        """It may write its own file again in a folder of outputs. But a removal may be the first of a whole tree's."""
-        known = [self.earlier[each] for each in with_its_folders(path) if each in self.earlier]
-        return any(how & WRITTEN for how in (known if is_removed else known[:1]))
+        """It may renew its own file in a folder of outputs, unless it has listed that and so may be removing all."""
+        known = [each for each in with_its_folders(path) if each in self.earlier]
+        is_its_own = self.earlier.get(path, 0) & MADE and not os.path.isdir(path) and self._listed.isdisjoint(known)
+        return any(self.earlier[each] & WRITTEN for each in (known if is_removed and not is_its_own else known[:1]))
 
 
 def with_its_folders(path: str) -> Iterator[str]:
