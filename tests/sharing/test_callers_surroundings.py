@@ -51,6 +51,15 @@ def test_an_empty_entry_of_the_library_path_means_the_working_folder(site, tmp_p
     assert site.caller(SAME_PYTHON, LD_LIBRARY_PATH=f":{solver(tmp_path / 'old', 1)}")(SOLVE) == {2}
 
 
+@pytest.mark.parametrize("beside_the_script", [True, False])
+def test_a_relative_entry_of_the_library_path_follows_a_programs_folder(site, tmp_path, beside_the_script):
+    solver(tmp_path / ("lib" if beside_the_script else "other"), 1), solver(tmp_path / "case/lib", 2)
+    (tmp_path / "case/run.py").write_text("import ctypes; print(ctypes.CDLL('libsolver.so').version())")
+    site.node()
+    caller = site.caller(SAME_PYTHON, LD_LIBRARY_PATH=f"lib:{tmp_path}/other")
+    assert caller("call(lambda _: {int(os.popen(f'cd case; {sys.executable} run.py').read())})") == {2}
+
+
 def test_a_library_path_changes_no_other_variable_in_the_nodes_python(site, tmp_path):
     site.node(PATH="/usr/bin", PYTHONPATH=f"{tmp_path}/tools", CONDA_PREFIX="/conda")
     caller = site.caller(SAME_PYTHON, LD_LIBRARY_PATH=solver(tmp_path / "new", 2))
@@ -85,15 +94,22 @@ def test_a_node_whose_python_does_not_start_with_the_callers_library_path_sits_o
         ("__import__('getpass').getuser()", "ana"),
         ("os.popen('echo ~ $LOGNAME $XDG_CACHE_HOME').read().strip()", "{0}/ana ana {0}/ben/.cache"),
         ("__import__('wavelib').expanded('~/survey')", "{}/ana/survey"),
-        ("__import__('wavelib').expanded('~/.wavelib')", "{}/ben/.wavelib"),
+        ("__import__('wavelib').expanded()", "{}/ben/.wavelib"),
+        ("__import__('wavelib').own('.wavelib')", "{}/ben/.wavelib"),
+        ("__import__('wavelib').own('.wavelibrc')", "{}/ana/.wavelibrc"),
+        ("__import__('wavelib').expanded('~/.survey')", "{}/ana/.survey"),
+        ("__import__('wavelib').expanded(__import__('pathlib').Path('~'))", "{}/ana"),
     ],
 )
 def test_fn_has_the_callers_home_and_name_and_libraries_the_nodes_caches(site, tmp_path, expression, expected):
-    (tmp_path / "ana").mkdir(), (tmp_path / "ben").mkdir()
+    (tmp_path / "ana").mkdir(), (tmp_path / "ben").mkdir(), (tmp_path / "ana/.wavelibrc").touch()
     site.node("env", "-u", "XDG_CACHE_HOME", HOME=f"{tmp_path}/ben", LOGNAME="ben")
     environment = Environment(tmp_path / "env", wavelib=1)
     for module in [*environment.site.glob("wavelib/__init__.py"), *environment.site.glob("wavelib.py")]:
-        module.write_text("import pathlib\ndef expanded(path): return str(pathlib.Path(path).expanduser())")
+        module.write_text(
+            "import pathlib\ndef expanded(path='~/.wavelib'): return str(pathlib.Path(path).expanduser())\n"
+            "def own(name): return expanded('~/' + name)"
+        )
     caller = site.caller(environment, HOME=f"{tmp_path}/ana", LOGNAME="ana")
     assert caller(f"call(lambda _: {{{expression}}})") == {expected.format(tmp_path)}
 
@@ -104,6 +120,8 @@ def test_a_node_that_lacks_the_callers_home_says_so(site, tmp_path):
     caller = site.caller(SAME_PYTHON, HOME=str(home))
     assert caller("call(abs, max)") == 3
     home.rmdir()
+    (tmp_path / "survey.py").write_text("import pathlib\nPLOTS = pathlib.Path.home() / 'plots'\ndef shot(i): return i")
+    assert caller("call(__import__('survey').shot, max)") == 3
     assert "lacks the caller's home folder" in caller("call(lambda _: {os.path.exists(os.path.expanduser('~/gain'))})")
 
 
@@ -120,6 +138,10 @@ def test_programs_keep_the_nodes_settings_if_the_callers_home_is_out_of_reach(si
     assert caller("call(lambda _: {(os.environ['HOME'], os.popen('cat ~/.solverrc').read())})") == {(str(home), "2")}
     refusal = "lacks the caller's home folder" if state == "missing" else "Workers run under the node's account"
     assert refusal in caller("call(lambda _: {os.path.exists(os.path.expanduser('~/gain'))})")
+    (tmp_path / "ben/survey").mkdir()
+    for command in ("ls ~/survey", "cd; ls survey", "echo > ~/image"):
+        assert "missing on this node or closed" in caller(f"call(lambda _: {{os.system({command!r})}})")
+    assert caller(f"call(lambda _: {{os.system('test ! -e ~/texmf && ls {tmp_path}/ben/survey')}})") == {0}
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can choose its groups")

@@ -17,6 +17,7 @@ import pandas as pd
 import pytest
 
 import treefold
+from treefold._pack import modules
 from treefold._pack.packages import is_user_spec
 from treefold._system.machine import build_of
 
@@ -399,3 +400,12 @@ def test_a_job_keeps_its_log_levels_and_is_not_blamed_for_anothers_import(write_
             assert cluster.map_reduce(other, max, range(1)) == 1
         (tmp_path / "ended").touch()
         assert job.result() == {logging.INFO}
+
+
+def test_a_fork_does_not_make_the_caller_look_up_each_data_folder(tmp_path, monkeypatch):
+    (tmp_path / "shot_1").mkdir(), (tmp_path / "statics.py").touch()
+    monkeypatch.syspath_prepend(tmp_path)
+    asked, find = [], modules._find_spec
+    monkeypatch.setattr(modules, "_find_spec", lambda name: asked.append(name) or find(name))
+    assert modules.importable([("", str(tmp_path))], []).own_modules == {"shot_1", "statics"}
+    assert asked == ["statics"]

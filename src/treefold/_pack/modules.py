@@ -16,7 +16,7 @@ from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
-from treefold._pack.packages import SCRIPT_NAMES, is_library_module, is_user_module, is_user_spec
+from treefold._pack.packages import SCRIPT_NAMES, has_no_library, is_library_module, is_user_module, is_user_spec
 from treefold._python.mentions import all_code, mentions
 from treefold._system.accounts import owners_of
 from treefold._system.memory_maps import memory_maps
@@ -164,14 +164,18 @@ class _Catalogue:
 
 def importable(folders: Iterable[tuple[str, str]], paths: Iterable[str]) -> Importable:
     """In the folders, each after the prefix of its modules' names. The owners are also those of `paths`."""
-    specs = []
+    specs, own = [], set[str]()
     for prefix, folder in folders:
         with contextlib.suppress(OSError):
-            for last in {each.partition(".")[0] for each in os.listdir(folder) if _MODULES_FILE.fullmatch(each)}:
+            entries = [each for each in os.scandir(folder) if _MODULES_FILE.fullmatch(each.name)]
+            if has_no_library(folder):  # To look up each of a survey's folders would take many seconds.
+                own |= {prefix + each.name for each in entries if each.is_dir()} - sys.modules.keys()
+                entries = [each for each in entries if prefix + each.name not in own]
+            for last in {each.name.partition(".")[0] for each in entries}:
                 with contextlib.suppress(ImportError, ValueError):
                     specs += [_find_spec(prefix + last)] if PathFinder.find_spec(last, [folder]) else []
-    own = {spec.name for spec in specs if spec and is_user_spec(spec)}
-    libraries = {spec.name: paths_of(spec) for spec in specs if spec and spec.name not in own}
+    own |= {spec.name for spec in specs if spec and is_user_spec(spec)}
+    libraries = {spec.name: paths_of(spec) for spec in specs if spec and not is_user_spec(spec)}
     return Importable({*libraries}, own, owners_of(*paths, *(path for each in libraries.values() for path in each)))
 
 

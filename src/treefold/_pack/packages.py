@@ -88,6 +88,10 @@ def is_user_spec(spec: ModuleSpec) -> bool:
     return any(_is_user_path(spec.name, path) for path in spec.submodule_search_locations or ())
 
 
+def has_no_library(folder: str) -> bool:
+    return _is_user_path("_", f"{folder}/_") and not _installed_in(folder, own=False)
+
+
 @functools.cache
 def _is_user_path(name: str, path: str) -> bool:
     top = top_of(name)

@@ -6,6 +6,7 @@ import itertools
 import os
 import re
 import stat
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -15,6 +16,7 @@ from treefold._pack.settings import current_folder
 from treefold._system.accounts import NameService
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import mounts_beneath, opened, place_of
+from treefold._system.interpreter import spelled_library_path
 
 Look = Literal["stat", "lstat", "read", "list", "write", "run", "digest", "inode"]
 LOGIN_VARIABLES = ("HOME", "LOGNAME", "USER", "LNAME", "USERNAME")
@@ -29,6 +31,12 @@ class Login(NamedTuple):
     """What the standard library falls back on, by the last variable that it tries."""
     has_a_home: bool
     umask: int
+    library_path: Sequence[tuple[str, str]] = ()
+    """See `spelled_library_path`."""
+
+    @property
+    def home(self) -> str:
+        return self.variables["HOME"] or self.defaults.get("HOME", "")
 
 
 class Standpoint(NamedTuple):
@@ -61,13 +69,15 @@ class Found(NamedTuple):
 
 
 def standpoint(folder: str | None = None) -> Standpoint:
+    library_path = spelled_library_path() if folder is None else ()  # Only the caller's matters.
     folder, place = folder or current_folder() or "", list[str]()
     with contextlib.suppress(OSError):
         place = [place_of(os.stat(folder)), *mounts_beneath(folder)]
     umask, *rights = re.findall(
         r"^(?:Umask|Uid|Gid|Groups|CapEff):.*", Path("/proc/self/status").read_text(), re.MULTILINE
     )
-    return Standpoint(folder, tuple(place), tuple(rights), _login(int(umask.split()[1], 8)))
+    login = _login(int(umask.split()[1], 8))._replace(library_path=library_path)
+    return Standpoint(folder, tuple(place), tuple(rights), login)
 
 
 @functools.cache
@@ -76,7 +86,8 @@ def _login(umask: int) -> Login:
     variables, defaults = {name: None if each is None else os.fsdecode(each) for name, each in values.items()}, {}
     if account := NameService.name_and_home(os.getuid()):
         defaults = {"HOME": account[1], "USERNAME": account[0]}
-    return Login(variables, defaults, os.path.isdir(variables["HOME"] or defaults.get("HOME", "")), umask)
+    has_a_home = os.path.isdir(variables["HOME"] or defaults.get("HOME", ""))
+    return Login(variables, defaults, has_a_home, umask)
 
 
 def find(path: str, look: Look) -> Found:

@@ -5,6 +5,7 @@ import fnmatch
 import functools
 import gc
 import inspect
+import itertools
 import operator
 import os
 import sys
@@ -65,6 +66,25 @@ def path_being_expanded() -> str:
                 return os.fsdecode(frame.f_back.f_locals["self"])
             return os.fsdecode(frame.f_locals["path"])
     return ""
+
+
+def given_to_the_library(is_a_librarys: Callable[[str], bool]) -> list[Any]:
+    """The arguments of the call by which the nearest other code has entered it, but for their defaults."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
+    *_, entry = itertools.takewhile(lambda frame: is_a_librarys(str(frame.f_globals.get("__name__"))), frames)
+    first, *rest = entry.f_code.co_qualname.split(".")
+    defaults = []
+    with contextlib.suppress(AttributeError, TypeError, ValueError):
+        function: Any = functools.reduce(getattr, rest, entry.f_globals.get(first))
+        defaults = [id(each.default) for each in inspect.signature(function).parameters.values()]
+    names, more, keywords, held = inspect.getargvalues(entry)
+    given: list[Any] = [
+        held.get(name) for name in (*names, more, keywords) if name and id(held.get(name)) not in defaults
+    ]
+    for _ in range(2):
+        groups = [each.values() if type(each) is dict else each for each in given if type(each) in (dict, list, tuple)]
+        given += (each for group in groups for each in group)
+    return given
 
 
 def callers_globals() -> dict[str, Any]:

@@ -64,6 +64,15 @@ def library_path() -> list[str]:
     return _listed(b"LD_LIBRARY_PATH")
 
 
+def spelled_library_path() -> list[tuple[str, str]]:
+    """If any entry is relative: each, with the folder that workers are started with for it."""
+    entries = os.fsdecode(VARIABLES_AT_START.get(b"LD_LIBRARY_PATH", b"")).split(":")
+    if entries == [""] or all(map(os.path.isabs, entries)):
+        return []
+    folders = [*map(os.fsdecode, this_interpreter().folders["LD_LIBRARY_PATH"])]
+    return [*zip(entries, folders, strict=True)] if len(entries) == len(folders) else []
+
+
 def _listed(variable: bytes) -> list[str]:
     """An empty entry means the working folder, which may have been removed."""
     value, folders = os.fsdecode(VARIABLES_AT_START.get(variable, b"")), []

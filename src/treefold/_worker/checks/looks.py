@@ -38,6 +38,8 @@ from treefold._worker.checks.untraced_programs import is_shown
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
 _MACHINES_OWN = ("/dev", "/etc", "/proc", "/run", "/sys", sys.prefix, sys.base_prefix)
 _ACCESS: dict[int, Look] = {os.R_OK: "read", os.W_OK: "write", os.X_OK: "run"}
+HOME_IN_ITS_PLACE = "/" + os.path.expanduser("~")
+"""The node's, for programs that cannot enter the caller's. The second slash tells the tracer that "~" led there."""
 
 
 class OtherFiles(EnvironmentMismatch):
@@ -68,7 +70,7 @@ class Looks:
         self._settled: set[tuple[int, str, Look]] = set()
         self._is_blind = not self._is_proved and bool(own.place) and not self._is_traced
         """Whether nothing can be watched, and the whole folder has yet to be compared."""
-        self._was_alike = False
+        self._was_alike, self._home = False, callers_own.login.home
 
     @around_users_code
     def checking(self) -> Iterator[None]:
@@ -95,6 +97,7 @@ class Looks:
                 f"{self._temporary}/",
                 self._is_traced,
                 self._sees_refusals,
+                "" if self._home == HOME_IN_ITS_PLACE[1:] else HOME_IN_ITS_PLACE,
             )
         try:
             try:
@@ -218,6 +221,16 @@ class Looks:
 
     def _check_unseen(self, unseen: UnseenLook) -> str:
         path, look, is_relative, pattern, version, born_at, found, is_refused = unseen
+        if path.startswith("~"):
+            if (
+                look != "write"
+                and found == ("nothing", None) == self._ask("find", self._home + path[1:], "stat", "")[0][:2]
+            ):
+                return ""
+            return (
+                f"A program or compiled code used {path!r}, and the caller's home, {self._home}, is missing on this "
+                f"node or closed to its account, {account_name(os.geteuid())}. Use a folder that is open to both."
+            )
         is_its_own = _is_a_librarys(path.removeprefix(self._folder), may_be_hidden=not is_relative)
         if is_refused and not is_its_own:
             is_in_the_folder = is_relative or self._for_the_caller(path)[1]

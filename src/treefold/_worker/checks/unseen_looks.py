@@ -37,11 +37,20 @@ class UnseenLook(NamedTuple):
 
 class UnseenLooks:
     def __init__(self) -> None:
-        self.begin("", "", (), "", False, False)
+        self.begin("", "", (), "", False, False, "")
 
     def begin(
-        self, job: str, folder: str, not_ours: tuple[str, ...], temporary: str, is_a_copy: bool, has_other_rights: bool
+        self,
+        job: str,
+        folder: str,
+        not_ours: tuple[str, ...],
+        temporary: str,
+        is_a_copy: bool,
+        has_other_rights: bool,
+        home: str,
     ) -> None:
+        """`home` is how programs spell the node's if it stands for the caller's."""
+        self._home = home
         self._is_a_copy, self._has_other_rights = is_a_copy, has_other_rights
         self._folder, self._not_ours, self._temporary, self._own = folder, not_ours, temporary, _inodes_made_by(job)
         self._looks: dict[UnseenLook, None] = {}
@@ -77,9 +86,19 @@ class UnseenLooks:
         if call.startswith("mkdir") and not self._is_a_copy:
             self._note(thread, UnseenLook(path_in(thread, arguments[: 1 + call.endswith("at")]), "mkdir"))
         on_return = self._called_in_a_copy(thread, call, arguments) if self._is_a_copy else None
-        if self._has_other_rights and (look := _permission_for(thread, call, arguments)):
+        look = _permission_for(thread, call, arguments)
+        if self._has_other_rights and look:
             self._note_a_refusal(thread, arguments[: width_of_a_path(call)], look)
+        if self._home and look:
+            self._note_a_look_at_home(path_in(thread, arguments[: width_of_a_path(call)]), call, look)
         return on_return
+
+    def _note_a_look_at_home(self, path: str, call: str, look: str) -> None:
+        """But for hidden files, which are the node's."""
+        rest = path[len(self._home) :].strip("/")
+        is_the_callers = not rest.startswith(".") if rest else look == "list" or call == "chdir"
+        if is_the_callers and f"{path}/".startswith(f"{self._home}/"):
+            self._looks[UnseenLook(f"~/{rest}", look, found=answer_to(path, look))] = None
 
     def _note_a_refusal(self, thread: int, arguments: Sequence[int], look: str) -> None:
         """The tracer has the worker's rights, so it need not wait for the call to fail."""

@@ -65,7 +65,7 @@ def install() -> None:
         is_new = name and name not in reads.settled and reads.listed.get(key) is not key
         if is_new and not is_the_nodes_own(name):
             asker = next((each for each in callers() if not _passes_it_on(*each)), ("os",))[0]
-            if not is_library_module(asker) or (name == "HOME" and login.is_for_a_users_path()):
+            if not is_library_module(asker) or (name == "HOME" and login.is_for_a_users_path(reads.login)):
                 reads.fetch(name)
             if name not in reads.callers:
                 reads.note(name, asker)
@@ -166,7 +166,7 @@ def _of_a_login(theirs: Login, name: str, askers: list[tuple[str, str]]) -> str 
         asker = next((each for each in askers if not _passes_it_on(*each)), ("os",))[0]
         if asker.startswith("treefold.") and not finders:
             return value
-        if is_library_module(asker) and not (finders and login.is_for_a_users_path()):
+        if is_library_module(asker) and not (finders and login.is_for_a_users_path(theirs)):
             return login.home_for_a_library(theirs, value)
         value = login.home_for_the_user(theirs, value)
         if finders:

@@ -15,7 +15,7 @@ from treefold._system.machine import THREAD_VARIABLES
 from treefold._worker.loading.code_paths import without_strangers
 from treefold._worker.loading.environ import reads
 from treefold._worker.loading.importer import finder
-from treefold._worker.loading.login import for_programs, variables_of, without_a_strangers_home
+from treefold._worker.loading.login import for_programs, library_path_of, variables_of, without_a_strangers_home
 from treefold._worker.loading.umask import take_umask_of
 
 
@@ -32,6 +32,9 @@ class JobVariables:
         self._manifest, self._ask = manifest, ask
         self._values = with_absences(self._usable(variables))
         self._settled = set(self._values)
+        self._library_path = library_path_of(
+            manifest.standpoint.login, lambda entry: self._usable({"LD_LIBRARY_PATH": entry})["LD_LIBRARY_PATH"]
+        )
 
     @property
     def are_in_force(self) -> bool:
@@ -45,7 +48,7 @@ class JobVariables:
             swap_variables(JobVariables._undo)
             reads.login = login = self._manifest.standpoint.login
             take_umask_of(self._manifest.standpoint)
-            JobVariables._undo = swap_variables(for_programs(variables_of(login) | self._values))
+            JobVariables._undo = swap_variables(for_programs(variables_of(login) | self._library_path | self._values))
             JobVariables._in_force = self._manifest
 
     def add(self, variables: dict[str, str | None]) -> None:
