@@ -28,7 +28,7 @@ def loads_of(cluster, fn):
     """How many tables the worker unpickles for a job."""
 
     def count_from_now(item):
-        load, loads = vars(tables).setdefault("uncounted", tables.Loader), []
+        load, loads = vars(tables).setdefault("uncounted", tables.Loader), collections.deque()
         tables.Loader, tables.loads = lambda *arguments: loads.append(1) or load(*arguments), loads
 
     cluster.map_reduce(count_from_now, max, range(1))
@@ -138,7 +138,7 @@ def test_a_model_with_cycles_does_not_stay_in_a_worker(one_worker, parts, nbytes
     model += [*(Part(model) for _ in range(parts)), bytes(nbytes)]
 
     def others_alive(item):
-        earlier = vars(tables).setdefault("earlier", [])
+        earlier = vars(tables).setdefault("earlier", collections.deque())
         earlier.append(weakref.ref(model[0]))
         return sum(each() is not None for each in earlier) - 1
 
