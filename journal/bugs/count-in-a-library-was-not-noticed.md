@@ -7,4 +7,6 @@
 - **Cost:** None measured. A module that only `fn`'s body imports is not covered.
 - **Test:** `tests/answers/test_state_of_libraries.py::test_a_count_in_a_library_is_refused`
 
+The function must also name that container as an attribute. Without that, `test_a_worker_that_leaks_is_replaced` was refused, whose list no item reads.
+
 What `fn` leaves through a library's own functions stays open (`tests/known_bugs/code/fn_leaves_an_entry_in_a_library.py`). Libraries' globals [also change on reads](cached-array-comes-without-its-effects.md), so to watch them refuses right programs.

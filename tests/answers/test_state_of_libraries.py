@@ -336,7 +336,7 @@ def test_a_patch_does_not_refuse_the_same_name_in_another_module(script):
 
 
 COUNTS = {"new": 'math.calls = getattr(math, "calls", 0) + 1', "its own": "math.tau += 1"}
-COUNTS["in a list"] = 'vars(math).setdefault("shots", []).append(i)'
+COUNTS["in a list"] = 'vars(math).setdefault("shots", []).append(i); i = len(math.shots)'
 COUNTING = """
 def fn(i):
     {}

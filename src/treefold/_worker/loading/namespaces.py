@@ -340,7 +340,7 @@ class Namespaces:
                 self._provisional.add((space, name))
         if self.is_loading:
             self._counted |= counted_in(code)
-            self._collected |= collected_in(code)
+            self._collected |= collected_in(code) & mentions(code).names  # No item reads one that is only a text.
         modules = self.modules()
         if mentions(code).reads_globals_by_name and (home := next((m for m in modules if globals_of(m) is held), None)):
             held["__builtins__"] = _Builtins(home)
