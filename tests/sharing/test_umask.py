@@ -37,7 +37,8 @@ def start(site, tmp_path, account, nodes):
         ("in its group", 0o022, {0o000: 0o755, 0o002: 0o755, 0o077: 0o750}),
         ("in its group", 0o002, {0o000: 0o775, 0o022: 0o775, 0o077: 0o770}),
         ("in its group", 0o077, {0o022: 0o755, 0o077: 0o750}),
-        ("an outsider", 0o022, {0o000: 0o755, 0o077: 0o755}),
+        ("an outsider", 0o022, {0o000: 0o755, 0o077: 0o700}),
+        ("an outsider", 0o002, {0o022: 0o755, 0o077: 0o700}),
         ("an outsider", 0o077, {0o022: 0o755, 0o077: 0o700}),
     ],
 )
