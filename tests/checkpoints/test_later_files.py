@@ -26,7 +26,8 @@ for step in range(3):
 def test_neither_a_saved_round_nor_the_killed_one_shows_early(tmp_path, start_script, run_script, path, folders):
     (tmp_path / "job.py").write_text(ROUNDS.replace("PATH", f"f{path!r}"))
     (tmp_path / "flags/dies").mkdir(parents=True)
-    assert "ZeroDivisionError" in start_script().communicate()[1]
+    said = (first := start_script()).communicate()[1]
+    assert "ZeroDivisionError" in said, f"status {first.returncode}: {said}"
     (tmp_path / "flags/dies").rmdir()
     assert run_script()[0] == "4 {} 4\n8 {} 4\n12 {} 0\n".format(*folders)
 
