@@ -178,11 +178,20 @@ def test_windows_that_are_thin_along_the_last_axis(cluster, op, shape, edges, la
     assert_same(cluster.map_reduce(fn, op, range(13)), tree(op, [np.asarray(fn(i)) for i in range(13)]))
 
 
-@pytest.mark.parametrize(("usual", "last"), [(16, 4), (40, 10)])
-def test_a_window_that_is_clipped_leaves_the_round_striped(usual, last):
+ODD = {
+    "clipped among narrow ones": (16, 4, 1096, 3),
+    "clipped among wide ones": (40, 10, 1090, 3),
+    "narrow among wide ones": (40, 10, 88, 3),
+    "NaN among narrow ones": (16, 16, 88, np.nan),
+}
+
+
+@pytest.mark.parametrize(("usual", "width", "start", "value"), ODD.values(), ids=ODD)
+def test_one_odd_window_leaves_the_round_striped(usual, width, start, value):
     def fn(i):
-        start = 40 * i + 8 if i < 2 else 1100 - last
-        return treefold.Window(np.full((4000, usual if i < 2 else last), i + 1, "f"), (0, start), (4000, 1100))
+        if i == 2:
+            return treefold.Window(np.full((4000, width), value, "f"), (0, start), (4000, 1100))
+        return treefold.Window(np.full((4000, usual), i + 1, "f"), (0, 40 * i + 8), (4000, 1100))
 
     with treefold.Cluster.local(nodes=3, workers=1) as cluster:
         total = cluster.map_reduce(fn, np.add, range(3), rebalance=False)
@@ -196,6 +205,22 @@ def test_a_wide_window_asks_no_driver_and_is_never_transposed():
     wide, thin = (treefold.Window(np.ones(box, "f"), (0, 0, 7), shape) for box in [(500, 1, 300), (500, 500, 1)])
     assert [orders.of(each, is_leaf=True) for each in (wide, thin, wide)] == [(), (2, 0, 1), ()]
     assert len(asked) == 1
+
+
+@pytest.mark.parametrize(("rows", "proposals"), [(3000, []), (9000, [()])])
+def test_a_narrow_window_asks_the_driver_only_if_a_clipped_one_may_be_transposed(rows, proposals):
+    orders, asked = AxisOrders(), []
+    orders.agree = lambda _, order: asked.append(order) or order
+    assert orders.of(treefold.Window(np.ones((rows, 16), "f"), (0, 1), (rows, 3000)), is_leaf=True) == ()
+    assert asked == proposals
+
+
+def test_a_sum_of_wide_windows_does_not_take_the_order_of_a_clipped_first_leaf():
+    orders = AxisOrders()
+    orders.agree = lambda _, order: order
+    clipped, wide = (treefold.Window(np.ones((9000, width), "f"), (0, 0), (9000, 3000)) for width in (4, 40))
+    assert [orders.of(each, is_leaf=True) for each in (clipped, wide)] == [(1, 0), ()]
+    assert orders.of(clipped + wide, is_leaf=False) == ()
 
 
 def test_a_thin_window_takes_little_more_than_its_data():

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from math import prod
 
-from treefold._partials.runs import LEAST_RUN_BYTES, order_for
+from treefold._partials.runs import LEAST_HELD_WINDOW_BYTES, LEAST_RUN_BYTES, order_for, table_bytes
 from treefold._values.arrays import Index
 from treefold._values.window import Window
 
@@ -23,7 +23,7 @@ class AxisOrders:
         if window._has_nan or len(shape := window.shape) == 1:  # A NaN's bits depend on its place.
             return ()
         if not (is_leaf and (box := window._boxes.get(()))):
-            return self._agreed.get(shape, ())
+            return () if shape in self._with_wide_leaves else self._agreed.get(shape, ())
         if (row_bytes := box[2].shape[-1] * window.dtype.itemsize) >= LEAST_RUN_BYTES:
             self._with_wide_leaves.add(shape)
             return ()
@@ -33,7 +33,10 @@ class AxisOrders:
         if shape in self._agreed:
             return self._agreed[shape]
         best = order_for(window)
-        if self.agree and (best or may_be_clipped) and prod(shape) * window.dtype.itemsize >= _LEAST_AGREED_BYTES:
+        # With fewer rows, no clipping leaves a box both thin and large enough to be transposed.
+        is_tall = table_bytes(box[2]) > LEAST_HELD_WINDOW_BYTES
+        may_differ = is_tall and (may_be_clipped or box[2].nbytes >= LEAST_HELD_WINDOW_BYTES)
+        if self.agree and may_differ and prod(shape) * window.dtype.itemsize >= _LEAST_AGREED_BYTES:
             # The job's other leaves may be wide. C order then suits all, and here it at most doubles the size.
             best = () if may_be_clipped and 4 * row_bytes >= LEAST_RUN_BYTES else best
             return self._agreed.setdefault(shape, self.agree(shape, best))

@@ -16,8 +16,11 @@ from treefold._values.window import Window, transposed, window_of
 
 _SEARCHED_BYTES = 1 << 20
 """A smaller array is quicker to copy than to search for zeros."""
-LEAST_RUN_BYTES = 96
-"""Four times what a run takes in its table."""
+_ENTRY_BYTES = 24
+"""What a run takes in its table."""
+LEAST_RUN_BYTES = 4 * _ENTRY_BYTES
+_SMALL_TABLE_BYTES = 1 << 20
+"""A node sorts the tables that it adds, in memory that it does not count."""
 LEAST_HELD_WINDOW_BYTES = 128 << 10
 """Smaller Windows are added box by box in their worker."""
 
@@ -67,6 +70,11 @@ def runs_of_array(array: Array, order: Index) -> tuple[Runs, int]:
     return Runs(table, elements), held_bytes
 
 
+def table_bytes(box: Array) -> int:
+    """In C order, with a run for each row."""
+    return prod(box.shape[:-1]) * _ENTRY_BYTES
+
+
 def order_for(window: Window) -> Index:
     """The order in which to store the axes of a leaf. Empty for C order.
 
@@ -77,6 +85,8 @@ def order_for(window: Window) -> Index:
         return ()
     if box[2].shape[-1] * window.dtype.itemsize >= LEAST_RUN_BYTES:
         return ()
+    if table_bytes(box[2]) <= min(box[2].nbytes, _SMALL_TABLE_BYTES):
+        return ()  # It costs little, and suits the job's wide Windows and those with a NaN.
     for first in (0, *range(len(window.shape) - 1, 0, -1)):
         order = (*range(first, len(window.shape)), *range(first))
         edges, shape = (tuple(each[axis] for axis in order) for each in (box[2].shape, window.shape))

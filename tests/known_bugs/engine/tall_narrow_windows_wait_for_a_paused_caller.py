@@ -1,4 +1,4 @@
-"""The caller is paused during the first item, whose Window is narrow. --control: it is wide."""
+"""The caller is paused during the first item, whose Window is tall and narrow. --control: it is wide."""
 
 import operator
 import os
@@ -19,7 +19,7 @@ def migrate(shot):
     Path("began").touch()
     time.sleep(1)
     Path(f"done-{shot}").touch()
-    return treefold.Window(np.ones((3000, WIDTH), "f"), (0, shot + 1), (3000, 3000))
+    return treefold.Window(np.ones((9000, WIDTH), "f"), (0, shot + 1), (9000, 3000))
 
 
 PAUSE = "until [ -e began ]; do sleep 0.05; done; kill -STOP $0; sleep 15; ls | grep -c done-; kill -CONT $0"

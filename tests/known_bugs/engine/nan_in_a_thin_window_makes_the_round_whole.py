@@ -1,4 +1,4 @@
-"""One of three narrow Windows has a NaN, so it is stored in another order. --control: none has."""
+"""One of three Windows of four columns has a NaN, so it is stored in another order. --control: none has."""
 
 import sys
 
@@ -10,7 +10,7 @@ LAST = 1.0 if "--control" in sys.argv else np.nan
 
 
 def migrate(shot):
-    return treefold.Window(np.full((4000, 16), LAST if shot == 2 else 1.0, "f"), (0, 16 * shot), (4000, 1100))
+    return treefold.Window(np.full((9000, 4), LAST if shot == 2 else 1.0, "f"), (0, 16 * shot + 1), (9000, 1100))
 
 
 with treefold.Cluster.local(nodes=3, workers=1) as cluster:
