@@ -84,3 +84,22 @@ def test_a_success_still_counts_once_every_node_has_dropped_the_job():
 @pytest.mark.parametrize("seed", [350002374, 575002472])
 def test_seeds_that_once_failed_keep_every_promise(seed):
     assert try_seed(seed) == ""
+
+
+@pytest.mark.parametrize("passing", [{0}, {3}, {0, 1, 3}, {0, 2, 3}], ids=str)
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_sick_nodes_do_not_use_up_the_retries_before_the_first_success(monkeypatch, nodes, passing):
+    compute, struck = Workers._compute, set()
+
+    def fail_at_once(workers, worker, spec, operands):
+        is_sick, item = workers._node.machine.address != "host0", worker.task.span[0]
+        if is_sick or item in passing - struck:
+            struck.update([item] * (not is_sick))
+            worker.item = item
+            workers._node.after(0.01, workers._raised, worker, b"an OSError")
+        else:
+            compute(workers, worker, spec, operands)
+
+    monkeypatch.setattr(Workers, "_compute", fail_at_once)
+    _, coordinator = play(healthy_job(nodes, 2, 4, 5.0, "even"), Fault("pause", "start", 0, 0, (), 0), partial_bytes=8)
+    assert not coordinator.attempts.fatal and struck == passing

@@ -15,7 +15,7 @@ from .. import ranges
 from ..messages import FailedAttempt, Probe, RetryPlan, Running, Status, WorkKind
 from ..ranges import Ranges
 from ..stand_ins import StandInTable
-from ..timings import OUTAGE_S, RETRY_S
+from ..timings import BUSY_STALL_S, OUTAGE_S, RETRY_S
 from ..tree import Span
 from .census import Census
 from .member import Member
@@ -55,6 +55,7 @@ class Attempts:
         self._second_opinions = SecondOpinions(self._census, self._blame_node)
         self.verdicts = self._suspects.verdicts
         self.stand_ins = StandInTable()
+        self._first_items_until = inf
         self._outage = 0, inf
         """The items for which `fn` had returned when every node began to fail, and when that was."""
 
@@ -62,7 +63,8 @@ class Attempts:
         self._done: Ranges = []
         self._sound: Ranges = []
         """Those of them for which `fn` has succeeded."""
-        self._has_hope = False
+        self._has_hope = self._awaits_first_items = False
+        self._seldom_failed: list[Member] = []
         self._to_probe: set[Member] = set()
         """Nodes that have yet to show that they can map an item."""
 
@@ -216,6 +218,7 @@ class Attempts:
         self._judge_nodes(now)
         self._census.take(now)
         self._has_hope = bool(self._census.available or self._census.missed) or self._may_be_an_outage(now)
+        self._awaits_first_items = self._may_yet_succeed(now)
         self._to_probe = set()
         self._take_back_expired_retries()
         self._suspects.decide(self._done, now)
@@ -291,6 +294,19 @@ class Attempts:
             self._outage = returned, now
         return bool(returned or self._sound) and now < self._outage[1] + OUTAGE_S
 
+    def _may_yet_succeed(self, now: float) -> bool:
+        """Sick nodes fail sooner than sound ones succeed. So until a success, a verdict awaits running items."""
+        if self._replaces or self._sound or all(len(work.failures) <= self._retries for work in self._items.values()):
+            return False
+        self._first_items_until = min(self._first_items_until, now + BUSY_STALL_S)
+        able = (member for member in self._roster.live if not (member.is_stuck or self._census.expiries(member)))
+        self._seldom_failed = [member for member in able if not self._records[member].keeps_failing]
+        is_at_work = any(member.heard.runs_a_map for member in self._roster.live)
+        return now < self._first_items_until and (is_at_work or any(map(self._is_owed_a_try, self._items.values())))
+
+    def _is_owed_a_try(self, work: WorkRecord) -> bool:
+        return not all(map(work.tries_on, self._seldom_failed))
+
     def _close_sound_items(self, now: float) -> None:
         for span in [span for span in self._items if ranges.contains(self._done, span)]:
             work = self._items.pop(span)
@@ -352,7 +368,10 @@ class Attempts:
         if not self._has_hope:
             if may_replace and any(self._could_prove(member, work) for member in self._roster.live):
                 return True
-            if not (may_replace and (self._awaits_proof() or self._search.goes_on(self._done, self._items, now))):
+            if self._awaits_first_items:
+                return True
+            goes_on = may_replace and (self._awaits_proof() or self._search.goes_on(self._done, self._items, now))
+            if not goes_on:
                 self._give_up(work, now)
             return False
         failed_on = {attempt.member for attempt in failures}
@@ -384,7 +403,8 @@ class Attempts:
         elif may_replace and len(confirmed) == len(credible):
             return True
         # While there is a sound item to probe with, failures everywhere may be an outage's.
-        if not may_replace and ((has_failed_everywhere and not self._sound) or len(confirmed) > self._retries):
+        is_hopeless = has_failed_everywhere and not (self._sound or self._awaits_first_items)
+        if not may_replace and (is_hopeless or len(confirmed) > self._retries):
             self.fatal = _typical(credible)
         self._to_probe.update(attempt.member for attempt in credible if not attempt.is_confirmed)
         return False
@@ -482,7 +502,8 @@ class Attempts:
         live, record = [m for m in self._census.available if m.live], self._records[work.attempts[-1].member]
         if not (record.stand_in in live and not any(doubts(record.stand_in))):
             failing = [] if live else [member for member in self._roster.live if not self._owes_a_probe(member)]
-            if not (live or (failing and self._may_retry_in_vain(now))):
+            is_over = self._awaits_first_items and not (self._has_hope or self._is_owed_a_try(work))
+            if not (live or (failing and not is_over and self._may_retry_in_vain(now))):
                 return
             record.stand_in = min(live or failing, key=rank)
         work.lost_tries += bool(work.runner and not work.runner.live)
@@ -563,7 +584,8 @@ class Attempts:
             plan.acknowledged = record.acknowledged
             # Otherwise a sick node would hand all its items to the others one by one.
             plan.only_retried = member.is_failing and record.is_held and not self._is_searching
-            if plan.only_retried and (trial := record.trial(member, now)):
+            may_begin = self._has_hope or not self._awaits_first_items or record.trial_item
+            if plan.only_retried and may_begin and (trial := record.trial(member, now)):
                 plan.retried.append(trial)
             if member in self._to_probe or self._needs_a_probe(member, record, now):
                 probe, serial = member.ordered.retry_plan.probe, record.last_serial
