@@ -81,7 +81,7 @@ def test_a_success_still_counts_once_every_node_has_dropped_the_job():
     assert world.ended["job0"].bad_items == {7}
 
 
-@pytest.mark.parametrize("seed", [350002374, 575002472])
+@pytest.mark.parametrize("seed", [350002374, 575002472, 700000272])
 def test_seeds_that_once_failed_keep_every_promise(seed):
     assert try_seed(seed) == ""
 

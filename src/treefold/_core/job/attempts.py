@@ -256,7 +256,8 @@ class Attempts:
             for work in (work for work in self._items.values() if ranges.contains(holder.unstarted, work.span)):
                 census.is_waiting = True
                 needs_a_new_node = work.reopened_for and census.lacks_agreement(work)
-                if any(not (needs_a_new_node and work.tries_on(member)) for member in better):
+                can_do_without = self._sound or holder.is_stuck  # Until a success, it may be the only sound node.
+                if can_do_without and any(not (needs_a_new_node and work.tries_on(member)) for member in better):
                     work.runner, holder.reliefs = None, holder.reliefs + 1
                     self._roster.take(holder, [work.span])
 
