@@ -2,11 +2,14 @@
 
 import dataclasses
 import json
+import traceback
 
 import numpy as np
 import pytest
 
 import treefold
+from treefold._python.company import as_company
+from treefold._python.frames import without_our_frames
 
 
 class DeckError(SyntaxError):
@@ -81,3 +84,13 @@ def test_a_compiled_exception_that_needs_arguments_has_its_type(cluster):
     with pytest.raises(pydantic.ValidationError) as there:
         cluster.map_reduce(lambda text: pydantic.TypeAdapter(int).validate_python(text), max, ["1", "x"])
     assert ([each["input"] for each in there.value.errors()], there.value.item_index) == (["x"], 1)
+
+
+def test_a_traceback_that_another_thread_may_be_printing_keeps_its_entries():
+    """Python walks them with no reference of its own, so it would crash on one that was freed."""
+    with pytest.raises(ZeroDivisionError) as caught:
+        as_company(lambda: 1 / 0)()
+    printed = caught.value.__traceback__
+    before = [*traceback.walk_tb(printed)]
+    assert [*traceback.walk_tb(without_our_frames(caught.value).__traceback__)] == [before[0], before[2]]
+    assert [*traceback.walk_tb(printed)] == before

@@ -42,7 +42,7 @@ def _names_in(text: str) -> set[str]:
 
 def _may_have_hints(value: Any) -> bool:
     kinds = type, types.FunctionType, types.GenericAlias, types.UnionType
-    return issubclass(type(value), kinds) or str(type(value).__module__).startswith("typing")
+    return issubclass(type(value), kinds) or str(type(value).__module__).startswith(("typing", "annotationlib"))
 
 
 def _parts_of(value: Any) -> Iterator[Any]:

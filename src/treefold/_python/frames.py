@@ -118,7 +118,8 @@ def without_our_frames(error: BaseException) -> BaseException:
         is_ours = _is_ours(each.tb_frame)
         has_met_others |= not is_ours
         if not (is_ours and has_met_others):
-            each.tb_next, entry = entry, each
+            # The old entries stay linked, since another thread may be printing them.
+            entry = types.TracebackType(entry, each.tb_frame, each.tb_lasti, each.tb_lineno or 0)
     return BaseException.with_traceback(error, entry)
 
 
