@@ -13,6 +13,7 @@ from collections import Counter
 from pathlib import Path
 
 import psutil
+import pytest
 
 import treefold
 from treefold._launch.group import NodeGroup
@@ -91,9 +92,11 @@ class Gauge:
             sampler.join()
 
     def _sample(self, shared):
+        """On busy cores it takes long enough for a worker to end, and for a result to be stored in its room."""
+        stored = self._allocated_bytes(in_memory=True)
         sizes = {pid: _kernel_bytes(pid, "status") for pid in shared}
         private = sum(max(size["RssAnon"] - shared[pid], 0) + size["VmPTE"] for pid, size in sizes.items())
-        return private + self._allocated_bytes(in_memory=True)
+        return private + min(stored, self._allocated_bytes(in_memory=True))
 
     def _allocated_bytes(self, in_memory):
         files = {}
@@ -160,8 +163,16 @@ Runtime._tick_in_time = tick_in_time
 
 def punctual_node(due, **options):
     """It keeps in the file `due` when it means to measure its workers next, for `workloads.filled`."""
+    if due is None:
+        return WatchedNode(**options)
     due.touch()
     return AlteredNode(TELL_WHEN_DUE.format(path=str(due)), **options)
+
+
+OUTGROWS = pytest.mark.xfail(reason="an item can outgrow a node that waits for a core", strict=False)
+either_pace = pytest.mark.parametrize(
+    "is_paced", [True, pytest.param(False, marks=OUTGROWS)], ids=["paced", "full speed"]
+)
 
 
 def own_growth_bytes(call):

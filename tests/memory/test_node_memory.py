@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.memory.gauge import MB, WatchedNode, punctual_node, wait_until
+from tests.memory.gauge import MB, WatchedNode, either_pace, punctual_node, wait_until
 from tests.memory.workloads import (
     assorted_jobs,
     dense_job,
@@ -117,12 +117,14 @@ def test_an_item_is_not_charged_for_the_arrays_that_it_has_freed(make):
         assert node.cluster.map_reduce(shot, operator.add, range(2), timeout=120) == 2 * (1 + make(1)[0])
 
 
-def test_a_worker_that_leaks_is_replaced(tmp_path):
+@either_pace
+def test_a_worker_that_leaks_is_replaced(is_paced, tmp_path):
     def fn(item):
         vars(builtins).setdefault("leaked", []).append(filled(20 * MB, due))
         return item
 
-    with punctual_node(due := tmp_path / "due", workers=3, memory=600 * MB) as node, node.watching():
+    due = tmp_path / "due" if is_paced else None
+    with punctual_node(due, workers=3, memory=600 * MB) as node, node.watching():
         assert node.cluster.map_reduce(fn, operator.add, range(200)) == sum(range(200))
     assert node.peak_bytes <= 600 * MB
 
@@ -173,8 +175,10 @@ def test_a_node_that_is_too_small_sits_the_job_out():
 
 
 @pytest.mark.parametrize("partial_bytes", [600 * MB, 5000 * MB])
-def test_a_partial_that_cannot_fit_fails_by_name_within_the_limit(partial_bytes, tmp_path):
-    with punctual_node(due := tmp_path / "due", workers=4, memory=1000 * MB) as node, node.watching():
+@either_pace
+def test_a_partial_that_cannot_fit_fails_by_name_within_the_limit(partial_bytes, is_paced, tmp_path):
+    due = tmp_path / "due" if is_paced else None
+    with punctual_node(due, workers=4, memory=1000 * MB) as node, node.watching():
         with pytest.raises(treefold.OutOfMemory, match=r"item \d needs .* and the node has \d+ MB"):
             node.cluster.map_reduce(lambda item: filled(partial_bytes, due), operator.add, range(8))
         assert node.cluster.map_reduce(abs, operator.add, range(4)) == 6

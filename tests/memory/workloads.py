@@ -40,6 +40,8 @@ def filled(nbytes, due):
 
     An item can fill the headroom in 4 ms, and no system promises the node a core so soon.
     """
+    if due is None:
+        return np.ones(nbytes // 8)
     array, step = np.empty(nbytes // 8), 1 << 18
     with open(due, "rb") as file:
         for start in range(0, len(array), step):

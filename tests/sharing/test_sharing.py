@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.memory.gauge import MB, WatchedNode, punctual_node, wait_until
+from tests.memory.gauge import MB, OUTGROWS, WatchedNode, either_pace, punctual_node, wait_until
 from tests.memory.workloads import dense_job, distinct_model, filled, own_add
 from tests.sharing.gates import Gates
 
@@ -171,16 +171,17 @@ def hog(due):
 
 
 @pytest.mark.parametrize(
-    ("fn", "error"),
+    ("fn", "error", "is_paced"),
     [
-        (lambda _: os.kill(os.getpid(), signal.SIGSEGV), treefold.WorkerCrashed),
-        (lambda _: os.killpg(0, signal.SIGKILL), treefold.WorkerCrashed),
-        (hog, treefold.OutOfMemory),
+        (lambda _: os.kill(os.getpid(), signal.SIGSEGV), treefold.WorkerCrashed, False),
+        (lambda _: os.killpg(0, signal.SIGKILL), treefold.WorkerCrashed, False),
+        (hog, treefold.OutOfMemory, True),
+        pytest.param(hog, treefold.OutOfMemory, False, marks=OUTGROWS),
     ],
-    ids=["segfault", "kills its group", "memory hog"],
+    ids=["segfault", "kills its group", "memory hog", "memory hog at full speed"],
 )
-def test_a_bad_job_harms_no_other(fn, error, tmp_path):
-    due = tmp_path / "due"
+def test_a_bad_job_harms_no_other(fn, error, is_paced, tmp_path):
+    due = tmp_path / "due" if is_paced else None
     with punctual_node(due, workers=4, memory=1000 * MB) as node, node.connect() as other, node.watching():
         good = node.cluster.submit(lambda item: time.sleep(0.1) or np.ones(5 * MB), operator.add, range(60))
         wait_until(lambda: any(job["items_done"] for job in node.status()["jobs"]))
@@ -192,8 +193,9 @@ def test_a_bad_job_harms_no_other(fn, error, tmp_path):
     assert node.peak_bytes <= 1000 * MB
 
 
-def test_a_hog_is_stopped_and_not_the_larger_task_beside_it(tmp_path):
-    gates, starts, due = Gates(tmp_path), tmp_path / "starts", tmp_path / "due"
+@either_pace
+def test_a_hog_is_stopped_and_not_the_larger_task_beside_it(is_paced, tmp_path):
+    gates, starts, due = Gates(tmp_path), tmp_path / "starts", tmp_path / "due" if is_paced else None
 
     def fn(item):
         held = np.ones(500 * MB // 8)
