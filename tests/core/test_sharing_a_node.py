@@ -222,6 +222,20 @@ def test_a_lost_callers_job_stops_mapping_and_is_kept_for_as_long_as_it_took():
     assert node.admitted() == set()
 
 
+@pytest.mark.parametrize(("nbytes", "kept"), [(1000, set()), (60 * MB, {"job"}), (10 * GB, {"job"})])
+def test_a_lost_callers_job_is_kept_for_a_minute_if_it_has_fetched_a_large_global(nbytes, kept):
+    node = Node(2)
+    node.submit("job", "user")
+    node.settle(waves=0)
+    node.scheduler.place_answer("job", nbytes, is_last_resort=False)
+    node.scheduler.driver_closed("user", node.now)
+    node.now += NO_NODES_S / 2
+    assert not node.settle(waves=0)
+    assert node.admitted() == kept
+    node.now += NO_NODES_S
+    assert node.admitted() == set()
+
+
 @pytest.mark.parametrize("need", [{"model_bytes": 7 * GB}, {"item_bytes": 3 * GB}], ids=["inputs", "workers"])
 def test_ten_seconds_after_its_caller_is_lost_a_long_job_keeps_no_core_or_memory_from_another(need):
     node = Node(2, memory=10 * GB)

@@ -59,6 +59,7 @@ class NodeJob:
     """The item or merge for which `worker_bytes` has been raised beyond what was seen."""
     answer_bytes: int = 0
     """Of its driver's answers, those that are in memory."""
+    all_answer_bytes: int = 0
     overdrawn_bytes: int = 0
     """Its need, if it was admitted because that is small, although all memory was promised."""
     waiting_slots: tuple[int, int, int] = (0, 0, 0)

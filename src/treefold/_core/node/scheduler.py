@@ -25,7 +25,7 @@ from ..messages import (
 from ..parcels import Keep
 from ..ranges import Ranges
 from ..stand_ins import Makers, StandIns
-from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, RECONNECT_S, UNAIDED_S, YIELD_S
+from ..timings import ABSENCE_S, CLOSING_S, FORGET_S, NO_NODES_S, RECONNECT_S, UNAIDED_S, YIELD_S
 from .admission import Admission
 from .budget import NOISE_BYTES, MemoryBudget
 from .commands import (
@@ -55,6 +55,7 @@ from .workers import WorkerState, WorkerTable
 
 LONGEST_ASKED_S = 5.0  # for tasks to give back memory; after that, the job goes ahead on other nodes
 ANSWERS_SHARE = 1 / 64
+_AWAITED_ANSWER_BYTES = 1 << 20
 _RECENT_JOBS = 16
 
 
@@ -129,9 +130,12 @@ class Scheduler:
     def driver_closed(self, driver: DriverId, now: float) -> None:
         """It may be dead, or a firewall may be resetting it. Its jobs stop, and are kept for as long as they took."""
         if driver in self._forget_at and driver not in self._lost_at:
-            ages_s = [now - job.asked_at for job in self.jobs.values() if job.driver == driver and job.folding.done()]
+            jobs = [job for job in self.jobs.values() if job.driver == driver]
+            kept_s = [now - job.asked_at for job in jobs if job.folding.done()]
+            # Unlike blocks, answers go with their job, and would be sent again.
+            kept_s += [NO_NODES_S for job in jobs if job.all_answer_bytes >= _AWAITED_ANSWER_BYTES]
             self._lost_at[driver] = now + RECONNECT_S
-            self._forget_at[driver] = min(self._forget_at[driver], now + max([RECONNECT_S, *ages_s]))
+            self._forget_at[driver] = min(self._forget_at[driver], now + max([RECONNECT_S, *kept_s]))
 
     # Events from transfers
 
@@ -167,6 +171,7 @@ class Scheduler:
         """
         if (job := self._admitted(job_id)) is None:
             return None
+        job.all_answer_bytes += nbytes
         unused = self.ledger.cached_bytes + sum(worker.private_bytes for worker in self.workers.idle())
         is_allowed = is_last_resort or job.answer_bytes + nbytes <= ANSWERS_SHARE * self.usable
         if not is_allowed or nbytes + job.working_bytes > self.budget.free_bytes() + unused:
