@@ -9,6 +9,8 @@ import pytest
 from treefold._core.blocks import digest
 from treefold._node import set_aside
 from treefold._node.arena import Segment
+from treefold._node.block_store import BlockStore
+from treefold._node.pages_ahead import STRETCH_BYTES
 from treefold._system.threads import _settle
 
 SIZE = set_aside.LEAST_BYTES
@@ -78,6 +80,32 @@ def test_unchanged_inputs_are_written_once_and_go_with_their_caller(aside, disk)
 @pytest.mark.parametrize("room", [-1, 0, 2])
 def test_blocks_wait_for_the_disk_only_in_free_memory(aside, disk, room):
     assert evict(aside, disk, free_bytes=room * SIZE) == KEYS[: max(room, 0)]
+
+
+@pytest.mark.parametrize(("arrived", "kept"), [(0, 3), (3, 3), (4, 0)])
+def test_blocks_wait_in_the_room_of_the_inputs_that_evict_them_until_those_come(aside, disk, arrived, kept):
+    store = BlockStore(100 * STRETCH_BYTES, Disk())
+    store.set_aside = aside
+    for key, data in BLOCKS.items():
+        aside.evicted(key, Segment(data), ())
+    store.trim(0, coming_bytes=4 * STRETCH_BYTES)
+    coming = store.get([(bytes([k]), STRETCH_BYTES) for k in range(4)])
+    store.trim(0, coming_bytes=0)
+    for block in coming[:arrived]:
+        block.writable()
+    disk.catch_up()
+    assert [key for key in KEYS if key in aside] == KEYS[:kept]
+
+
+@pytest.mark.parametrize(("is_disk_in_time", "kept"), [(True, 3), (False, 0)])
+def test_the_rest_of_inputs_that_have_begun_to_go_is_written_while_it_is_cached(aside, disk, is_disk_in_time, kept):
+    cached = {key: Segment(data) for key, data in BLOCKS.items()}
+    aside.evicted(KEYS[0], cached.pop(KEYS[0]), ())
+    aside.write_ahead(cached.get)
+    assert aside.trim(SIZE) == SIZE
+    if is_disk_in_time:
+        disk.catch_up()
+    assert evict(aside, disk, free_bytes=0) == KEYS[:kept]
 
 
 @pytest.mark.parametrize(("name", "value"), [("DISK_SHARE", 0), ("is_in_memory", bool)])

@@ -68,7 +68,8 @@ class BlockObserver(Protocol):
 class BlockStore:
     def __init__(self, memory: int, chores: Executor) -> None:
         self._storage = Storage(memory, chores, for_values=False)
-        self._pages = PagesAhead(self._storage, chores)
+        self._pages = PagesAhead(self._storage, chores, self._trim_unwritten)
+        self._spare_bytes = 0
         self.read_only_fds = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY) for fd in self._storage.fds]
         self.changed = threading.Condition()
         """Guards every block, `relayed`, and the fetches' own state."""
@@ -99,13 +100,23 @@ class BlockStore:
 
     def evict(self, keys: list[BlockKey], busy: Container[DriverId]) -> None:
         for key in keys:
-            block = self._blocks.pop(key, None)  # there may have been no room for it
-            if block and block.verified and not block.segment.on_disk:
-                self.set_aside.evicted(key, block.segment, busy)
+            if segment := self._intact_in_memory(key):
+                self.set_aside.evicted(key, segment, busy)
+            self._blocks.pop(key, None)  # there may have been no room for it
+        self.set_aside.write_ahead(self._intact_in_memory)
+
+    def _intact_in_memory(self, key: BlockKey) -> Segment | None:
+        block = self._blocks.get(key)
+        return block.segment if block and block.verified and not block.segment.on_disk else None
 
     def trim(self, free_bytes: int, coming_bytes: int) -> None:
         """Evicted blocks keep their pages in free memory: on their way to the disk, or for the next model."""
-        self._storage.memory.trim(free_bytes - self.set_aside.trim(free_bytes) + coming_bytes)
+        self._spare_bytes = free_bytes + coming_bytes
+        self._storage.memory.trim(self._spare_bytes - self._trim_unwritten())
+
+    def _trim_unwritten(self) -> int:
+        """The inputs that evict a block may leave no memory free, but they take a while to fill their own room."""
+        return self.set_aside.trim(self._spare_bytes + self._pages.unmade_bytes)
 
     def wait_for(self, block: Block, wanted: int, timeout_s: float) -> bool:
         """Only these units wake the thread. Waking every sender for every chunk would keep the GIL busy."""

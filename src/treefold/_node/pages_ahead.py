@@ -22,8 +22,8 @@ UNUSED_S = 0.1  # then one is made anyway, since it keeps its blocks' ranges unt
 class Stretch:
     """Neighbouring memory, whose pages are made by whoever first gets to it."""
 
-    def __init__(self, arena: Arena, on_first_use: Callable[[], None]) -> None:
-        self._arena = arena
+    def __init__(self, arena: Arena, on_first_use: Callable[[], None], on_making: Callable[[int], None]) -> None:
+        self._arena, self._on_making, self._unmade_bytes = arena, on_making, 0
         self._on_first_use: Callable[[], None] | None = on_first_use
         self._views: list[memoryview] = []
         self._huge_pages: list[tuple[int, int]] = []
@@ -31,6 +31,7 @@ class Stretch:
 
     def add(self, view: memoryview, fd: int, offset: int) -> None:
         self._views.append(view)
+        self._unmade_bytes += len(view)
         starts = range(offset + -offset % HUGE_PAGE_BYTES, offset + len(view), HUGE_PAGE_BYTES)
         self._huge_pages += ((fd, start) for start in starts)
 
@@ -44,6 +45,8 @@ class Stretch:
     def make(self) -> None:
         if self._views:
             with self._lock:
+                nbytes, self._unmade_bytes = self._unmade_bytes, 0
+                self._on_making(nbytes)
                 self._arena.settle()  # The ledger counts the memory of evicted blocks as free already.
                 with contextlib.suppress(OSError):  # the pages are then small
                     while self._huge_pages:
@@ -53,15 +56,19 @@ class Stretch:
 
 
 class PagesAhead:
-    def __init__(self, storage: Storage, chores: Executor) -> None:
-        self._storage, self._chores = storage, chores
+    def __init__(self, storage: Storage, chores: Executor, make_room: Callable[[], object]) -> None:
+        """`make_room` is called before pages are made, once `unmade_bytes` has ceased to count them."""
+        self._storage, self._chores, self._make_room = storage, chores, make_room
+        self.unmade_bytes = 0
         self._due: deque[Stretch] = deque()
         self._turns = threading.Semaphore(THREADS)
         self._allowed, self._changed = 0, threading.Condition()
 
     def begin(self, segments: list[Segment]) -> list[list[Stretch]]:
         """For each segment, the stretches to make before writing to it. They end where huge pages do."""
-        stretches: dict[tuple[int, int], Stretch] = defaultdict(lambda: Stretch(self._storage.memory, self._allow_more))
+        stretches: dict[tuple[int, int], Stretch] = defaultdict(
+            lambda: Stretch(self._storage.memory, self._allow_more, self._making)
+        )
         needs: list[list[Stretch]] = []
         for segment in segments:
             assert segment.extent
@@ -74,11 +81,17 @@ class PagesAhead:
         with self._changed:
             if not self._due:
                 self._allowed = PACE
+            self.unmade_bytes += sum(len(segment.view) for segment in segments)
             self._due += stretches.values()
             self._changed.notify_all()
         for _ in range(min(len(stretches), THREADS)):
             self._chores.submit(self._make_all)
         return needs
+
+    def _making(self, nbytes: int) -> None:
+        with self._changed:
+            self.unmade_bytes -= nbytes
+        self._make_room()
 
     def _allow_more(self) -> None:
         with self._changed:

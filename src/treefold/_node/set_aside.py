@@ -7,7 +7,7 @@ import errno
 import os
 import threading
 import time
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from math import inf
@@ -26,7 +26,7 @@ DISK_SHARE = 0.1  # of the free space
 PATIENCE_S, LEAST_RATE = 1.0, 100e6  # for the read of a block
 
 
-@dataclass
+@dataclass(eq=False)
 class _Inputs:
     keys: set[BlockKey]
     offsets: dict[BlockKey, int] = field(default_factory=dict)
@@ -42,6 +42,8 @@ class SetAside:
         """Of one caller. Larger inputs leave memory short, and then the disk is for spills."""
         self._last: dict[DriverId, _Inputs] = {}
         self._unwritten: dict[BlockKey, tuple[_Inputs, Segment]] = {}
+        self._ahead: dict[BlockKey, tuple[_Inputs, Segment]] = {}
+        """Also to be written, but still in the cache, so they take no memory of their own."""
         self._is_writing = False
         self._cleared_at = -inf
 
@@ -59,6 +61,7 @@ class SetAside:
         with self._lock:
             if inputs := self._last.pop(driver, None):
                 self._unwritten = {key: each for key, each in self._unwritten.items() if each[0] is not inputs}
+                self._ahead = {key: each for key, each in self._ahead.items() if each[0] is not inputs}
                 self._disk.submit(lambda: inputs.file and inputs.file.close())
 
     def clear(self) -> None:
@@ -78,9 +81,18 @@ class SetAside:
     def evicted(self, key: BlockKey, segment: Segment, busy: Container[DriverId]) -> None:
         """A caller that is `busy` with a job has new inputs, so an inversion's old models are not written."""
         with self._lock:
+            self._ahead.pop(key, None)
             owners = (each for driver, each in self._last.items() if key in each.keys and driver not in busy)
             if key[1] >= LEAST_BYTES and (inputs := next(owners, None)) and key not in self:
                 self._unwritten[key] = inputs, segment
+
+    def write_ahead(self, cached: Callable[[BlockKey], Segment | None]) -> None:
+        """Of inputs that have begun to go, the rest may be evicted for a worker, which leaves no time to write it."""
+        with self._lock:
+            for inputs in {inputs for inputs, _ in self._unwritten.values()}:
+                for key in inputs.keys - inputs.offsets.keys():
+                    if segment := cached(key):
+                        self._ahead[key] = inputs, segment
 
     def take_unwritten(self, key: BlockKey) -> Segment | None:
         with self._lock:
@@ -117,19 +129,21 @@ class SetAside:
     def _write_next(self) -> None:
         """One block at a time, so that a read need not wait for them all."""
         with self._lock:
-            self._is_writing = bool(self._unwritten)
+            self._is_writing = bool(waiting := self._unwritten or self._ahead)
             if not self._is_writing:
                 return
-            key, (inputs, segment) = next(iter(self._unwritten.items()))
+            key, (inputs, segment) = next(iter(waiting.items()))
             taken = sum(each.nbytes for each in self._last.values())
         try:
             offset = _append(inputs, segment.view, taken)
             with self._lock:
                 inputs.offsets[key] = offset
                 self._unwritten.pop(key, None)
+                self._ahead.pop(key, None)
         except (OSError, MemoryError):
             with self._lock:
                 self._unwritten.clear()
+                self._ahead.clear()
         unawaited(self._disk.submit(self._write_next))
 
 
