@@ -10,6 +10,7 @@ import signal
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 import zlib
 
@@ -101,6 +102,22 @@ def test_a_sigcont_cuts_short_no_message_that_may_bring_files(cluster, tmp_path,
         return {(nbytes, b"".join(buffers), len(ancillary))}
 
     assert cluster.map_reduce(fn, operator.or_, range(2), checkpoint=tmp_path) == {(900, DATA[:900], len(files))}
+
+
+@x86_only
+def test_nor_does_an_ignored_signal_that_has_waited_for_a_sigcont(cluster, tmp_path):
+    def fn(_):
+        def send():
+            for number in (signal.SIGWINCH, signal.SIGCONT):  # The higher is delivered last.
+                ctypes.CDLL(None).tgkill(*thread, number)
+            return sink.send(next(parts, b""))
+
+        thread = os.getpid(), threading.get_native_id()
+        (source, sink), parts = socket.socketpair(), (DATA[at : at + 9] for at in range(0, 900, 9))
+        with source, sink, beside(send):
+            return {source.recv(900, socket.MSG_WAITALL)}
+
+    assert cluster.map_reduce(fn, operator.or_, range(2), checkpoint=tmp_path) == {DATA[:900]}
 
 
 @x86_only

@@ -72,6 +72,7 @@ class Interruptions:
             calls += _rest_of_a_message(thread, registers, self._headers.get(thread))
             if calls and (idle := _idle_signals(thread)) >> number - 1 & 1:
                 self.going_on[thread] = _Interrupted([*registers], calls, idle)
+                self._ended.pop(thread, None)  # Or a signal that has waited behind the mask would end it after all.
                 _send_back(registers, calls[0])
 
     def at_the_call(self, thread: int, registers: Any) -> None:
