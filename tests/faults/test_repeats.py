@@ -1,11 +1,13 @@
 """A repeat that is no longer wanted still ends its item, so it leaves no finished item's file cut short."""
 
 import contextlib
+import fcntl
 import operator
 import os
 import signal
 import sys
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -97,6 +99,23 @@ def test_one_on_a_paused_node_holds_up_no_call(cluster, tmp_path):
         overtaken_by_a_returning_node(cluster, tmp_path, in_the_repeat)
     finally:
         node_of(tmp_path, 0, 1).resume()
+
+
+def test_two_that_write_nothing_do_not_both_go_on_after_a_pause(cluster, tmp_path):
+    def fn(item):
+        with open(tmp_path / "lock", "a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH)
+            attempt(tmp_path, item)
+            wait_until((tmp_path / "resumed").exists)
+            wait_until(lambda: Path("/proc/locks").read_text().count(f":{os.fstat(lock.fileno()).st_ino} ") == 1)
+        return 1
+
+    job = cluster.submit(fn, operator.add, range(1), retries=0)
+    node_of(tmp_path, 0, 0).suspend()
+    node_of(tmp_path, 0, 1)
+    node_of(tmp_path, 0, 0).resume()
+    (tmp_path / "resumed").touch()
+    assert job.result() == 1
 
 
 CALLS = {

@@ -294,6 +294,8 @@ class Orders(Message):
     """Whether it maps while the streams arrive. If not, it stops any item that waits for them."""
     allowances_s: tuple[float, float] = (0.0, 0.0)
     """An item that is no longer wanted is killed once it has been idle for the first, or has run for the second."""
+    moved: list[Span] = field(default_factory=list)
+    """The items that it is mapping, and that another node is now to finish."""
 
 
 class End(Message):

@@ -378,6 +378,8 @@ class Coordinator:
     def _send_orders(self, member: Member, now: float) -> None:
         orders = member.orders(self.admit.job, self.goals, now)
         orders.allowances_s = allowances_s(self._longest_item_s, has_mapped=self._longest_item_s > 0)
+        if unwanted := ranges.subtract(member.heard.mapping, member.ordered.wanted):
+            orders.moved = ranges.subtract(unwanted, self._roster.done())
         self._commands.append(Send(member.id, orders))
 
     def _keep_order(self, in_order: InOrder, fatal: Attempt | None, now: float) -> Attempt | None:

@@ -570,7 +570,7 @@ class Scheduler:
             job.folding.obey(orders)
             for worker in self.workers.working_for(job):
                 if worker.task and job.folding.is_unwanted(worker.task):
-                    self.workers.dismiss(worker)
+                    self.workers.dismiss(worker, is_anothers=ranges.contains(orders.moved, worker.task.span))
             if orders.sources and job.is_fetching:
                 self._commands.append(FetchBlocks(orders.job, orders.sources, orders.block_order))
 

@@ -216,12 +216,13 @@ class WorkerTable:
             worker.ending = True
             self._commands.append(EndWorker(worker.id))
 
-    def dismiss(self, worker: WorkerState) -> None:
+    def dismiss(self, worker: WorkerState, *, is_anothers: bool) -> None:
         """Its task is no longer wanted. To kill it in mid-item could cut short a file that another attempt finished."""
-        if (job := worker.job) and not worker.is_dismissed:
+        if (job := worker.job) and (is_anothers or not worker.is_dismissed):
             if not (worker.ending or worker.has_unfinished_output or worker.is_overdue):
                 # A race, or a move away from a slow stream, would gain nothing if the loser were always waited for.
-                worker.is_dismissed = self.stop_after_item(worker.id, job.admit.speculates or job.is_fetching)
+                only_if_writing = is_anothers or job.admit.speculates or job.is_fetching
+                worker.is_dismissed = self.stop_after_item(worker.id, only_if_writing)
             if not worker.is_dismissed:
                 self.end(worker, patience_s=inf)
 
