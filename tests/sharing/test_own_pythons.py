@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import shutil
 import signal
+import subprocess
 import sys
 
 import psutil
@@ -174,6 +176,17 @@ def test_a_checkpoint_goes_by_the_libraries_of_the_callers_python(site, tmp_path
     assert site.caller(environment)(f"{job}, {mapped}") == ({1}, False)
     environment.install("wavelib", 2)
     assert site.caller(environment)(f"{job}, {mapped}") == ({2}, True)
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+def test_a_checkpoint_resumes_with_a_shared_library_of_the_callers_environment(site, tmp_path):
+    site.node(GAIN="3")  # Only in the user's own library would a part of a name count.
+    library = (environment := Environment(tmp_path / "ana")).folder / "lib/libsolver.so"
+    source = '#include <stdlib.h>\nint gain(void) { return getenv("SOLVER_GAIN") ? 2 : 1; }'
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, text=True, check=True)
+    job = f"call(lambda _: {{__import__('ctypes').CDLL('{library}').gain()}}, checkpoint='saved')"
+    for resumed in 0, 4:
+        assert site.caller(environment)(f"{job}, cluster.last_report.items_resumed") == ({1}, resumed)
 
 
 def test_a_python_whose_path_has_an_equals_sign_is_started(site, tmp_path):

@@ -5,7 +5,6 @@ import functools
 import os
 import re
 import struct
-import sys
 from collections.abc import Iterable
 
 from treefold._evidence.whereabouts import is_a_search_path_or_locale, is_a_sessions_variable
@@ -19,10 +18,10 @@ _SMALL_BYTES = 16 << 10
 """More constants have words like DEBUG or STOP by chance, and such a library's own variables have a prefix."""
 
 
-def variables_named_by(library: str, names: Iterable[bytes]) -> list[str]:
+def variables_named_by(library: str, names: Iterable[bytes], prefixes: Iterable[str]) -> list[str]:
     """In the user's own, a name may be any part of a text: Fortran ends none, and a linker joins their tails."""
     texts = {os.fsdecode(name): name for name in names}
-    if _INSTALLED.match(library) or library.startswith((f"{sys.prefix}/lib", f"{sys.base_prefix}/lib")):
+    if _INSTALLED.match(library) or any(library.startswith(f"{each}/lib") for each in prefixes):
         words = _words_in(library, times_at(library))
         named = (text for text, name in texts.items() if name in words and not is_a_search_path_or_locale(text))
     else:

@@ -21,6 +21,7 @@ from treefold._evidence.paths import exists, is_file, is_link
 from treefold._evidence.whereabouts import is_a_sessions_variable
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.file_stamps import digest_at, digest_of_part, opened, times_of, with_any_ctime
+from treefold._system.interpreter import prefixes
 from treefold._system.machine import core_versions, installs, versions_in
 from treefold._system.threads import Threads
 from treefold._tracing.program_files import examine
@@ -108,6 +109,7 @@ class PythonSetup(Protocol):
     """The Python that a caller's workers run in, as their node knows it."""
 
     path: list[str]
+    prefixes: list[str]
 
     def environment(self) -> dict[bytes, bytes]: ...
     def versions(self) -> dict[str, str]: ...
@@ -310,7 +312,7 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
     if how in ("variable", VARIABLES, COMPILED):
         variables = python.environment() if python else VARIABLES_AT_START
         if how == COMPILED:
-            return " ".join(variables_named_by(name, variables))
+            return " ".join(variables_named_by(name, variables, python.prefixes if python else prefixes()))
         if how == VARIABLES:
             return " ".join(sorted(each for each in map(os.fsdecode, variables) if not is_a_sessions_variable(each)))
         return MISSING if (value := variables.get(os.fsencode(name))) is None else _digest(value)

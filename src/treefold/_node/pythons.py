@@ -17,7 +17,7 @@ from .._core.timings import START_PYTHON_S
 from .._libraries.arithmetic import processor
 from .._partials.fingerprints import fingerprints
 from .._system.accounts import Accounts, account_name, is_on_own_path
-from .._system.interpreter import Interpreter, installation, library_path
+from .._system.interpreter import Interpreter, installation, library_path, prefixes
 from .._system.machine import THREAD_VARIABLES, are_same_builds, core_versions, is_same_build, versions_in
 from .._system.threads import Threads
 from .._wire.protocol import VERSION, AskVersions, Versions, WorkersPython, checksum_of
@@ -39,6 +39,7 @@ class Python:
     path: list[str] = field(default_factory=list)
     builds: dict[str, str] = field(default_factory=dict)
     processor: str = ""
+    prefixes: list[str] = field(default_factory=list)
     nbytes: int = 0
     """What its zygote takes. That of the node's own is part of `DAEMON_BYTES`."""
     _scanning: threading.Lock = field(default_factory=threading.Lock)
@@ -101,7 +102,7 @@ class _Trial:
 
 class Pythons:
     def __init__(self) -> None:
-        self.own = Python(sys.executable, {}, sys.path, core_versions(), processor())
+        self.own = Python(sys.executable, {}, sys.path, core_versions(), processor(), prefixes())
         self._own_libraries = _own_library_folders()
         self._chosen: dict[str, Python] = {}
         self._trials: dict[tuple[str, ...], _Trial] = {}
@@ -244,5 +245,5 @@ def _describe(python: Python) -> str:
     if odd := [name for name, bits in fingerprints().items() if facts["merges"].get(name) != bits]:
         return f"has a numpy whose {odd[0]} gives other bits than that of the node, which combines the results"
     python.path, python.builds, python.processor = facts["path"], facts["builds"], facts["processor"]
-    python.nbytes = max(charged_bytes(facts["status"].encode()), 1)
+    python.prefixes, python.nbytes = facts["prefixes"], max(charged_bytes(facts["status"].encode()), 1)
     return ""

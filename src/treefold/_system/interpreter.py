@@ -59,6 +59,11 @@ def installation() -> bytes:
     return os.fsencode("".join(f"{each}\0" for each in python))
 
 
+def prefixes() -> list[str]:
+    """Those of this Python's environment, and of the Python that it was made from."""
+    return [sys.prefix, sys.base_prefix]
+
+
 def library_path() -> list[str]:
     """The folders that this process's loader searches first."""
     return _listed(b"LD_LIBRARY_PATH")
