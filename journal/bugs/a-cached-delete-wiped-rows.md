@@ -4,16 +4,17 @@ Found by the model that mended `DROP TABLE`. 90993cce has it too. A cached funct
 
 **Cause.** Only an authorizer on plain connections saw tables change, and it cannot tell which rows a `DELETE` takes.
 
-**Fix.** The tracer counts each table's newest 10,000 rows around each of a set-up's transactions, while that is stopped and holds the lock (`_tracing/database_rows`). A table that ends up with fewer is judged as a removed file is.
+**Fix.** The tracer counts each table's rows around each of a set-up's transactions, while that is stopped and holds the lock (`_tracing/database_rows`). A table that ends up with fewer is judged as a removed file is.
 That comes after the loss, so the authorizer also keeps a repeated call's `DELETE` from a table that an earlier call's items wrote.
 
 | Option | Verdict |
 |---|---|
 | Take every `DELETE` for a wipe | Not built. Each shot's own memoized `DELETE ... WHERE` would be refused. |
 | Count before and after the whole set-up | Not built. Other workers' inserts would hide the loss. |
+| Count only the 10,000 highest rowids | The first fix. An independent model tester lost rows with low keys, unseen. It remains for files over 256 MiB, since other writers wait for a count and SQLite gives up after 5 s: `tests/known_bugs/output/cached_delete_in_a_large_database_loses_rows.py`. |
 
 **Still open.** A set-up that overwrites data in place, as `volume[:] = 0` or an `UPDATE` does: `tests/known_bugs/output/cached_set_up_overwrites_in_place.py`. A store to a map makes no system call, and a cached function that only opens the volume is common and sound. Comparing the file before and after does not tell its changes from those of other workers' items.
 
 **Cost.** Two counts of each table for each transaction of a set-up. A later call's `DELETE` is refused even if it would take no row.
 
-**Test.** `test_and_so_are_its_rows` and `test_a_set_up_may_change_a_database_but_delete_none_of_items_rows`, in `tests/usercode/test_set_ups.py`.
+**Test.** `test_and_so_are_its_rows`, `test_nor_those_whose_keys_lie_below_many_others` and `test_a_set_up_may_change_a_database_but_delete_none_of_items_rows`, in `tests/usercode/test_set_ups.py`.

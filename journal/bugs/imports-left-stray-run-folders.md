@@ -1,12 +1,8 @@
-# Workers' imports left stray run folders
+# Workers' imports leave stray run folders
 
-A known issue at 90993cce. A module that numbered its run's folder made one more in each worker, so the newest was empty.
+A known issue at 90993cce, and still open: `tests/known_bugs/files/import_makes_stray_run_folders.py`. A module that numbers its run's folder makes one more in each worker, so the newest is empty.
 
-**Fix.** Once the job has loaded, a worker removes a folder that its import made, if that holds no file and the globals that named it name another beside it in the caller.
-To skip the `mkdir` would fail an import that goes on to write there. To remove every new empty folder would take away those that `fn` needs on a node's own disk.
+**Tried and undone.** In 621510fe a worker removed a folder that its import had made, if that held no file and the globals that named it named another in the caller.
+An independent model tester showed two worse bugs. A log sink that still named the folder lost every row. And a folder named by the clock vanished under another worker's import, which failed the job. A worker cannot know who else holds the name.
 
-**Still open.** A folder stays if the import wrote a file there, or no global of that module names it.
-
-**Test.** `tests/usercode/test_run_folders.py`.
-
-**Cost.** A question to the caller for each such folder.
+To skip the `mkdir` would fail an import that goes on to write there.

@@ -27,13 +27,23 @@ def fn(shot):
     return shot
 """
 ADD = "logger.add(sys.stdout, format='<level>{level}</level> {message}', colorize=True)"
+WITH_A_RUN = "logger.configure(handlers=[dict(sink=sys.stdout, format='{extra[run]} {message}')], "
+SET_UPS = {
+    "default": ("", ""),
+    "added": (ADD, ""),
+    "replaced": (f"logger.remove(); {ADD}", ""),
+    "replaced by a module": ("", f"logger.remove(); {ADD}"),
+    "removed": ("logger.remove()", ""),
+    "an extra": (WITH_A_RUN + "extra={'run': 7})", ""),
+    "a patcher": (WITH_A_RUN + "patcher=lambda record: record['extra'].update(run=7))", ""),
+    "a module's patcher": (ADD, "logger.configure(patcher=lambda it: it.update(message='> ' + it['message']))"),
+    "a module's level": (f"logger.remove(); {ADD}", "logger.add(sys.stdout, level='WARNING')"),
+    "a module's filter": (ADD, "logger.add(sys.stdout, filter=lambda record: False)"),
+    "only a module's filter": ("", "logger.add(sys.stdout, format='{message}', filter=lambda record: True)"),
+}
 
 
-@pytest.mark.parametrize(
-    ("in_the_script", "in_the_module"),
-    [("", ""), (ADD, ""), (f"logger.remove(); {ADD}", ""), ("", f"logger.remove(); {ADD}"), ("logger.remove()", "")],
-    ids=["default", "added", "replaced", "replaced by a module", "removed"],
-)
+@pytest.mark.parametrize(("in_the_script", "in_the_module"), SET_UPS.values(), ids=SET_UPS)
 def test_each_stream_gets_the_loops_rows(tmp_path, in_the_script, in_the_module):
     def rows(how):
         ran = subprocess.run([sys.executable, "job.py", how], cwd=tmp_path, capture_output=True, text=True, check=True)

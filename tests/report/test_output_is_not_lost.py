@@ -1,5 +1,7 @@
 """A job succeeds only with all that its items have printed and appended, in whole records."""
 
+import array
+import asyncio
 import bz2
 import contextlib
 import ctypes
@@ -18,13 +20,14 @@ import sys
 import textwrap
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import psutil
 import pytest
 
 import treefold
+from treefold._report.whole_lines import is_any_put_by
 
 
 @pytest.fixture(scope="module")
@@ -164,6 +167,11 @@ def test_the_arrays_of_an_items_threads_and_forks_all_arrive(cluster, tmp_path, 
     cluster.map_reduce(share_out, max, [0])
     traces = np.fromfile(tmp_path / "traces", int).reshape(-1, 100)
     assert sorted(traces.tolist()) == [[trace] * 100 for trace in range(2000)]
+
+
+def test_and_an_array_whose_file_is_dropped(cluster, tmp_path):
+    cluster.map_reduce(lambda trace: trace.tofile((tmp_path / "traces").open("ab")), max, [array.array("B", b"trace")])
+    assert (tmp_path / "traces").read_bytes() == b"trace"
 
 
 def test_and_a_stream_of_bz2(cluster, tmp_path):
@@ -402,6 +410,72 @@ def test_a_record_that_waited_and_cannot_be_written_fails_its_job(cluster, tmp_p
             job.result()
 
 
+def print_when_told(go):
+    sleep_until(go.exists)
+    print("worker")
+
+
+def submit_behind_a_line(cluster, fn, go):
+    job = cluster.submit(fn, max, [go])
+    print(end=".")
+    go.touch()
+    sleep_until(is_any_put_by)
+    return job
+
+
+@pytest.mark.parametrize("fn", [print_when_told, log_when_told])
+def test_so_does_a_row_that_ctrl_c_cuts_off_in_the_scripts_thread(cluster, tmp_path, fn):
+    class Interrupted(io.StringIO):
+        def write(self, text):
+            if "worker" in text:
+                raise KeyboardInterrupt
+
+    with contextlib.redirect_stdout(Interrupted()) as stream, logging_to(stream):
+        job = submit_behind_a_line(cluster, fn, tmp_path / "go")
+        with contextlib.suppress(KeyboardInterrupt):
+            print("end")
+        with pytest.raises(treefold.JobError, match="KeyboardInterrupt"):
+            job.result()
+
+
+@pytest.mark.parametrize("fn", [print_when_told, log_when_told])
+def test_closing_a_file_ends_its_last_line(cluster, tmp_path, fn):
+    with open(tmp_path / "rows", "w") as file, contextlib.redirect_stdout(file), logging_to(file):
+        job = submit_behind_a_line(cluster, fn, tmp_path / "go")
+    job.result()
+    assert (tmp_path / "rows").read_text() == ".worker\n"
+
+
+def test_so_does_a_wait_with_a_timeout(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_LINE_S", 1000)
+    with contextlib.redirect_stdout(io.StringIO()) as rows:
+        submit_behind_a_line(cluster, print_when_told, tmp_path / "go").result(timeout=50)
+    assert rows.getvalue() == ".worker\n"
+
+
+def test_a_poll_by_wait_sees_the_job_end_behind_an_open_line(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_LINE_S", 0.01)
+    with contextlib.redirect_stdout(io.StringIO()) as rows:
+        job = submit_behind_a_line(cluster, print_when_told, tmp_path / "go")
+        wait([job], timeout=0)
+        sleep_until(lambda: rows.getvalue() == ".worker\n")
+        job.result()
+
+
+def test_queued_jobs_start_behind_an_open_line(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("treefold._report.whole_lines.LONGEST_LINE_S", 0.01)
+    monkeypatch.setattr("treefold._driver.session.most_at_once", lambda *_: 1)
+    with contextlib.redirect_stdout(io.StringIO()):
+        jobs = [
+            cluster.submit(print_when_told, max, [tmp_path / "go"]),
+            cluster.submit(os.mkdir, max, [tmp_path / "b"]),
+        ]
+        print(end=".")
+        (tmp_path / "go").touch()
+        sleep_until((tmp_path / "b").exists)
+        assert [job.result() for job in jobs] == [None, None]
+
+
 @pytest.mark.parametrize("write", [staticmethod(lambda row: row), classmethod(lambda _, row: row), lambda _, row: row])
 def test_a_streams_write_works_as_before_after_a_job(cluster, write):
     with contextlib.redirect_stdout(type("Stream", (), {"write": write})()) as stream:
@@ -538,3 +612,11 @@ def test_but_the_work_that_fn_gives_to_any_pool_is(tmp_path, library, method):
     with treefold.Cluster.local(1, 1) as cluster:
         cluster.map_reduce(save_later, max, [f"sleep 1; echo whole >{tmp_path}/image"])
         assert (tmp_path / "image").read_text() == "whole\n"
+
+
+def test_also_through_an_event_loop(cluster, tmp_path):
+    async def save_later(command):
+        asyncio.get_running_loop().run_in_executor(ThreadPoolExecutor(1), os.system, command)
+
+    cluster.map_reduce(lambda each: asyncio.run(save_later(each)), max, [f"sleep 1; echo whole >{tmp_path}/image"])
+    assert (tmp_path / "image").read_text() == "whole\n"

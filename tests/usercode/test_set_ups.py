@@ -438,3 +438,12 @@ def test_a_set_up_may_change_a_database_but_delete_none_of_items_rows(tmp_path, 
         (folder := tmp_path / "wiping").mkdir()
         with pytest.raises(treefold.ImpureFunction, match=f"has removed rows of {out}/db/picks"):
             run("delete from picks where shot >= 0")
+
+
+def test_nor_those_whose_keys_lie_below_many_others(cluster, tmp_path, out):
+    others = "with recursive n(i) as (select 100 union all select i + 1 from n where i < 50000) select i from n"
+    query(out, "create table picks (shot integer primary key)", f"insert into picks {others}")
+    start = functools.cache(lambda: query(out, "delete from picks where shot < 100"))
+    fn = in_turns(lambda _, shot: start() or query(out, f"replace into picks values ({shot})"), tmp_path)
+    with pytest.raises(treefold.ImpureFunction, match=f"has removed rows of {out}/db/picks"):
+        cluster.map_reduce(fn, max, range(4))

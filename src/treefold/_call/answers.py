@@ -30,7 +30,6 @@ from treefold._python.objects import is_larger
 from treefold._system import appending
 from treefold._system.accounts import has_code, owners_of
 from treefold._system.file_changes import WRITTEN, Runs, SetUpCall, Writer
-from treefold._system.run_folders import all_lie_beside
 
 _IMPORTED_AT = time.monotonic()
 
@@ -143,9 +142,6 @@ class Answers:
         """For a module that only workers import: a variable that would not be as its only import left it, or ""."""
         again = [name for name in replaced if first_imports.was_set_again(source, name, self._called_at)]
         return f"os.environ[{again[0]!r}]" if again else first_imports.differing_name(source, digests)
-
-    def names_another_folder(self, module: str, names: tuple[str, ...], folder: str) -> bool:
-        return module in sys.modules and all_lie_beside(globals_of(sys.modules[module]), names, folder)
 
     def first_to_write(self, path: str, place: str, writer: object) -> object:
         return self._first_writers.setdefault((path, place), writer)

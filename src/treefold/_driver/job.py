@@ -24,6 +24,8 @@ from .._system.waiting import Latch
 from .outcome import Outcome
 
 Result = TypeVar("Result")
+LONGEST_POLL_S = 1.0
+"""After so short a wait, the script may go on with the line that it has open."""
 
 
 class Reporter(Outcome[Callable[[], Report]]):
@@ -70,6 +72,18 @@ class UsersThreads:
                 ended.wait()
 
 
+class _Waiters(list[Any]):
+    """`concurrent.futures.wait` may poll, and then leaves no other trace than a waiter that comes and goes."""
+
+    def __init__(self, job: "Job[Any]") -> None:
+        self._job = weakref.ref(job)
+
+    def append(self, waiter: Any) -> None:
+        super().append(waiter)
+        if job := self._job():
+            job._note_a_poll()
+
+
 class Job(Outcome[Result]):
     """A `concurrent.futures.Future` whose `cancel` also stops work that has begun."""
 
@@ -87,6 +101,7 @@ class Job(Outcome[Result]):
         self._streams.take_the_current()
         self._streams.is_awaited = functools.partial(_is_awaited, weakref.ref(self))
         self._thread, self._has_a_watcher = threading.get_ident(), False
+        self._waiters = _Waiters(self)
         self._progress: Progress | None = None
         self._out: Out | None = None
         """That of a submitted job, which is closed before the job is seen to have ended."""
@@ -141,14 +156,17 @@ class Job(Outcome[Result]):
         put()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        if timeout is None and not self.done():
+        if (timeout is None or timeout > LONGEST_POLL_S) and not self.done():
             note_a_wait()
         return super().exception(timeout)
 
-    def done(self) -> bool:
+    def _note_a_poll(self) -> None:
         note_a_poll()
         if not (self._has_a_watcher or threading.get_ident() == self._thread):
             self._has_a_watcher |= not threading.current_thread().name.startswith("treefold")
+
+    def done(self) -> bool:
+        self._note_a_poll()
         return super().done()
 
     def running(self) -> bool:
@@ -173,6 +191,8 @@ class Job(Outcome[Result]):
     @property
     def report(self) -> Report:
         """What the job did. Waits for it to end, with a result or without."""
+        if not self.done():
+            note_a_wait()
         return self._reporter.report()
 
 

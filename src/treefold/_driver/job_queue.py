@@ -29,6 +29,9 @@ class JobQueue:
         self._running: dict[JobId, int] = {}
         """Each one's priority."""
 
+    def has_waiting(self) -> bool:
+        return bool(self.waiting)
+
     def add(self, job_id: JobId, job: Job[Any], begin: Callable[[], None], priority: int) -> None:
         self.waiting[job_id] = job, begin
         heapq.heappush(self._turns, (-priority, next(self._serials), job_id))

@@ -34,7 +34,8 @@ IMPATIENT = (KeyboardInterrupt, JobTimeout)
 
 
 class Printing:
-    def __init__(self) -> None:
+    def __init__(self, do_jobs_queue: Callable[[], bool] = lambda: False) -> None:
+        self._do_jobs_queue = do_jobs_queue
         self._printer, self._pid, self._has_printed = OutputPrinter(), os.getpid(), False
         self._actions: queue.SimpleQueue[Callable[[], None] | Latch | None] = queue.SimpleQueue()
         self._ended = Latch()
@@ -126,7 +127,8 @@ class Printing:
         """A job whose end nobody can see may as well wait for the script's line."""
         if deadline is not None and deadline - time.monotonic() < BRIEF_S:
             return 0.0
-        return whole_lines.LONGEST_LINE_S if self._printer.streams.get(call, Streams()).is_awaited() else math.inf
+        is_awaited = self._do_jobs_queue() or self._printer.streams.get(call, Streams()).is_awaited()
+        return whole_lines.LONGEST_LINE_S if is_awaited else math.inf
 
     def finish(self, call: str, called_at: float, deadline: float | None) -> None:
         """A call succeeds only once what has come so far is written and flushed."""

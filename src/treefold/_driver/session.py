@@ -94,7 +94,7 @@ class Session:
         self._question = AskOverview()
         self._stamps: dict[tuple[NodeId, bytes], asyncio.Future[str]] = {}
         self.builds = NodeBuilds()
-        self.printing = Printing()
+        self.printing = Printing(self._submitted.has_waiting)
         self._last_output: Counter[NodeId] = Counter()
         """It outlasts the node's link, since one that comes back repeats all that is unconfirmed."""
         self.flush_output, self.is_closed = self.printing.flush, False

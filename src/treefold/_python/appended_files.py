@@ -59,6 +59,10 @@ class _HoldsBack(_Buffered):
             super().flush()
             self._write_out(len(self._held))
 
+    def close(self) -> None:
+        """A file that is dropped in a call of `tofile` closes there. This frame tells that flush from numpy's."""
+        super().close()
+
     def fileno(self) -> int:
         if not _calls_tofile(sys._getframe().f_back):
             return super().fileno()

@@ -22,9 +22,13 @@ _NO_DEFAULT = "loguru without its default sink"
 _EXTRA = "extra "
 
 
+def _core() -> Any:
+    return sys.modules["loguru"].logger._core
+
+
 def _all_handlers() -> list[Any]:
     try:
-        return [*sys.modules["loguru"].logger._core.handlers.values()]
+        return [*_core().handlers.values()]
     except (AttributeError, KeyError):  # It is not imported, or another release keeps them otherwise.
         return []
 
@@ -43,6 +47,12 @@ def _name_of(handler: Any) -> str:
     if is_the_console(stream := getattr(handler._sink, "_stream", None)):  # A notebook's streams have other names.
         return "<stdout>" if stream is sys.stdout or stream is sys.__stdout__ else "<stderr>"
     return str(handler._name).partition(" at 0x")[0]
+
+
+def _filter_of(handler: Any) -> str:
+    """A name that is the same in every process."""
+    function = getattr(handler._filter, "func", handler._filter)
+    return "" if function is None else getattr(function, "__qualname__", type(function).__qualname__)
 
 
 def _handlers() -> dict[str, Any]:
@@ -107,7 +117,8 @@ class _Forwarder:
         fields = dict(line.record)
         held = {f"{_EXTRA}{name}": each for name, each in fields.pop("extra").items()}
         held |= {"name": RECORD, "msg": fields.pop("message"), "exc_info": fields.pop("exception")}
-        held |= {"fields": fields, "done": [*map(_name_of, _added())], "is_raw": line == held["msg"]}
+        held |= {"fields": fields, "is_raw": line == held["msg"], "is_patched": bool(_core().patcher)}
+        held["done"] = {(_name_of(each), _filter_of(each)) for each in _added() if each._levelno <= fields["level"].no}
         self._send(logging.makeLogRecord(held))
 
 
@@ -116,9 +127,12 @@ def emit(sent: logging.LogRecord, passage: Passage) -> None:
     held = vars(sent)
     extra = {name.removeprefix(_EXTRA): each for name, each in held.items() if name.startswith(_EXTRA)}
     exception = sent.exc_info and sys.modules["loguru._recattrs"].RecordException(*sent.exc_info)
-    record = held["fields"] | {"message": sent.msg, "extra": extra, "exception": exception}
+    record = held["fields"] | {"message": sent.msg, "extra": _core().extra | extra, "exception": exception}
+    if _core().patcher and not held["is_patched"]:
+        _core().patcher(record)
     for handler in _added():
-        if _name_of(handler) not in held["done"] and passage.enters(_stream_of(handler._sink)):
+        is_done = any((_name_of(handler), each) in held["done"] for each in ("", _filter_of(handler)))
+        if not is_done and passage.enters(_stream_of(handler._sink)):
             level = record["level"].name if record["level"].name in handler._levels_ansi_codes else None
             with bars_hidden() if hasattr(handler._sink, "_stream") else contextlib.nullcontext():
                 handler.emit(record, level, from_decorator=False, is_raw=held["is_raw"], colored_message=None)

@@ -25,7 +25,7 @@ from treefold._report.log_records import Assembler, SentRecord
 from treefold._report.progress import bars_hidden
 from treefold._report.streams import Streams
 from treefold._report.transcript import Line, Passage, Transcript, serials
-from treefold._report.whole_lines import between_lines, log_between_lines, writing
+from treefold._report.whole_lines import between_lines, has_a_plain_write, log_between_lines, writing
 from treefold._report.written_files import before_writing, ends_in_a_file
 from treefold._system.appending import append_with
 
@@ -131,7 +131,7 @@ class OutputPrinter:
         if sent.fields["name"].startswith(loguru_files.SINK):
             loguru_files.write(sent.fields["name"], sent.fields["msg"], passage)
         elif sent.fields["name"] == loguru_files.RECORD:
-            loguru_files.emit(sent.load(), passage)
+            log_contexts.made_of(sent.context).run(loguru_files.emit, sent.load(), passage)
         elif sent.fields["name"] == workers_warnings.RECORD:
             workers_warnings.show(sent.load(), functools.partial(self.write, node, 2), passage)
         else:
@@ -178,8 +178,10 @@ class OutputPrinter:
     def _try(self, jobs: set[str], step: Callable[..., None], *arguments: Any) -> None:
         try:
             step(*arguments)
-        except Exception as error:
+        except BaseException as error:
             self.failures |= dict.fromkeys(jobs, (time.monotonic(), error))
+            if not isinstance(error, Exception):  # Ctrl-C in the script's thread
+                raise
 
     def _fold(self, node: str, identity: Hashable, emit: _Emit) -> None:
         now_s = self._clock()
@@ -222,7 +224,8 @@ def _write_as_it_is(file: Any, text: str) -> None:
         for piece in _A_FEW_LINES.findall(text.encode(errors="surrogateescape").decode(errors="replace")):
             file.write(piece)
         return
-    if type(getattr(file, "buffer", None)) is io.FileIO and not "".encode(file.encoding):  # It has no BOM.
+    is_unbuffered = type(getattr(file, "buffer", None)) is io.FileIO
+    if is_unbuffered and has_a_plain_write(file) and not "".encode(file.encoding):  # It has no BOM.
         try:
             data = text.encode(file.encoding, file.errors)
         except UnicodeEncodeError:
@@ -231,11 +234,12 @@ def _write_as_it_is(file: Any, text: str) -> None:
         while data:
             data = data[os.write(file.fileno(), data) :]
         return
-    try:
-        file.write(text)
-    except UnicodeEncodeError:
-        file.flush()
-        file.buffer.write(text.encode(errors="surrogateescape"))
+    for piece in _A_FEW_LINES.findall(text) if is_unbuffered else [text]:
+        try:
+            file.write(piece)
+        except UnicodeEncodeError:
+            file.flush()
+            file.buffer.write(piece.encode(errors="surrogateescape"))
     file.flush()
 
 

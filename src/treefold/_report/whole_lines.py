@@ -84,9 +84,25 @@ class _Turns:
 
     def add(self, write: Callable[[], object], size: int = 0) -> None:
         self._size = size + (self._size if self.put_by else 0)
-        self.put_by.append(write)
+        streams = [each() for each in self.streams] if self.open_lines else []
+        files = [each for each in streams if type(each) is io.TextIOWrapper and "close" not in vars(each)]
+        for file in files:
+            vars(file)["close"] = functools.partial(self._close, file)
+        self.put_by.extend([write, *(functools.partial(vars(file).pop, "close", None) for file in files)])
         with writing:
             self.catch_up()
+
+    def _close(self, stream: Any) -> None:
+        """Stands in for a file's `close` while something is put by. That ends its last line."""
+        try:
+            if self._workers_turn.acquire(timeout=STUCK_S):
+                try:
+                    self.open_lines.pop(threading.get_ident(), None)
+                    self.catch_up(A_PRINT_S)
+                finally:
+                    self._workers_turn.release()
+        finally:
+            type(stream).close(stream)
 
     def catch_up(self, print_s: float = 0.0) -> None:
         """Threads that all print may never be between lines at once, unless they are held up for `print_s`."""
@@ -147,6 +163,11 @@ class _Write:
             return self.turns.write(text, write)
         record.setdefault(self.turns, []).append((stream, write, len(text)))
         return len(text)
+
+
+def has_a_plain_write(stream: Any) -> bool:
+    """The user has put nothing in its place."""
+    return type(stream) is io.TextIOWrapper and ("write" not in vars(stream) or type(vars(stream)["write"]) is _Write)
 
 
 def _file_behind(stream: Any) -> Hashable:
@@ -216,8 +237,10 @@ def log_between_lines(handle: Callable[[], None], on_error: Callable[[BaseExcept
             for stream, write, _ in writes:
                 write()
                 getattr(stream, "flush", bool)()
-        except Exception as error:
+        except BaseException as error:
             on_error(error)
+            if not isinstance(error, Exception):  # Ctrl-C in the script's thread
+                raise
 
     _records[thread := threading.get_ident()] = {}
     try:

@@ -10,8 +10,10 @@ from collections import Counter
 from typing import Any
 
 _SIGNATURE, _COUNTED_ROWS = b"SQLite format 3\0", 10_000
+_COUNTED_WHOLE_BYTES = 256 << 20
+"""Other writers wait for a count, and SQLite gives up after 5 s. A larger file has only its highest rowids counted."""
 _Counts = dict[str, tuple[str, int]]
-"""By table: a condition that its newest rows meet, and their number."""
+"""By table: a condition that its newest rows meet, or none if all are counted, and their number."""
 
 
 class DatabaseRows:
@@ -61,14 +63,19 @@ def _count(path: str, before: _Counts | None) -> _Counts | None:
         return None
     # Without a log the writer keeps readers out, but it is stopped, and its file is whole.
     uri = f"file:{quote(os.fsencode(path))}?{'mode=ro' if os.path.exists(f'{path}-wal') else 'immutable=1'}"
-    with contextlib.suppress(sqlite3.Error), contextlib.closing(sqlite3.connect(uri, timeout=0, uri=True)) as database:
-        counts = {}
+    with (
+        contextlib.suppress(OSError, sqlite3.Error),
+        contextlib.closing(sqlite3.connect(uri, timeout=0, uri=True)) as database,
+    ):
+        counts, is_large = {}, os.stat(path).st_size > _COUNTED_WHOLE_BYTES
         for (name,) in [*database.execute("select name from sqlite_master where type = 'table' and rootpage")]:
-            table, newest = '"{}"'.format(name.replace('"', '""')), (before or {}).get(name, ("1", 0))[0]
-            with contextlib.suppress(sqlite3.OperationalError):  # It has no rowid.
-                newest = _newest_of(database, table) if before is None else newest
-            query = f"select count(*) from (select 1 from {table} where {newest} limit {2 * _COUNTED_ROWS})"
-            counts[name] = newest, database.execute(query).fetchone()[0]
+            table, newest = '"{}"'.format(name.replace('"', '""')), (before or {}).get(name, ("", 0))[0]
+            if before is None and is_large:
+                newest = "1"
+                with contextlib.suppress(sqlite3.OperationalError):  # It has no rowid.
+                    newest = _newest_of(database, table)
+            rows = f"(select 1 from {table} where {newest} limit {2 * _COUNTED_ROWS})" if newest else table
+            counts[name] = newest, database.execute(f"select count(*) from {rows}").fetchone()[0]
         return {name: each for name, each in counts.items() if not name.startswith("sqlite_")}
     return None
 

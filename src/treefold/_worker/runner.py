@@ -43,7 +43,6 @@ from treefold._worker.loading.fetching import Ask
 from treefold._worker.loading.gate import Flags
 from treefold._worker.loading.inputs import FileRange, Inputs, read_extents
 from treefold._worker.loading.loaded import LoadedJob
-from treefold._worker.loading.stray_folders import remove_stray_folders
 from treefold._worker.open_files.left_open import LeftOpen
 from treefold._worker.parcelling import Keep, Parcelling
 
@@ -127,7 +126,6 @@ class Runner:
                 job.start(self._position, self.looks, self._parcelling.around)
             else:
                 job.start(self._position, self.looks)
-            remove_stray_folders(self._ask)
             self._rivals.set_ups.scratch.update(map(id, job.roots["scratch"]))
             if job.bad_items:
                 job.bad_items.verdict = functools.partial(self._verdict, job)

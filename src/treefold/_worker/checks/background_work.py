@@ -110,8 +110,8 @@ def _note_futures() -> None:
     @functools.wraps(make)
     def make_and_note(self: Future[Any]) -> None:
         make(self)
-        pool = object_called_from_outside(is_library_module, ("submit", "map"))
-        if isinstance(pool, Executor) and not import_guard.current():
+        pool = object_called_from_outside(is_library_module, ("submit", "map", "run_in_executor"))
+        if (isinstance(pool, Executor) or hasattr(type(pool), "run_in_executor")) and not import_guard.current():
             _futures.add(self)
             Future.add_done_callback(self, _futures.discard)  # It holds its result, which may be large.
 

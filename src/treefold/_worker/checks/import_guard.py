@@ -47,8 +47,6 @@ _serving: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
 """Those of a library's pool or event loop, and so go on to run fn's tasks."""
 _SERVERS = ("concurrent.futures.thread", "multiprocessing.pool", "asyncio.base_events")
 _passing = threading.local()
-new_folders: list[tuple[str, str]] = []
-"""Those that the imports of the caller's modules have made, each after its module."""
 _unwritten: dict[str, tuple[str, str, int]] = {}
 """Files that a module which only workers import has meant to write anew: its name, their times, and what it wrote."""
 
@@ -344,8 +342,6 @@ def _mkdir(
     if not os.path.lexists(full := _full_path(path, dir_fd)) or _is_a_librarys_call():
         guard.note_made(full)
         mkdir(path, mode, dir_fd=dir_fd)
-        if guard.is_callers and not _is_a_librarys_call():
-            new_folders.append((guard.module, full))
 
 
 def _symlink(guard: ImportGuard, symlink: Callable[..., None], src: Any, dst: Any, *rest: Any, **options: Any) -> None:
