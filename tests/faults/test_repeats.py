@@ -103,9 +103,9 @@ def test_one_on_a_paused_node_holds_up_no_call(cluster, tmp_path):
 
 def test_two_that_write_nothing_do_not_both_go_on_after_a_pause(cluster, tmp_path):
     def fn(item):
-        with open(tmp_path / "lock", "a") as lock:
+        with open(tmp_path / "lock", "a") as lock, contextlib.ExitStack() as unless_killed:
             fcntl.flock(lock, fcntl.LOCK_SH)
-            attempt(tmp_path, item)
+            unless_killed.callback((tmp_path / f"ended {attempt(tmp_path, item)}").touch)
             wait_until((tmp_path / "resumed").exists)
             wait_until(lambda: Path("/proc/locks").read_text().count(f":{os.fstat(lock.fileno()).st_ino} ") == 1)
         return 1
@@ -115,7 +115,7 @@ def test_two_that_write_nothing_do_not_both_go_on_after_a_pause(cluster, tmp_pat
     node_of(tmp_path, 0, 1)
     node_of(tmp_path, 0, 0).resume()
     (tmp_path / "resumed").touch()
-    assert job.result() == 1
+    assert (job.result(), len([*tmp_path.glob("ended *")])) == (1, 1)
 
 
 CALLS = {
