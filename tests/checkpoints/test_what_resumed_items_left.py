@@ -323,22 +323,6 @@ def test_without_extended_attributes_only_a_private_file_is_safe_from_repeats(tm
     assert (data_files().obstacle(task.save()) is None) == (flags == os.O_EXCL and renames)
 
 
-def test_the_empty_folders_that_saved_items_left_are_made_again(call):
-    def fn(shot):
-        with contextlib.suppress(FileExistsError):
-            os.mkdir("work")
-        os.makedirs(f"done/{shot}")
-        os.mkdir(f"passing{shot}")
-        return os.rmdir(f"passing{shot}") or 0
-
-    os.mkdir("done")
-    call(fn)
-    restart()
-    subprocess.run("rmdir work done/*", shell=True, check=True)
-    assert call(fn, ignore_files=["done/3"])[1]
-    assert (sorted(os.listdir()), sorted(os.listdir("done"))) == (["done", "saved", "work"], [*"012"])
-
-
 def temporary(_):
     Path(path := tempfile.mkdtemp(), "image").write_text("shot")
     return path

@@ -15,13 +15,11 @@ from treefold._checkpoint.callers_copies import CALLERS, CallersCopies, flush_ma
 from treefold._checkpoint.contents import FileContents, StatesOnNodes, contents_among, cost_of
 from treefold._checkpoint.earlier_workers import EarlierWorkers
 from treefold._checkpoint.left_files import LeftFiles
-from treefold._checkpoint.left_folders import is_only_a_nodes, make_again, missing_folders
 from treefold._checkpoint.skipped_writes import SkippedWrites
 from treefold._core import ranges
 from treefold._core.tree import Span
 from treefold._errors import InputChanged
 from treefold._evidence.states import (
-    ADDED,
     AT_THE_END,
     ATTRIBUTES,
     BLANK,
@@ -40,7 +38,6 @@ from treefold._evidence.states import (
     JOB,
     LEADS_TO,
     LEFT,
-    LEFT_FOLDER,
     LOGGED,
     MADE,
     MISSING,
@@ -158,9 +155,6 @@ class DataFiles:
     def note_job(self, job_id: str) -> None:
         self._add([Use(JOB, job_id, SPECIAL)])
 
-    def outputs(self) -> list[str]:
-        return [use.name for use in self._known.copy() if use.how in (LEFT, ADDED, LEFT_FOLDER)]
-
     def check_outputs(self, entry: Path) -> None:
         """As the call ends, and before its last save."""
         if paths := [path for path in self.earlier_workers.spoilt() if not self._ignored.matches(path)]:
@@ -199,7 +193,7 @@ class DataFiles:
         saved = ranges.union(done)
         for task, made in [self._of_tasks.get() for _ in range(self._of_tasks.qsize())]:
             if ranges.touching(saved, task):
-                uses += (use for use in made if use in self._known or not is_only_a_nodes(use))
+                uses += made
             else:
                 self._of_tasks.put((task, made))
         needed = (use for use in uses if not (use.how == "source" and use.name in sources))
@@ -220,7 +214,6 @@ class DataFiles:
         self._want(self._add(_uses_in(lists)))
         if not self._is_vouched_for:
             self.added_to = self._left_files.added_to(_uses_in(lists))
-            make_again(missing_folders([*_uses_in(lists)], self._ignored))
             self.earlier_workers.adopt(_uses_in(lists))
             self.skipped_writes.adopt([*_uses_in(lists)], entry)
 
@@ -283,7 +276,6 @@ class DataFiles:
             if ("read", use[1]) not in states:
                 del states[use]
         left = {name for how, name, _ in uses if how == LEFT}
-        left |= {use.name for use in missing_folders(uses, self._ignored) if use.state == MADE}
         for _, name in [use for use in states if use[0] == FOUND]:
             if name in left or self._ignored.matches(name):
                 del states[FOUND, name]

@@ -39,9 +39,8 @@ _OURS = re.compile(
     rf"({_INDEX.pattern}|{_NAMED.pattern}|{_FORMAT}|outputs|{ENDED}|{EXITED})(\.[0-9a-f]{{8}}\{UNFINISHED})?"
 )
 VOID, RETURNED, NEEDED_BY, RUNNING = "void", "returned", "needed-by-", "running-"
-NAMES, FOLLOWED_BY = "names-", "followed-by-"
-_FLAG = re.compile(rf"{VOID}|{RETURNED}|({NEEDED_BY}|{RUNNING}|{NAMES}|{FOLLOWED_BY}).+")
-"""A file that outlasts saves. No name but these and `_OURS` is ever removed."""
+_FLAG = re.compile(rf"{VOID}|{RETURNED}|({NEEDED_BY}|{RUNNING}).+")
+"""An empty file that outlasts saves. No name but these and `_OURS` is ever removed."""
 _AS_A_FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 _IN_USE_S = 24 * 3600  # Without locks, an entry that has changed since then may be in use.
 

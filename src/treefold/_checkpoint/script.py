@@ -7,25 +7,13 @@ import secrets
 import sys
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
 
-from treefold._checkpoint.folder import (
-    ENDED,
-    EXITED,
-    FOLLOWED_BY,
-    GIVEN_UP_S,
-    NAMES,
-    NEEDED_BY,
-    CheckpointFolder,
-    Entry,
-)
-from treefold._checkpoint.later_files import LaterFiles, is_running
-from treefold._evidence.signatures import this_machine
-from treefold._python.filtered_listings import filter_listings
+from treefold._checkpoint.folder import ENDED, EXITED, GIVEN_UP_S, NEEDED_BY, CheckpointFolder, Entry
+from treefold._evidence.signatures import is_running_here, this_machine
 from treefold._python.main_frame import MainFrame
 
 _ARRAY_TASKS = dict.fromkeys(("SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "JOB_COMPLETION_INDEX"), "")
@@ -68,7 +56,6 @@ class _Script:
         self._main: MainFrame | None = None
         self._command, self._began = b"", time.time()
         self._name, self._token = "-", secrets.token_hex(4)
-        self.later_files = LaterFiles(self._began)
 
     @property
     def run(self) -> str:
@@ -81,15 +68,6 @@ class _Script:
             with contextlib.suppress(OSError):
                 self._command = _digest(sys.orig_argv).encode()
                 self._name = f"{_digest(sys.argv[:1])[:8]}-{self._command[:8].decode()}"
-
-    def note_return(self, entries: list[Path], outputs: list[str]) -> None:
-        self.passed.update(entries)
-        self.later_files.note_return(entries, outputs)
-        if self.later_files.view:
-            filter_listings(self._left_out_of)
-
-    def _left_out_of(self, folder: str) -> Callable[[str], bool] | None:
-        return view.left_out_of(folder) if (view := self.later_files.view) else None
 
     def end(self) -> None:
         if self.is_cut_short or self.was_warned or hasattr(sys, "last_value"):  # That is an uncaught exception.
@@ -121,7 +99,7 @@ class _Script:
 
     def _succeeds(self, run: str, claims: dict[Path, float]) -> bool:
         """Whether that was given up, or this is its restart. With other arguments, a restart must also get further."""
-        if max(claims.values()) > self._began or is_running(run):
+        if max(claims.values()) > self._began or is_running_here(run.split("-", 2)[-1]):
             return False
         if self._began - max(claims.values()) > GIVEN_UP_S:
             return True
@@ -132,7 +110,6 @@ class _Script:
     def _mark(self, entry: Entry, how: str) -> None:
         if entry.claim(is_idle=True):
             entry.mark(how, self._command)
-            entry.clear_flags(*(name for name in entry.names() if name.startswith((NAMES, FOLLOWED_BY))))
             entry.release()
 
 

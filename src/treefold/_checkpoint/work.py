@@ -146,7 +146,6 @@ class FinishedWork(Parts[Stored]):
     def note_job(self, job_id: str) -> None:
         """If this machine dies the nodes go on with it, until the run that finds this ends it."""
         self._job_id = job_id
-        script.later_files.note_job(job_id, self._folder.path)
         with contextlib.suppress(OSError):  # Each save tries again, and tells of a failure.
             self._set_flags()
 
@@ -155,8 +154,8 @@ class FinishedWork(Parts[Stored]):
         if self._job_id:
             self._entry.note_job(self._job_id)
 
-    def note_return(self, outputs: list[str]) -> None:
-        script.note_return([self.path, *self._adopted, *self._written], outputs)
+    def note_return(self) -> None:
+        script.passed.update(self._adopted, self._written)
         with contextlib.suppress(OSError):
             Entry(self.path).set_flag(RETURNED)
 

@@ -76,7 +76,7 @@ class Saver(Merger):
         (script.finished.add if has_result else script.finished.discard)(self.work.path)
         script.is_cut_short = not has_result
         if has_result:
-            self.work.note_return(self._call.data_files.outputs())
+            self.work.note_return()
         if has_result and (paths := self._call.note_delivery()):
             self.say(
                 f"several calls add to {first_few(paths)}, so a later run resumes only if that is in ignore_files="

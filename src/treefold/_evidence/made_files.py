@@ -17,10 +17,7 @@ from treefold._evidence.states import (
     ADDED,
     BYTES,
     CONTESTED,
-    FOLDER,
-    FOUND,
     LEFT,
-    LEFT_FOLDER,
     MADE,
     MISSING,
     OUTPUTS_LINK,
@@ -192,7 +189,7 @@ class MadeFiles:
                 if real in self._signatures.cut:  # The task has not removed it.
                     events.append(Event(LEFT, real, CONTESTED))
                 # Another task may have left it.
-                if is_of_a_file(file.state) or file.state in (SPECIAL, FOLDER) or file.is_added_to:
+                if is_of_a_file(file.state) or file.state == SPECIAL or file.is_added_to:
                     events.append(Event(REMOVED, real, _times_above(real)))
                 continue
             state, first = look_at(real)[0], len(events)
@@ -221,16 +218,11 @@ class MadeFiles:
                 kept[real] = replace(file, state=state, is_added_to=False, is_overwritten=False)
             elif is_emptied and not file.is_updated:
                 events += self._digests(events[first:])
-        events += self._empty_folders() + self.sync(self._changed)
+        events += self.sync(self._changed)
         self._files, self._changed, self._written_to = kept, dict.fromkeys(kept, False), {}
         self._signatures, self._inodes, self._let_go = Signatures(self._worker), {}, {}
         self._locks.clear()
         return events
-
-    def _empty_folders(self) -> list[Event]:
-        left = [real for real in self._changed if exists(real, follow=False)]
-        folders = (real for real in {*left} - {*map(os.path.dirname, left)} if is_folder(real) and not is_link(real))
-        return [Event(LEFT_FOLDER, real, MADE if self._changed[real] else FOUND) for real in folders]
 
     def sync(self, paths: Iterable[str]) -> list[Event]:
         """After their states have been taken. No save vouches for a file that its disk has not taken."""

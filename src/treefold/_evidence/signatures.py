@@ -135,10 +135,6 @@ class Signatures:
         os.setxattr(real, _ATTRIBUTE, signature.encode(), flags)
 
 
-def job_that_signed(real: str) -> str:
-    return _signature_of(real)[2]
-
-
 def _signature_of(real: str) -> tuple[str, str, str]:
     """Its task's token, the content that that destroyed, and its job. A copy's signature is void."""
     with contextlib.suppress(OSError, ValueError), opened(os.fsencode(real)) as descriptor:  # past NFS's cache

@@ -1,4 +1,4 @@
-"""A script runs `ls` after a round that has resumed, and finds the next round's files. --control: no kill."""
+"""A script lists a folder after a round that has resumed, and finds the next round's files. --control: no kill."""
 
 import subprocess
 import sys
@@ -12,7 +12,7 @@ import treefold
 for step in range(2):
     fn = lambda shot: Path(f"picks/{step}-{shot}").write_text("pick")
     treefold.map_reduce(fn, operator.add, range(8), checkpoint="saved")
-    print(len(os.popen("ls picks").readlines()), flush=True)
+    print(len(os.listdir("picks")), flush=True)
 if sys.argv[1:]:
     os.kill(os.getpid(), 9)
 """
