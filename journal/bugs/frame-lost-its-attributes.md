@@ -6,3 +6,7 @@
 - **Fix:** The public attributes of a `DataFrame` or `Series` travel if they are numbers, text, arrays or containers of those. Others are still dropped, since one with no pickle would fail a job that never reads it.
 - **Cost:** `fn` that sets such an attribute on a captured frame is refused, as for any write.
 - **Test:** `tests/usercode/test_used_values.py::test_a_frame_keeps_its_plain_attributes`
+
+**A second fix.** At ad4b9056 another model tester lost a `timedelta` so, and got 2.0 for 14.0. A public attribute now travels if a trial pickles it, which costs a second pickling of it (`test_a_frame_keeps_any_attribute_that_has_a_pickle`).
+
+**Still open.** One with no pickle cannot travel, and a private one cannot be told from pandas' own (`tests/known_bugs/values/frame_loses_a_private_attribute.py`).

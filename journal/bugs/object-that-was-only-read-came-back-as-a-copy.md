@@ -8,4 +8,4 @@
 - **Test:** `tests/answers/test_identity.py::test_a_read_of_an_items_part_is_no_change_and_hides_none`
 
 That rule alone would lose a change. So a new field still counts if the job's code assigns or adds to that name, if a method with an argument sets it, or if the class does not know it.
-A cached value that `fn` fills and then changes under another name is lost, and the caller's object works out a new one. The object is still a copy if the caller has also changed it meanwhile, and to an `op` that compares objects (both by reading).
+Most of this fix [was undone](returned-item-lost-its-cached-value.md), since it lost cached values. The object is still a copy if the caller has also changed it meanwhile, and to an `op` that compares objects (both by reading).

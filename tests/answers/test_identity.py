@@ -266,12 +266,18 @@ def program(run):
 """
 READS = {
     "date": ("pandas", "library.Series(1.0, library.date_range('2020', periods=8))", "part['2020-01-02']"),
-    "simplex": ("scipy.spatial", "library.Delaunay([[0, 0], [0, 1], [1, 0]])", "part.find_simplex([0, 0])"),
     "distribution": ("scipy.stats", "library.norm(1)", "part.mean()"),
-    "cached property": ("math", "Station(0)", "part.depths"),
 }
 WRITES = {
     "its cached value": ("math", "Station(0)", "part.depths.append(2)", "each.part.depths"),
+    "cached value that is only read": ("math", "Station(0)", "part.depths", "[*vars(each.part)]"),
+    "cached value under another name": ("math", "0", "list.append(station.depths, 2)", "each.depths"),
+    "library's lazy array under another name": (
+        "scipy.spatial",
+        "library.Delaunay([[0, 0], [0, 1], [1, 0]])",
+        "operator.imul(part.transform, 2)",
+        "each.part.transform.tolist()",
+    ),
     "another value": ("math", "Station(0)", "part.depths = 2", "each.part.depths"),
     "private note": ("optparse", "library.Values()", "vars(part).setdefault('_n', 1)", "each.part._n"),
     "setter": ("email.message", "library.Message()", "part.set_unixfrom('a')", "each.part.get_unixfrom()"),

@@ -86,6 +86,15 @@ FUNCTIONS = {
         11,
         "class Pick(typing.TypedDict):\n    x: int\nfn = lambda i: [Pick(x=i), set(Pick.__annotations__)]",
     ),
+    "TypedDict by a call, and its heir": (
+        11,
+        """
+        Pick = typing.TypedDict("Pick", {"x": int}, total=False)
+        class Timed(Pick):
+            time: float
+        fn = lambda i: [Pick(x=i), Timed(time=i), Timed.__required_keys__, Timed.__optional_keys__, Pick.__total__]
+        """,
+    ),
     "alias": (12, "type Vector = list[float]\ndef fn(x: Vector):\n    return [x, str(Vector.__value__)]"),
     "recursive alias": (12, "type Tree = int | list[Tree]\ndef fn(x: Tree):\n    return [x, str(Tree.__value__)]"),
     "aliases of each other": (12, "type A = list[B]\ntype B = list[A] | int\ndef fn(x: A) -> B:\n    return x"),

@@ -153,16 +153,15 @@ def test_an_object_is_itself_beside_its_older_state(clusters, route):
     assert [(before.picks, after) for before, after in pairs] == [([0], shot) for shot in shots]
 
 
-@pytest.mark.parametrize("way", ["indexes", "two loops"])
-def test_an_object_that_a_fetch_has_given_stays_itself(clusters, way):
-    line, shots = Shot(), [Shot() for _ in range(8)]
-    for shot in shots:
-        shot.line = line
-    rows = clusters(LAYOUTS[-1]).persist(same, shots)
-    for _ in range(2):
-        for shot in map(rows.__getitem__, range(8)) if way == "indexes" else rows:
-            shot.picks.append(1), shot.line.picks.append(1)
-    assert [shot.picks for shot in shots] == [[0, 1, 1]] * 8 and sum(line.picks) == 16
+@pytest.mark.parametrize("way", ["indexes", "a loop"])
+def test_fetches_and_jobs_agree_after_a_change_to_what_a_fetch_gave(clusters, way):
+    cluster, shots = clusters(LAYOUTS[-1]), [Shot() for _ in range(8)]
+    rows = cluster.persist(same, shots)
+    for shot in map(rows.__getitem__, range(8)) if way == "indexes" else rows:
+        shot.picks.append(1)
+    assert [shot.picks for shot in shots] == [[0, 1]] * 8
+    in_a_job = gather(cluster.map_reduce, lambda shot: shot.picks, rows)
+    assert in_a_job == [shot.picks for shot in rows] == [rows[at].picks for at in range(8)] == [[0]] * 8
 
 
 def test_a_persisted_value_does_not_become_the_object_that_has_its_address(clusters):

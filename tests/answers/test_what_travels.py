@@ -53,6 +53,14 @@ class Shot:
 
 SECRETS = {
     "global beside get_type_hints": HINTED + "use = lambda: typing.get_type_hints(Shot)",
+    "global beside a quoted name": HINTED
+    + """class Line:
+    shots: "tuple[list['Shot'], typing.Literal['password']]"
+use = lambda: typing.get_type_hints(Line)""",
+    **{
+        f"global beside {call}": HINTED + f"def scale(shot: 'list[Source]') -> 'Shot': ...\nuse = lambda: {call}"
+        for call in ("typing.get_type_hints(scale)", "inspect.signature(scale, eval_str=True)")
+    },
     "global beside get_annotations": HINTED + "use = lambda: inspect.get_annotations(Shot, eval_str=True)",
     "global beside msgspec": HINTED + "import msgspec\nuse = lambda: msgspec.convert({'sources': [{}]}, Shot)",
     "global beside a model that fn defines": f"""# needs: pydantic{HINTED}import pydantic

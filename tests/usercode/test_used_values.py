@@ -1,5 +1,6 @@
 """Libraries' objects that change as they are used: cached ones, and ufuncs that compile as they go."""
 
+import datetime
 import functools
 import threading
 
@@ -120,3 +121,11 @@ def test_a_frame_keeps_its_plain_attributes(on_both, tmp_path):  # noqa: F811
     survey()[1].scalar = 200
     with pytest.raises(treefold.ImpureFunction, match="cache_clear"):
         on_both(lambda _: survey()[1].scalar)
+
+
+def test_a_frame_keeps_any_attribute_that_has_a_pickle(on_both, tmp_path):  # noqa: F811
+    picks = importorskip("pandas").DataFrame(POINTS)
+    given = {"delay": datetime.timedelta(seconds=3), "source": tmp_path, "dead": {3}}
+    with open(__file__) as file:
+        vars(picks).update(given, whole=picks, file=file, locks=[threading.Lock()])
+        assert on_both(lambda _: {name: getattr(picks.whole, name, None) for name in given}) == [given] * 2

@@ -15,7 +15,7 @@ from .._core.series import Series
 from .._core.timings import HEIRS_PATIENCE_S, NO_PROGRESS_S
 from .._core.tree import Span
 from .._errors import NoProgress, NotSerializable
-from .._pack.earlier_states import EarlierStates, HandedOut
+from .._pack.earlier_states import EarlierStates
 from .._pack.identity import Originals
 from .._pack.packet import new_memory
 from .._pack.persistence import Columns, ValueCodec
@@ -60,7 +60,6 @@ class Persisted(Generic[Value]):
         if series:
             when_freed(self, cluster._session.custody.dropped.append, series.id)
         self._count = series.count if series else 0
-        self._handed_out = HandedOut()
 
     def release(self) -> None:
         """Free the values, once the calls that are using them have ended. It may be repeated."""
@@ -131,8 +130,8 @@ class Persisted(Generic[Value]):
         step = max(min(FETCHED_BYTES * series.count // max(series.nbytes, 1), MOST_FETCHED), 1)
         originals, named = Originals(), series.recipe.recipe.named
         originals.objects, originals.spaces = named.objects, named.spaces
-        at_first = EarlierStates(named.objects.values() if span == (0, len(self)) else ())  # A loop may change them.
-        originals.had = lambda obj, state: at_first.had(obj, state) or self._handed_out.had(obj, state)
+        if span == (0, len(self)):  # A loop's body may change them.
+            originals.had = EarlierStates(named.objects.values()).had
         pulled: dict[Parcel, memoryview] = {}
         for start in range(span[0], span[1], step)[::way]:
             self._cluster._check_open()
@@ -145,8 +144,7 @@ class Persisted(Generic[Value]):
                 in_background(scope.cancel)
                 raise
             for parcel, its_part in tiling(pulled, part)[::way]:
-                (codec := ValueCodec(originals)).came_back = self._handed_out.add
-                yield from unpack(parcel, pulled[parcel], its_part, codec)[::way]
+                yield from unpack(parcel, pulled[parcel], its_part, ValueCodec(originals))[::way]
 
     def _pull(
         self, series: Series, span: Span, had: dict[Parcel, memoryview], scope: Scope

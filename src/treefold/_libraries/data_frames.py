@@ -1,10 +1,15 @@
 """The frames of pandas and polars."""
 
 import copyreg
+import ctypes
+import functools
+import io
 import sys
+import types
 from collections.abc import Collection
 from typing import Any
 
+import cloudpickle
 import numpy as np
 
 _FLAT_POLARS_TYPES = {"Float32", "Float64", "Date", "Datetime", "Duration"}
@@ -14,19 +19,26 @@ _FLAT_POLARS_TYPES |= {f"{kind}{bits}" for kind in ("Int", "UInt") for bits in (
 def reduce_with_attributes(table: Any) -> Any:
     """pandas' pickle drops what the program has set, as in `shots.dt = 0.25`, but it would load that."""
     own = {name: each for name, each in vars(table).items() if name[0] != "_" and not hasattr(type(table), name)}
-    if not (own := {name: each for name, each in own.items() if _is_plain_data(each)}):
+    if not (own := {name: each for name, each in own.items() if _has_a_pickle(each)}):
         return NotImplemented
     return copyreg.__newobj__, (type(table),), table.__getstate__() | own  # type: ignore[attr-defined]
 
 
-def _is_plain_data(part: Any, depth: int = 8) -> bool:
-    """Anything else may have no pickle, and the job may not need it."""
-    if type(part) is np.ndarray or issubclass(type(part), np.generic):
-        return not part.dtype.hasobject
-    if type(part) in (tuple, list, dict):
-        held = part.items() if type(part) is dict else part
-        return depth > 0 and all(_is_plain_data(each, depth - 1) for each in held)
-    return part is None or type(part) in (bool, int, float, complex, str, bytes)
+def _has_a_pickle(part: Any) -> bool:
+    """One that has none must not fail a job that never reads it."""
+    try:
+        _Trial(types.SimpleNamespace(write=id), protocol=5, buffer_callback=lambda _: False).dump(part)
+    except Exception:
+        return False
+    return True
+
+
+class _Trial(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, obj: Any) -> Any:
+        """The real pickles take no file or loaded library, and leave out the lock of a `cached_property`."""
+        if issubclass(type(obj), io.TextIOWrapper | ctypes.CDLL):
+            raise TypeError("it has no pickle")
+        return (int, ()) if type(obj) is functools.cached_property else super().reducer_override(obj)
 
 
 def reduce_polars_frame(frame: Any) -> Any:

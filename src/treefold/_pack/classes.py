@@ -45,6 +45,8 @@ def take_apart(kind: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]]:
         return _empty_enum, (kind.__name__, kind.__bases__, names, built_in, parts, token), members
     meta, name, bases, first, *rest = _class_getnewargs(kind)
     first["__qualname__"] = kind.__qualname__
+    if meta.__name__ == "_TypedDictMeta":  # It adds `dict` itself, and refuses to be given it.
+        bases = tuple(base for base in bases if base is not dict)
     # Slots would have no effect if they were set later. A named tuple sets its own.
     if "__slots__" in vars(kind) and NamedTuple not in vars(kind).get("__orig_bases__", ()):
         first["__slots__"] = members.get("__slots__", ())

@@ -4,7 +4,7 @@ caller has done to it since."""
 import contextlib
 import enum
 import marshal
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -26,12 +26,12 @@ _WRITTEN_OUT = frozenset({int, float, complex, bool, str, bytes, type(None)})
 class EarlierStates:
     """It keeps a digest of each. The user's objects count in their holders' by identity alone."""
 
-    def __init__(self, objects: Iterable[Any], beside: Collection[Any] = ()) -> None:
-        """They must outlive it. Those `beside` them count by identity too, and get no digest."""
+    def __init__(self, objects: Iterable[Any]) -> None:
+        """They must outlive it."""
         objects = [each for each in objects if not issubclass(type(each), (*CODE, float))]
-        self._ids = {*map(id, objects), *map(id, beside)}
+        self._ids = {*map(id, objects)}
         self._digests: dict[int, Any] = {}
-        kinds = {*map(type, objects), *map(type, beside)}
+        kinds = {*map(type, objects)}
         self._users_kinds = {kind for kind in kinds if kind is object or not is_library_module(kind.__module__)}
         walk = _Walk(self)
         with no_collections():
@@ -48,21 +48,6 @@ class EarlierStates:
         """What stands for it in another's digest, or None."""
         is_users = type(obj) in self._users_kinds and id(obj) in self._ids
         return [id(obj)] if is_users or issubclass(type(obj), (*CODE, enum.Enum)) else self._digests.get(id(obj))
-
-
-class HandedOut:
-    """The objects that fetches have given as themselves. They stay so, as a list's do, whatever is done to them."""
-
-    def __init__(self) -> None:
-        self._states: dict[int, EarlierStates] = {}
-
-    def add(self, objects: list[Any]) -> None:
-        """Those of one load. They must outlive it."""
-        if new := [each for each in objects if id(each) not in self._states]:
-            self._states |= dict.fromkeys(map(id, new), EarlierStates(new, beside=objects))
-
-    def had(self, obj: Any, state: Reduced) -> bool:
-        return id(obj) in self._states and self._states[id(obj)].had(obj, state)
 
 
 class _Walk:

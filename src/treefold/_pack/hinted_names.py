@@ -36,8 +36,22 @@ def _names_in(text: str) -> set[str]:
     with contextlib.suppress(SyntaxError, ValueError, RecursionError, MemoryError):
         with warnings.catch_warnings(action="ignore"):
             tree = ast.parse(f"({text},)", mode="eval")
-        return {each.id for each in ast.walk(tree) if isinstance(each, ast.Name)}
+        return {*_names_under(tree)}
     return set()
+
+
+def _names_under(node: ast.AST) -> Iterator[str]:
+    """A text inside a hint is a hint too, unless it is a `Literal`'s or an argument of a call."""
+    match node:
+        case ast.Name(name):
+            yield name
+        case ast.Constant(str(text)):
+            yield from _names_in(text)
+        case ast.Call() | ast.Subscript(ast.Name("Literal") | ast.Attribute(attr="Literal")):
+            yield from (each.id for each in ast.walk(node) if isinstance(each, ast.Name))
+        case _:
+            for child in ast.iter_child_nodes(node):
+                yield from _names_under(child)
 
 
 def _may_have_hints(value: Any) -> bool:

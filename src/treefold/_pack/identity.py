@@ -85,8 +85,6 @@ class Originals:
         """Whether a key that is not what it was is no fault."""
         self.had: Callable[[Any, Reduced], bool] = lambda obj, state: False
         """Whether an object had that state at the call, in a caller that has gone on since."""
-        self.came_back: Callable[[list[Any]], object] | None = None
-        """It is given this process's own objects in each value that is loaded."""
         self._tokens = _Tokens()
 
     @property
@@ -242,8 +240,6 @@ class _Arrivals:
 
     def adopt(self) -> None:
         self._originals.local.update(self._new)
-        if self._originals.came_back:
-            self._originals.came_back([self._begun[number][0] for number in self._sent])
         origins, ownership = self._originals.origins, self._originals.ownership
         for obj, token, role in self._begun.values():
             if origins is not None and obj is not self._known(token):

@@ -24,7 +24,7 @@ from treefold._system.accounts import callers_accounts
 from treefold._tracing import tracing
 from treefold._worker.checks import builds, generators, import_checks, import_guard, rival_writers
 from treefold._worker.checks.callers_folders import CallersFolders
-from treefold._worker.loading import leftovers, namespaces
+from treefold._worker.loading import function_hints, leftovers, namespaces
 from treefold._worker.logs import forward_loguru
 from treefold._worker.open_files import files
 
@@ -218,6 +218,7 @@ finder = _Finder()
 def install(nodes_temp_folder: str) -> None:
     finder.nodes_temp_folder = nodes_temp_folder
     namespaces.adopt_script()
+    function_hints.install()
     sys.meta_path.insert(0, finder)
     os.register_at_fork(before=lambda: finder.before_fork())
 

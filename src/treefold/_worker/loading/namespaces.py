@@ -122,6 +122,15 @@ def fetch_for_callers(names: Iterable[str]) -> None:
                 _missing(module, name)
 
 
+def fetch_into(held: dict[str, Any], name: str) -> bool:
+    """Whether those globals lacked the name, and now have it."""
+    if name in held or not (job := Namespaces.current):
+        return False
+    for module in [each for each in job.modules() if globals_of(each) is held]:
+        _missing(module, name)
+    return name in held
+
+
 def _is_data(name: str, value: Any) -> bool:
     is_plain = type(value) in (*ATOMS, dict, list, tuple, set, np.ndarray, types.SimpleNamespace)
     return not (name.startswith("__") or callable(value)) and (
