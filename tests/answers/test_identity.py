@@ -271,7 +271,7 @@ READS = {
 WRITES = {
     "its cached value": ("math", "Station(0)", "part.depths.append(2)", "each.part.depths"),
     "cached value that is only read": ("math", "Station(0)", "part.depths", "[*vars(each.part)]"),
-    "cached value under another name": ("math", "0", "list.append(station.depths, 2)", "each.depths"),
+    "cached value under another name": ("math", "0", "operator.iadd(station.depths, [2])", "each.depths"),
     "library's lazy array under another name": (
         "scipy.spatial",
         "library.Delaunay([[0, 0], [0, 1], [1, 0]])",
