@@ -73,7 +73,8 @@ def test_any_other_exception_ends_a_job_without_on_error(two_nodes, sick):
 
 
 @pytest.mark.parametrize("retries", [0, 2])
-def test_only_bad_items_are_tried_again_and_by_the_same_workers(two_nodes, tmp_path, retries):
+@pytest.mark.parametrize("rebalance", [False, True])
+def test_only_bad_items_are_tried_again_and_by_the_same_workers(two_nodes, tmp_path, retries, rebalance):
     def note(what):
         (tmp_path / f"{what} {os.getpid()} {os.urandom(8).hex()}").touch()
 
@@ -81,13 +82,15 @@ def test_only_bad_items_are_tried_again_and_by_the_same_workers(two_nodes, tmp_p
         note(shot)
         return 1 if shot % 10 else refuse()
 
+    options = {"on_error": lambda *_: note("on_error") or 0, "retries": retries, "rebalance": rebalance}
     with pytest.warns(UserWarning, match="SolverError"):
-        total = two_nodes.map_reduce(
-            fn, operator.add, [*range(500)], on_error=lambda *_: note("on_error") or 0, retries=retries, rebalance=False
-        )
+        total = two_nodes.map_reduce(fn, operator.add, [*range(500)], **options)
     calls, workers, _ = zip(*(name.split() for name in os.listdir(tmp_path)), strict=True)
     assert total == 450
-    assert collections.Counter(calls) == {"on_error": 50} | {str(i): 1 if i % 10 else 3 for i in range(500)}
+    counts = collections.Counter(calls)
+    needed = collections.Counter({"on_error": 50} | {str(i): 1 if i % 10 else 3 for i in range(500)})
+    probes = counts - needed  # Once items move, a node's share may end in a bad one, and a sound one is then repeated.
+    assert counts >= needed and all(needed[each] == 1 for each in probes) and probes.total() <= 50 * rebalance
     assert len({*workers}) <= 4  # A node whose core is taken starts one more for a merge.
     assert [pid for pid in {*workers} if not os.path.exists(f"/proc/{pid}")] == []
 

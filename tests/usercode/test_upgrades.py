@@ -368,9 +368,19 @@ def test_a_library_in_use_is_found_after_its_folder_has_left_the_path(start_node
         assert cluster.map_reduce(lambda _: wavelib.BUILD, max, range(2)) == 1
 
 
+ALIKE_ON_BOTH = ["in a block", "its own path"]
+sits_out = pytest.mark.xfail(strict=True, reason="packages that a child Python never imports are compared too")
+
+
 @pytest.mark.filterwarnings("ignore:.*sat the job out")
-@pytest.mark.parametrize("how", ["-c", "-m", "script", "in a block", "its own path"])
-def test_what_only_a_child_python_imports_has_one_build(start_node, tmp_path, how):
+@pytest.mark.parametrize(
+    ("how", "nodes"),
+    [
+        *((each, 1) for each in ("-c", "-m", "script", *ALIKE_ON_BOTH)),
+        *(pytest.param(each, 2, marks=sits_out) for each in ALIKE_ON_BOTH),
+    ],
+)
+def test_what_only_a_child_python_imports_has_one_build(start_node, tmp_path, how, nodes):
     for version in 1, 2:
         install_files(tmp_path / str(version), "wavelib", version, {"wavelib.py": f"print({version})"})
     addresses = [start_node(tmp_path / str(version)).address for version in (1, 2)]
@@ -393,4 +403,4 @@ def test_what_only_a_child_python_imports_has_one_build(start_node, tmp_path, ho
 
     with treefold.Cluster(addresses, min_nodes=2) as cluster:
         found = cluster.map_reduce(fn, lambda a, b: {k: a.get(k, set()) | b.get(k, set()) for k in a | b}, range(2))
-    assert [len(workers) for workers in found.values()] == [1]
+    assert [len(workers) for workers in found.values()] == [nodes]
