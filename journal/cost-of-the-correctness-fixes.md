@@ -16,3 +16,20 @@ The fixes add syncs, copies and checks. To see their price, 90993cce and 61f19b2
 | 4,000 items that each run `true` | 0.42 | 0.48 |
 
 The ranges overlap in all rows but those of `submit`, `imap`, the checkpoint and the programs. A slower disk will show the syncs more. Not measured: the second copy of persisted library objects, and workers that are traced under another account.
+
+## After the fixes of verdicts, repeats and programs
+
+The same method, with `Cluster.local(nodes=2, workers=2)`, in milliseconds a call.
+
+| Call | 90993cce | 190e4512 |
+|---|---|---|
+| 8 numbers | 24.4 | 26.5 |
+| 8 small arrays | 23.4 | 25.5 |
+| A 100 MB model, and 64 images of 20 MB | 233 | 249 |
+| `imap` of 1,000 numbers | 137 | 152 |
+| `persist` of 1,000 numbers | 40.7 | 43.7 |
+| `on_error` with 4 bad items of 64 | 33.6 | 214 |
+| A checkpoint of 64 numbers | 148 | 165 |
+| 200 items that each run `true` | 107 | 122 |
+
+The ranges overlap in all rows but that of `on_error`, where a bad item now has to fail again after a success.
