@@ -17,10 +17,14 @@ class Chain:
     def __init__(self, cluster: treefold.Cluster, record: Recorder, folder: str | None) -> None:
         self._cluster, self._record, self._folder = cluster, record, folder
         self.recipe: jobs.Spec | None = None
-        self._indices = self._values = self._model = None
+        self._indices = self._values = self._model = self._stations = None
+        self.stations = [*map(work.Station, range(jobs.STATIONS))]
 
     def items(self) -> Any:
         return self._indices.zip(self._values)
+
+    def items_with_stations(self) -> Any:
+        return self._indices.zip(self._values, self._stations)
 
     def grow_to(self, goal: jobs.Spec) -> None:
         """A link that fails ends the chain."""
@@ -38,7 +42,7 @@ class Chain:
 
     def release(self) -> None:
         """By dropping the handles."""
-        self.recipe = self._indices = self._values = None
+        self.recipe = self._indices = self._values = self._stations = None
         self._record("chain", is_held=False)
 
     def _add_link(self, recipe: jobs.Spec) -> None:
@@ -47,6 +51,7 @@ class Chain:
             self._record("chain", is_held=True)
             self._model = work.words(seed, features.CHAIN_MODEL_WORDS)
             self._indices = self._cluster.persist(int, range(count), name=features.LINK_NAME)
+            self._stations = self._cluster.persist(list, [self.stations] * count, name=features.LINK_NAME)
             self._values = self._persist(recipe, functools.partial(features.first_link, seed, length), self._indices)
             return
         salts = features.link_salts(recipe, recipe["links"])

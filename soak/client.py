@@ -12,6 +12,7 @@ import random
 import secrets
 import signal
 import socket
+import sys
 import threading
 import time
 import warnings
@@ -24,10 +25,11 @@ import numpy as np
 
 import treefold
 from soak import features, jobs, outputs, work
-from soak.attempts import attempt
+from soak.attempts import attempt, first_host
 from soak.chains import Chain
 from soak.history import AFTERMATH_S, describe_error
 from soak.record import Recorder, fingerprint
+from soak.slow_reader import SlowReader
 from soak.targets import Target
 
 MOST_AT_ONCE = 3
@@ -35,6 +37,8 @@ TICK_S = 0.5
 STATUS_S = 2.0
 METERED_GAP_S = 0.5
 CHAIN_SHARE, CHAIN_END_SHARE = 0.4, 0.05
+NEIGHBOURS_SHARE = 0.4
+LEAST_NODES_TO_HOLD_ONE = 3  # a verdict on a bad item needs two others
 UNFINISHED = "unfinished.json"
 BALLAST_BYTES = 256 * jobs.MIB
 
@@ -54,7 +58,9 @@ class Client:
         targets_top: Path | None,
         rows: Path | None = None,
     ) -> None:
-        self._rows, self._stations = None if metered else rows, [*map(work.Station, range(jobs.STATIONS))]
+        self._rows = None if metered else rows
+        if self._rows:
+            sys.stdout = self._reader = SlowReader(self._rows)
         self._file, self._outputs_top, self._targets_top = file, outputs_top, None if metered else targets_top
         self._chain, self._targets = Chain(cluster, record, folder), dict[int, Target]()
         usual = jobs.draw_saved if saves else jobs.draw_long if long else jobs.draw
@@ -66,6 +72,7 @@ class Client:
         self._model = np.empty(0, np.uint64)
         self._records_recipe: jobs.Spec | None = None
         self._records: list[tuple[int, np.ndarray]] = []
+        self._first_host: Path | None = None
         self._largest_node_bytes = 0
         while not self._largest_node_bytes:
             self.record_status()
@@ -74,14 +81,17 @@ class Client:
         asked_at, nodes = time.time(), self._cluster.status()
         self._largest_node_bytes = max([self._largest_node_bytes, *(node.get("memory_bytes", 0) for node in nodes)])
         self._record("status", asked_at=asked_at, nodes=nodes)
+        if sum("error" not in node for node in nodes) < LEAST_NODES_TO_HOLD_ONE:
+            self._free_the_held_node()
+
+    def _free_the_held_node(self) -> None:
+        if self._first_host:
+            self._first_host.unlink(missing_ok=True)
 
     def run_batch(self) -> None:
         """Start a few jobs, changing the model and the records in place between them, and wait for all."""
         waiters = []
-        for place in range(1 if self._metered or self._saves else self._rng.randint(1, MOST_AT_ONCE)):
-            spec = self._next_spec()
-            if self._rows:
-                spec = features.draw_crowding(self._rng, spec, is_the_neighbour=self._draw is jobs.draw_long)
+        for place, spec in enumerate(self._next_batch()):
             spec["priority"] = place * (spec["seed"] % 3 == 0)  # so that it overtakes those that are running
             if self._file:
                 self._write_file(spec, str(spec["seed"]))
@@ -93,6 +103,14 @@ class Client:
             waiter.join()
         self._invert_inputs()
         time.sleep(METERED_GAP_S if self._metered else self._rng.uniform(0, 0.3))
+
+    def _next_batch(self) -> Iterator[jobs.Spec]:
+        if self._rows and self._draw is jobs.draw_long and self._rng.random() < NEIGHBOURS_SHARE:
+            yield from features.draw_neighbours(self._rng, self._recipe)
+            return
+        for _ in range(1 if self._metered or self._saves else self._rng.randint(1, MOST_AT_ONCE)):
+            spec = self._next_spec()
+            yield features.draw_crowding(self._rng, spec) if self._rows else spec
 
     def _next_spec(self) -> jobs.Spec:
         """It may make or release persisted values, while the batch's earlier jobs are reading them."""
@@ -145,7 +163,11 @@ class Client:
         own = {"add": treefold.add, "window": treefold.Window, "read_file": self._file.read_text if self._file else str}
         model = treefold.stream(self._model) if spec["stream"] else self._model
         records = self._chain.items() if spec["chain"] else self._records
-        fn, op, items, initial, scratch, on_error = jobs.build(captured, model, records, **own, stations=self._stations)
+        if has_persisted_stations := spec["chain"] and spec["kind"] == "stations":
+            records = self._chain.items_with_stations()
+        else:
+            own["stations"] = self._chain.stations
+        fn, op, items, initial, scratch, on_error = jobs.build(captured, model, records, **own)
         work.latest_seed = spec["seed"]
         fn = functools.partial(work.with_the_calls_global, spec["seed"], fn)
         if folder := outputs.folder_for(self._outputs_top, spec):
@@ -153,6 +175,8 @@ class Client:
         if self._rows and spec["habit"] not in work.REFUSED_HABITS:
             fn = functools.partial(outputs.printing, spec["seed"], fn)
         fn = functools.partial(attempt, self._folder, captured, fn)
+        if has_persisted_stations:
+            fn = functools.partial(work.with_persisted_stations, fn)
         if spec["trouble"] == "too large":  # pages that are never written cost this process nothing
             ballast = [np.zeros(BALLAST_BYTES, np.uint8) for _ in range(self._largest_node_bytes // BALLAST_BYTES + 1)]
             fn = functools.partial(work.hold, ballast, fn)
@@ -161,6 +185,10 @@ class Client:
         options |= {"check_op": op not in work.GROUPING_OPS, "costs": jobs.costs(spec), "scratch": scratch}
         options |= {"on_error": on_error, "checkpoint": self._saves if spec["saved"] else None}
         number = next(self._numbers)
+        if self._folder and spec.get("has_neighbour"):
+            self._first_host = first_host(self._folder, spec["seed"])
+        if spec.get("slow_reader"):
+            self._reader.stalls_at.add(f"{spec['seed']} {spec['count'] - 1}")
         if spec["out"]:
             self._targets[number] = Target(self._targets_top, spec)
             options["out"] = self._targets[number].array
@@ -260,6 +288,8 @@ class Client:
             wait([job], timeout=spec["stop_after_s"])
             self._record("cancel", call=number, accepted=job.cancel())
         self._record_ending(number, spec, job.result)
+        if spec.get("has_neighbour"):
+            self._free_the_held_node()
         self._record_report(number, job.report)
 
     def _record_report(self, number: int, report: "treefold.Report") -> None:
@@ -286,7 +316,8 @@ class Client:
             if self._rows:
                 self._record("rows", call=number, **outputs.count_rows(self._rows, spec))
             if spec["kind"] == "stations":
-                value = [each.number if each in self._stations else -1 for each in value]
+                own = {station: station.number for station in self._chain.stations}
+                value = [own.get(each, -1) if isinstance(each, work.Station) else each for each in value]
             value, draws = work.without_draws(value) if spec["kind"] == "unseeded" else (value, 0)
             self._record("end", call=number, at=at, result=fingerprint(value), writable=writable, draws=draws)
 

@@ -5,12 +5,11 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from soak.jobs import Spec, edit
+from soak.jobs import Spec, draw_long, edit
 from soak.work import words
 
 CHAIN_SHAPES = [(24, 200_000), (100, 20_000), (600, 2), (5, 1000)]
 CHAIN_MODEL_WORDS = 50_000
-NEIGHBOURS_ITEM_S = 6.0
 LINK_NAME = "a link"
 STORED_KINDS = {"striped": "f4", "maximum": "f4", "window": "f4", "unseeded": "i8"}
 
@@ -52,13 +51,20 @@ def draw_ways(rng: random.Random, spec: Spec) -> Spec:
     return spec | {"stream": rng.random() < 0.3, "out": rng.choice(["", "zarr", "zarr", "array"]) if may_store else ""}
 
 
-def draw_crowding(rng: random.Random, spec: Spec, *, is_the_neighbour: bool) -> Spec:
-    """The neighbour's long items take every core. Others' results may be objects, and their persisted items bad."""
-    if is_the_neighbour:
-        calm = {"replaced": "", "bad_item": None, "straggler": None}
-        return spec | calm | {"count": 32, "item_s": NEIGHBOURS_ITEM_S} if rng.random() < 0.5 else spec
+def draw_crowding(rng: random.Random, spec: Spec) -> Spec:
+    """Whether the result holds the caller's objects, many persisted items are bad, and the rows are read slowly."""
     if spec["kind"] in ("hash", "list") and not spec["saved"] and rng.random() < 0.5:
         spec = spec | {"kind": "stations"}
-    if spec["chain"] and not (spec["trouble"] or spec["habit"]) and rng.random() < 0.5:
-        spec = spec | {"replaced": "raises", "bad_item": rng.randrange(spec["count"])}
-    return spec
+    if spec["trouble"] or spec["habit"]:
+        return spec
+    if spec["chain"] and rng.random() < 0.5:
+        spec = spec | {"replaced": "raises", "bad_item": rng.randrange(spec["count"]), "bad_every": 10, "item_s": 0}
+    return spec | {"slow_reader": not spec["blocking"] and rng.random() < 0.2}
+
+
+def draw_neighbours(rng: random.Random, last_model: Spec | None) -> list[Spec]:
+    """A job with a bad item, and one that then holds every core of that item's first node until the first has ended."""
+    plain = draw_long(rng, last_model) | {"kind": "hash", "blocking": False, "replaced": "", "bad_item": None}
+    plain |= {"straggler": None, "item_words": 0, "hint": "", "rebalance": True}
+    failing = {"count": 2, "item_s": 3, "trouble": "crashes", "bad_item": 1, "has_neighbour": True}
+    return [plain | failing, plain | {"seed": rng.getrandbits(48), "count": 100, "item_s": 1, "beside": plain["seed"]}]

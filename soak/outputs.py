@@ -6,7 +6,7 @@ import re
 import socket
 from pathlib import Path
 
-from soak.work import REFUSED_HABITS
+from soak.work import REFUSED_HABITS, is_bad
 
 MOST_ITEMS = 200
 
@@ -50,4 +50,4 @@ def missing(folder, spec):
 
 
 def _lacking(written, spec):
-    return sorted({*range(spec["count"])} - {*written, spec["bad_item"]})
+    return sorted(index for index in {*range(spec["count"])} - {*written} if not is_bad(spec, index))

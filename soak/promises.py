@@ -10,7 +10,7 @@ from soak.features import LINK_NAME
 from soak.history import AFTERMATH_S, Attempt, Call, History
 from soak.jobs import ARRAY_KINDS, METERED_MODEL_BYTES, MIB, state_name
 from soak.record import Event
-from soak.work import REFUSED_HABITS
+from soak.work import REFUSED_HABITS, is_bad
 from testbed.sickness import IN_FN, SICKNESSES
 
 Findings = Iterator[str]
@@ -18,6 +18,7 @@ Findings = Iterator[str]
 LONGEST_CALL_S = 150.0
 LONGEST_CALM_S = 60.0  # of that, with no fault in force
 SPILL_S = 0.005  # and for each item's folder and file, on a busy disk
+BUSY_NODE_S = 60.0  # and for a verdict that waits for a busy node, as docs/failures.md allows
 PROMPT_S = 2.0
 FREED_S = 10.0
 REJOIN_S = 10.0
@@ -102,7 +103,8 @@ def no_hang(history: History) -> Findings:
         took_s = _running_s(history, call, call.start)
         if "end" in call.later or history.was_killed(call.driver):
             calm_s = min(history.calm_s(call), took_s) if history.faults and "end" in call.later else 0
-            in_time = took_s <= LONGEST_CALL_S and calm_s <= LONGEST_CALM_S + SPILL_S * call.spec["count"]
+            waits_s = BUSY_NODE_S * ("has_neighbour" in call.spec or "beside" in call.spec)
+            in_time = took_s <= LONGEST_CALL_S and calm_s <= LONGEST_CALM_S + SPILL_S * call.spec["count"] + waits_s
             yield _unless(in_time, call, f"it took {took_s:.0f} s, {calm_s:.0f} s of them with no fault")
         else:
             yield f"{call}: it had not ended after {took_s:.0f} s, when the record stops"
@@ -228,7 +230,8 @@ def errors_come_in_place(history: History) -> Findings:
 
 def only_bad_items_replaced(history: History) -> Findings:
     for call in (call for call in history.succeeded if call.report):
-        listed, due = list(call.report["bad_items"]), [str(call.spec["bad_item"])] * bool(call.spec["replaced"])
+        listed = sorted(map(int, call.report["bad_items"]))
+        due = [index for index in range(call.spec["count"]) if call.spec["replaced"] and is_bad(call.spec, index)]
         if listed or due:
             yield _unless(listed == due, call, f"the report lists items {listed} as bad, and not {due}")
 

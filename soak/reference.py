@@ -38,7 +38,7 @@ def expected(spec: jobs.Spec) -> str:
 
     def value_of(item):
         index = item[0] if isinstance(item, tuple) else item
-        return job.on_error(item, None) if index == spec["bad_item"] else job.fn(item)
+        return job.on_error(item, None) if work.is_bad(spec, index) else job.fn(item)
 
     root = tree(value_of, job.op, list(job.items))
     value = job.op(job.initial["initial"], root) if job.initial else root

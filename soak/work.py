@@ -70,10 +70,14 @@ def item_s(spec, index):
     return spec["item_s"] * (spec["slow_factor"] if index % 16 == 15 else 1)
 
 
+def is_bad(spec, index):
+    return spec["bad_item"] is not None and (index - spec["bad_item"]) % spec.get("bad_every", spec["count"]) == 0
+
+
 def map_item(value_of, spec, model, read_file, item):
     """Between them, a job's items read every word of the model and of their own payloads."""
     index, payload = item if isinstance(item, tuple) else (item, model[:0])
-    if index == spec["bad_item"]:
+    if is_bad(spec, index):
         if "crashes" in (spec["trouble"], spec["replaced"]):
             os.kill(os.getpid(), signal.SIGKILL)
         raise BadShot(f"shot {index} is bad")
@@ -99,6 +103,11 @@ def singleton(seed, size):
 
 def station(stations, seed, size):
     return [stations[seed % len(stations)]]
+
+
+def with_persisted_stations(fn, row):
+    """`fn` gives their numbers, so that the job captures none of them."""
+    return [row[2][number] for number in fn(row[:2])]
 
 
 def singles(seed, size):

@@ -66,6 +66,18 @@ def test_items_run_while_the_model_travels_once(stage, is_backwards):
     assert len(stage.trace.read("started")) == ROWS
 
 
+def test_every_node_maps_early_although_the_stream_fills_the_callers_link(stage):
+    """Nothing holds the stream back, so the answers to workers' questions queue behind it."""
+    stage.bed.set_rate(DRIVER, MBIT // 4)
+    stage.start(StreamedJob())
+    stage.wait_for(lambda: stage.trace.has("finished"))
+    stage.bed.set_rate(DRIVER, MBIT // 10)  # The other nodes need no further block to begin, only time to load.
+    stage.wait_for(lambda: all(stage.trace.items("started", host) for host in stage.hosts))
+    assert stage.received()[stage.hosts].max() < BULK / 2
+    stage.bed.set_rate(DRIVER, MBIT)
+    stage.finish()
+
+
 def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(stage):
     """What is left of the stream once every node waits for it cannot come faster than the link."""
     for seed in range(2):
