@@ -76,6 +76,8 @@ Its timeout and its items are now both five times as large. The assertions are t
 | Seeds with streams | 10 of each range ran, not 15. | Restored. |
 | Late nodes get the model from a peer, a waiting job does not take its memory between sections, and a node that sits out is not lost | These went with the stages. | Rewritten in `tests/core/test_saves.py`. |
 | numpy scalars in a log record's `extra` | It went with the old format. | Rewritten. |
+| Every node maps before half of a stream has come | A patch held the stream back, in place of a slow link. | One case has the slow link again. It passed 11 of 11 runs at a load of 120 to 225 on 32 cores. |
+| No overlap when a node leaves while items are mapped again | Its script stopped at a variable that only nodes have. | Rewritten as `tests/faults/test_leaving_in_a_repeat.py`, which requires that a repeat has begun. It was not run on the code that had the bug. |
 | 26 killed scripts | They went with the tracking of a script's own writes. | 25 are in `test_killed_scripts.py`: 4 are right and 21 refused. |
 
 One could not be restored:
