@@ -23,3 +23,10 @@ The node is let go when fewer than three answer, since a verdict then needs it.
 
 In a 5-minute soak of seed 8000001 with the first try (5 nodes, 4 drivers, a load of 95), `no_hang` broke 3 times, with 181 to 236 s. After churn, four sound nodes of five sat out for 60 s each, as "it had kept restarting".
 That is one cause of [jobs that keep mapping on too few cores](soak-after-a-loss.md). It is [still open](bugs/sound-nodes-sit-out-after-churn.md).
+
+## A whole soak with the new shapes failed
+
+After the fixes, `--minutes 2 --seed 8000002 --nodes 4 --drivers 3` gave 20 right results at a load of about 130, and broke two checks. Both are open, and neither's cause has been traced.
+
+- `sick_nodes_end_no_job`: two nodes raised at every item, a third at one in five, and the fourth was sound. A checkpointed job failed after 7.5 s with the third node's `OSError`.
+- `ended_jobs_are_freed`: the saving driver lost power, and its restart cancelled the old job. One node still listed that, as failed and with nothing running, 68 s after the power went.
