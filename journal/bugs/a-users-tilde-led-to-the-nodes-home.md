@@ -15,3 +15,5 @@ Found by a model tester, at be4b632f.
 **Cost.** A library that writes to a hidden file which the caller's home has now needs the right to.
 
 **Test.** `tests/sharing/test_callers_surroundings.py`.
+
+A tester at 99777b87 found the same for `file://~/.data`, so the path in a URL now counts as given. Two finds with a closed home stay open, and were not tried for lack of time: a hidden folder that `fn` gives a library looks empty, and a program that resolves `~` drops the mark by which the tracer knows it.

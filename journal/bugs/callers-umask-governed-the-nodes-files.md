@@ -9,3 +9,5 @@ Found by an independent model tester at d15d7a2e. A caller with umask 000 left `
 - **Rejected.** To change the umask around imports: it is the whole process's, and programs and compiled code write caches too. To keep only the node's bit for others: its group may have accounts with no key.
 - **Cost.** A caller with 077 gets outputs that the group can read. It can remove its outputs only if the node has umask 002 or 007.
 - **Test.** `tests/sharing/test_umask.py`.
+
+A tester at 99777b87 found that a folder still looked empty if `fn` renamed it, or made it with mode 755, as `cp -r` does. New names are now checked too, and a mode is spared only if `fn` itself took a right to read away. Output files can still be closed to the caller, which gets a `PermissionError` as it opens one.

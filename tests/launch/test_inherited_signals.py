@@ -50,3 +50,17 @@ def test_a_warning_that_comes_while_nodes_start_reaches_the_script(tmp_path):
     (hosts := tmp_path / "hosts").write_text("localhost:1")
     run = [sys.executable, "-m", "treefold", "run", "--hosts", hosts, "--python", python, "sleep", "60"]
     assert subprocess.run(run).returncode == 128 + signal.SIGUSR1
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="only there is a system call taken up again")
+def test_a_withheld_warning_does_not_cut_a_programs_write_short(monkeypatch):
+    def fn(nbytes):
+        command = [sys.executable, "-c", f"import os; os.write(1, bytes({nbytes}))"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as writer:
+            first = writer.stdout.read(1)
+            writer.send_signal(signal.SIGUSR1)
+            return len(first + writer.stdout.read())
+
+    monkeypatch.setenv("PBS_JOBID", "7")
+    with treefold.Cluster.local(workers=1, memory="1GB") as cluster:
+        assert cluster.map_reduce(fn, operator.add, [10**7] * 2) == 2 * 10**7

@@ -98,6 +98,7 @@ def test_a_node_whose_python_does_not_start_with_the_callers_library_path_sits_o
         ("__import__('wavelib').own('.wavelib')", "{}/ben/.wavelib"),
         ("__import__('wavelib').own('.wavelibrc')", "{}/ana/.wavelibrc"),
         ("__import__('wavelib').expanded('~/.survey')", "{}/ana/.survey"),
+        ("__import__('wavelib').at_url('file://~/.survey')", "{}/ana/.survey"),
         ("__import__('wavelib').expanded(__import__('pathlib').Path('~'))", "{}/ana"),
     ],
 )
@@ -108,6 +109,7 @@ def test_fn_has_the_callers_home_and_name_and_libraries_the_nodes_caches(site, t
     for module in [*environment.site.glob("wavelib/__init__.py"), *environment.site.glob("wavelib.py")]:
         module.write_text(
             "import pathlib\ndef expanded(path='~/.wavelib'): return str(pathlib.Path(path).expanduser())\n"
+            "def at_url(url): return expanded(url.removeprefix('file://'))\n"
             "def own(name): return expanded('~/' + name)"
         )
     caller = site.caller(environment, HOME=f"{tmp_path}/ana", LOGNAME="ana")

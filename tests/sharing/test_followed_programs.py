@@ -28,3 +28,12 @@ def test_a_program_that_a_tracer_would_hinder_is_let_go(site, tmp_path, kind, wr
     caller = site.caller(SimpleNamespace(python=python))
     for command in (f"exec {program} 7", f"{program} 7; exit $?"):
         assert caller(f"call(lambda _: {{os.system({command!r}) >> 8}})") == {subprocess.call(command, shell=True)}
+
+
+def test_the_script_of_a_setgid_interpreter_gets_only_its_own_arguments(site, tmp_path):
+    os.chmod(interpreter := compile_to(tmp_path / "interpreter", "int main(int count) { return count; }"), 0o2755)
+    (script := tmp_path / "script").write_text(f"#!{interpreter} -x\n")
+    script.chmod(0o755)
+    site.node()
+    caller = site.caller(SimpleNamespace(python=sys.executable))
+    assert caller(f"call(lambda _: {{os.system('{script} shot') >> 8}})") == {4}

@@ -49,7 +49,16 @@ def test_the_mode_of_a_folder_that_fn_makes(site, tmp_path, account, nodes, mode
         assert oct((tmp_path / str(umask)).stat().st_mode & 0o777) == oct(mode)
 
 
-@pytest.mark.parametrize("make", ["os.makedirs('{}/0')", "os.system('mkdir -p {}/0') or None"])
+@pytest.mark.parametrize(
+    "make",
+    [
+        "os.makedirs('{}/0')",
+        "os.system('mkdir -p {}/0') or None",
+        "os.mkdir('{}', 0o755)",
+        "os.mkdir('{0}.new') or os.rename('{0}.new', '{0}')",
+        "os.system('mkdir {0}.new; mv {0}.new {0}') or None",
+    ],
+)
 def test_a_folder_that_is_closed_to_the_caller_is_not_left_for_an_empty_one(site, tmp_path, make):
     caller = start(site, tmp_path, "in its group", 0o002)
     for name, mode in (("shared", 0o2775), ("plain", 0o775)):

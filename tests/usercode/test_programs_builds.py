@@ -1,5 +1,6 @@
 """A call computes with one build of each program that `fn` starts."""
 
+import contextlib
 import operator
 import os
 import shutil
@@ -178,3 +179,39 @@ def test_a_commands_numbers_are_not_searched_for(monkeypatch):
     program_builds.note(["mpirun", "4", "2to3", "-1.5e-3", ".5"], "/", os.defpath)
     assert not program_builds.ProgramBuilds(pytest.fail).difference()
     assert sorted(searched) == ["2to3", "mpirun"]
+
+
+def test_a_program_may_load_two_versions_of_a_library(start_node, tmp_path):
+    libraries = [
+        compile_to(tmp_path / f"libk.so.{n}", f"int k{n}() {{ return {n}; }}", "-shared", "-fPIC") for n in (1, 2)
+    ]
+    solver = compile_to(tmp_path / "solver", "int k1(), k2(); int main() { return k1() + k2(); }", "-xnone", *libraries)
+    (site := tmp_path / "site").mkdir()
+    with treefold.Cluster(start_node(site).address) as cluster:
+        assert cluster.map_reduce(lambda _: subprocess.call(solver), operator.add, range(2)) == 6
+
+
+def test_items_may_link_different_programs_to_one_name(start_node, tmp_path):
+    def fn(item):
+        (link := tmp_path / "solver").unlink(missing_ok=True)
+        link.symlink_to(site / str(item))
+        return subprocess.call(link)
+
+    (site := tmp_path / "site").mkdir()
+    build(site / "1", 1), build(site / "2", 2)
+    with treefold.Cluster(start_node(site).address) as cluster:
+        assert cluster.map_reduce(fn, operator.add, [1, 2, 1]) == 4
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_loaded_library_may_be_replaced_only_by_the_same_build(start_node, tmp_path, version):
+    old, new = (
+        compile_to(tmp_path / name, f"int k = {n};", "-shared", "-fPIC", "-Wl,--build-id")
+        for name, n in (("k.so", 1), ("new", version))
+    )
+    source = f'#include <stdio.h>\nextern int k; int main() {{ rename("{new}", "{old}"); return k; }}'
+    solver = compile_to(tmp_path / "solver", source, "-xnone", old)
+    (site := tmp_path / "site").mkdir()
+    outcome = pytest.raises(treefold.EnvironmentMismatch) if version == 2 else contextlib.nullcontext()
+    with treefold.Cluster(start_node(site).address) as cluster, outcome:
+        assert cluster.map_reduce(lambda _: subprocess.call(solver), operator.add, range(3)) == 3

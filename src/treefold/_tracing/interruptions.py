@@ -59,7 +59,8 @@ class Interruptions:
         with contextlib.suppress(OSError):
             self._headers[thread] = bytes_at(thread, address, _HEADER.size)
 
-    def woken(self, thread: int, number: int, registers: Any) -> None:
+    def woken(self, thread: int, number: int, registers: Any, withheld: int) -> None:
+        """`withheld` is the mask of the signals that the tracer itself drops."""
         if earlier := self.going_on.pop(thread, None):
             registers[:] = earlier.registers
         if number in STOP_SIGNALS:
@@ -70,7 +71,7 @@ class Interruptions:
         with contextlib.suppress(OSError, struct.error):
             calls = [*_calls_to_go(thread, registers)]
             calls += _rest_of_a_message(thread, registers, self._headers.get(thread))
-            if calls and (idle := _idle_signals(thread)) >> number - 1 & 1:
+            if calls and (idle := _idle_signals(thread) | withheld) >> number - 1 & 1:
                 self.going_on[thread] = _Interrupted([*registers], calls, idle)
                 self._ended.pop(thread, None)  # Or a signal that has waited behind the mask would end it after all.
                 _send_back(registers, calls[0])
@@ -103,10 +104,10 @@ class Interruptions:
         self._headers.pop(thread, None)
 
 
-def shield(thread: int) -> Callable[[int], None]:
+def shield(thread: int, withheld: int) -> Callable[[int], None]:
     """Keeps such signals from a thread that is entering a call. What it gives ends that."""
     with contextlib.suppress(OSError):  # It has been killed.
-        mask = block(thread, _idle_signals(thread))
+        mask = block(thread, _idle_signals(thread) | withheld)
         return lambda _: set_mask(thread, mask)
     return lambda _: None
 

@@ -13,6 +13,7 @@ _HEADER, _SECTION = struct.Struct("<40xQ12xHH"), struct.Struct("<II16xQQ24x")
 _TAKES_NO_ROOM, _BUILD_ID = 8, b".note.gnu.build-id"
 _FOR_DEBUGGERS = (b".debug_", b".gnu_debug", b".symtab", b".strtab", b".shstrtab", _BUILD_ID)
 """They hold the folder in which it was compiled."""
+_BUILD_ID_NOTE = b"\3\0\0\0GNU\0"
 _PIECE_BYTES, _LARGE_BYTES = 1 << 20, 1 << 25
 _SIGNS_OF_TRACING = (b"\0ptrace\0", b"TracerPid", b"libasan.so", b"liblsan.so", b"LeakSanitizer")
 _NAMES_A_PYTHON = re.compile(rb"#!(/\S*/python[\d.]*)\n")
@@ -28,6 +29,7 @@ class ProgramFile(NamedTuple):
     """As a debugger does, and a sanitizer's leak check."""
 
 
+_Opener = Callable[[bytes], contextlib.AbstractContextManager[int]]
 _known: dict[tuple[int, int], ProgramFile] = {}
 """By device and inode."""
 
@@ -38,7 +40,7 @@ def _opened(path: bytes) -> Iterator[int]:
         yield file.fileno()
 
 
-def examine(path: str, opened: Callable[[bytes], contextlib.AbstractContextManager[int]] = _opened) -> ProgramFile:
+def examine(path: str, opened: _Opener = _opened) -> ProgramFile:
     """A worker opens files in its own way, which keeps its locks."""
     status = os.stat(path)
     if not (known := _known.get((status.st_dev, status.st_ino))) or known.changed_at != status.st_ctime:
@@ -48,9 +50,23 @@ def examine(path: str, opened: Callable[[bytes], contextlib.AbstractContextManag
     return known
 
 
-def as_it_was(path: str, inode: int) -> ProgramFile:
-    """For one that has been replaced. If it was never read, it is like no other."""
-    return _known.get((os.stat(path).st_dev, inode)) or ProgramFile(b"inode %d" % inode, 0.0)
+def examine_with_links(path: str, opened: _Opener = _opened) -> ProgramFile:
+    """Under that path it is as young as any link in it, which an item may have made."""
+    file = examine(path, opened)
+    while path != (folder := os.path.dirname(path)):
+        if os.path.islink(path):
+            file = file._replace(changed_at=max(file.changed_at, os.lstat(path).st_ctime))
+        path = folder
+    return file
+
+
+def as_it_was(path: str, inode: int, head: bytes) -> ProgramFile:
+    """For one that has been replaced. If it was never read, only the linker's digest can show it to be like another."""
+    if known := _known.get((os.stat(path).st_dev, inode)):
+        return known
+    with _opened(os.fsencode(path)) as file:
+        is_alike = _BUILD_ID_NOTE in head and os.pread(file, len(head), 0) == head
+    return examine(path) if is_alike else ProgramFile(b"inode %d" % inode, 0.0)
 
 
 def _read(file: int, status: os.stat_result) -> ProgramFile:

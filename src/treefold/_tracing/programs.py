@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 from treefold._system.signals import BATCH_WARNINGS
 from treefold._tracing.interruptions import block
-from treefold._tracing.program_files import ProgramFile, as_it_was, examine
+from treefold._tracing.program_files import ProgramFile, as_it_was, examine, examine_with_links
 from treefold._tracing.system_calls import Architecture, bytes_at, ptrace, text_at
 
 _SYSTEMS = re.compile(r"/(usr/(?!local/)|s?bin/|lib(64)?/)")
@@ -24,7 +24,8 @@ _AT_EXECFN, _POKE, _WORD = 31, 4, struct.Struct("Q")
 _STACK_POINTER, _PROGRAM_COUNTER = (19, 31), (16, 32)
 _EXECUTE = 0x90050F0000003BB8, 0xD4000001AA0303E0
 """By `Architecture.column`: `mov $59, %eax; syscall`, and `mov x0, x3; svc 0`."""
-_ARMS_EXECVE = 221
+_ARMS_EXECVE, _PAGE_BYTES = 221, 4096
+_WARNINGS = sum(1 << each - 1 for each in BATCH_WARNINGS)
 
 
 class Origin(NamedTuple):
@@ -38,6 +39,12 @@ class Used(NamedTuple):
     """It is empty for the program itself."""
     file: ProgramFile
     is_a_librarys: bool
+    rank: int = 0
+    """Among the versions of that library which the program has loaded together."""
+
+
+def without_version(library: str) -> str:
+    return re.sub(r"(?<=\.so)[.\d]+$", "", library)
 
 
 def is_the_systems(path: str) -> bool:
@@ -72,11 +79,11 @@ class FollowedPrograms:
                 if not (examine(binary).minds_a_tracer or b"san.so" in _variable(process, b"LD_PRELOAD")):
                     self.followed[process] = origin
                 for each in self._running[process]:
-                    self.used[Used(each, "", examine(path), origin.is_a_librarys)] = None
+                    self.used[Used(each, "", examine_with_links(each), origin.is_a_librarys)] = None
         if process not in self.followed:
             self.forget(process)
             if origin.outlives_batch_warnings:
-                block(process, sum(1 << each - 1 for each in BATCH_WARNINGS))
+                block(process, _WARNINGS)
 
     def note_libraries(self, process: int) -> None:
         """The system's own tools may have any of the system's."""
@@ -84,20 +91,26 @@ class FollowedPrograms:
             return
         with contextlib.suppress(OSError):
             binary = os.readlink(f"/proc/{process}/exe").removesuffix(" (deleted)")
-            for inode, name, is_gone in _MAPPED_CODE.findall(_read(process, "maps")):
+            maps, versions = _read(process, "maps"), dict[str, set[str]]()
+            for inode, name, is_gone in sorted(_MAPPED_CODE.findall(maps), key=lambda each: each[1]):
                 path = os.fsdecode(name)
                 is_spared = _C_LIBRARY.search(path) or (is_the_systems(path) and is_the_systems(binary))
                 if path != binary and not is_spared and os.path.isfile(path):
-                    file = as_it_was(path, int(inode)) if is_gone else examine(path)
+                    file = as_it_was(path, int(inode), _first_page(process, maps, inode)) if is_gone else examine(path)
+                    (loaded := versions.setdefault(without_version(path), set())).add(path)
+                    rank = len(loaded) - 1
                     for program in programs:
-                        self.used[Used(program, path, file, self.followed[process].is_a_librarys)] = None
+                        self.used[Used(program, path, file, self.followed[process].is_a_librarys, rank)] = None
 
     def withholds(self, thread: int, number: int) -> bool:
-        """Whether the signal is a batch system's warning, and would end the program."""
-        if number in BATCH_WARNINGS and (origin := self.followed.get(thread)) and origin.outlives_batch_warnings:
+        return number in BATCH_WARNINGS and bool(self.withheld(thread) >> number - 1 & 1)
+
+    def withheld(self, thread: int) -> int:
+        """The mask of a batch system's warnings that would end the program."""
+        if (origin := self.followed.get(thread)) and origin.outlives_batch_warnings:
             with contextlib.suppress(OSError):
-                return not int(_read(thread, "status").partition(b"SigCgt:")[2].split()[0], 16) >> number - 1 & 1
-        return False
+                return _WARNINGS & ~int(_read(thread, "status").partition(b"SigCgt:")[2].split()[0], 16)
+        return 0
 
     def take(self, most_bytes: int, is_first: bool) -> list[Used]:
         """Some at a time. A program that serves many items is still running."""
@@ -118,7 +131,9 @@ class FollowedPrograms:
         """The kernel has denied it its rights for being traced. Once it is let go, it begins with the same call."""
         column = self._machine.column
         stack, path = registers[_STACK_POINTER[column]], _address_of_its_path(process)
-        (count,) = _WORD.unpack(bytes_at(process, stack, _WORD.size))
+        (count,), (first_word,) = _WORD.iter_unpack(bytes_at(process, stack, 2 * _WORD.size))
+        if not os.path.samefile(f"/proc/{process}/root{_executed_path(process)}", f"/proc/{process}/exe"):
+            path = first_word  # It is a script, and the words are already those of its interpreter.
         if not ptrace(_POKE, process, _EXECUTE[column], registers[_PROGRAM_COUNTER[column]]):
             values = _ARMS_EXECVE, path, stack + _WORD.size, stack + _WORD.size * (count + 2), path
             for register, value in [*zip(self._machine.registers, values, strict=False)][not column :]:
@@ -153,6 +168,14 @@ def _executed_path(process: int) -> str:
     if path.startswith((b"/proc/", b"/dev/fd/")):
         return os.readlink(f"/proc/{process}/exe")
     return os.fsdecode(os.path.realpath(path) if b"/../" in path else os.path.normpath(path))
+
+
+def _first_page(process: int, maps: bytes, inode: bytes) -> bytes:
+    """Of a file that it has mapped."""
+    if found := re.search(rb"^(\w+)-\w+ r... 0+ \S+ %s " % inode, maps, re.MULTILINE):
+        with contextlib.suppress(OSError):
+            return bytes_at(process, int(found[1], 16), _PAGE_BYTES)
+    return b""
 
 
 def _address_of_its_path(process: int) -> int:

@@ -456,7 +456,7 @@ class SystemCallTracer:
         elif (is_entering or event == _FILTERED) and call == "faccessat" and arguments[0] == REQUEST:
             self._answer(thread, *arguments[1:3])
         elif event == _FILTERED and call in SHIELDED:
-            self._awaited[thread] = [shield(thread)]
+            self._awaited[thread] = [shield(thread, self._programs.withheld(thread))]
             if call == "recvmsg":
                 self._interruptions.keep_header(thread, arguments[1])
         elif event == _FILTERED:
@@ -475,7 +475,8 @@ class SystemCallTracer:
             registers[machine.result] = -errno.EACCES
         elif event in (0, _STOPPED) and machine is MACHINES["x86_64"] and number != _AT_A_CALL:
             is_a_notice = event and number == signal.SIGTRAP  # Every thread has one of a SIGCONT.
-            self._interruptions.woken(thread, signal.SIGCONT if is_a_notice else number, registers)
+            withheld = self._programs.withheld(thread)
+            self._interruptions.woken(thread, signal.SIGCONT if is_a_notice else number, registers, withheld)
         elif number == _AT_A_CALL and thread in self._interruptions.going_on:
             self._interruptions.at_the_call(thread, registers)
         elif is_entering and call not in ("", "close") and self._refuses(thread, call, arguments):

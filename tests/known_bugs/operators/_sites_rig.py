@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import site
 import subprocess
 import sys
 import tempfile
@@ -32,7 +33,7 @@ def write(name, text, mode=0o755):
     return str(path)
 
 
-def node(python=sys.executable, before=(), **variables):
+def node(python=sys.executable, before=(), options=(), **variables):
     command = [
         *before,
         python,
@@ -45,6 +46,7 @@ def node(python=sys.executable, before=(), **variables):
         "1",
         "--memory",
         "2GB",
+        *options,
     ]
     process = subprocess.Popen(command, env=os.environ | variables, cwd="/", stdout=subprocess.PIPE, text=True)
     os.environ["TREEFOLD_CLUSTER"] = process.stdout.readline().split()[-1]
@@ -53,6 +55,51 @@ def node(python=sys.executable, before=(), **variables):
 
 def call(*command, cwd=None, **variables):
     return subprocess.call(command, env=os.environ | variables, cwd=cwd, timeout=150)
+
+
+def python_for_all():
+    """Debian's, which any account may read, with this one's packages."""
+    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", "env"], check=True)
+    write("env/lib/python3.11/site-packages/all.pth", f"import site; site.addsitedir({site.getsitepackages()[0]!r})")
+    os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
+    return f"{HERE}/env/bin/python"
+
+
+def as_member(uid):
+    """An account with a group of its own, and one that all share."""
+    (home := HERE / f"home{uid}").mkdir(exist_ok=True)
+    os.chown(home, uid, uid)
+    return ["setpriv", f"--reuid={uid}", f"--regid={uid}", "--groups=54300", "env", f"HOME={home}"]
+
+
+def compare_under_another_account(code, home_mode):
+    """A refusal is right too."""
+    os.environ["TMPDIR"] = "/var/tmp"  # What lies in a node's temporary folder is not checked.
+    python = python_for_all()
+    node(python, as_member(54320))
+    for name in ("data", ".data"):
+        write(f"home54321/{name}/a.csv", "5")
+    os.chmod("home54321", home_mode)
+    job = write("work/job.py", code + COMPARE.replace("got != loop", "got != loop and 'Mismatch' not in str(got)"))
+    os.chown("work", 54321, 54300), os.chmod("work", 0o775)
+    return call(*as_member(54321), python, job, cwd="work")
+
+
+def mixes_builds(command):
+    """The second node has the folder `other` in the place of `opt`."""
+    os.environ["TMPDIR"] = "/var/tmp"
+    node()
+    mount = f'mount --bind {HERE}/other {HERE}/opt; exec "$@"'
+    node(before=["unshare", "--mount", "sh", "-c", mount, "sh"], options=["--join", os.environ["TREEFOLD_CLUSTER"]])
+    job = f"""
+        import operator, subprocess, sys, time, treefold
+        def fn(_):
+            time.sleep(0.3)
+            return {{int(subprocess.check_output({command!r}, shell=True))}}
+        print("builds:", builds := treefold.map_reduce(fn, operator.or_, range(24), timeout=90))
+        sys.exit(len(builds) > 1)
+    """
+    return call(sys.executable, write("work/job.py", job), cwd="work")
 
 
 COMPARE = """

@@ -10,7 +10,7 @@ from treefold._system.accounts import account_name
 
 
 def why_it_is_closed(folder: str, caller: Standpoint, callers_find: Callable[[str, Look], Found]) -> str:
-    """Nothing if it is open or gone, if only the node has it, or if the task has chosen its mode."""
+    """Nothing if it is open or gone, if only the node has it, or if the task has chosen to close it."""
     if not _is_closed_by_the_umask(folder, *caller.account()):
         return ""
     if (callers_find(folder, "stat").kind, callers_find(folder, "list").kind) != ("a folder", "no permission"):
@@ -23,7 +23,8 @@ def why_it_is_closed(folder: str, caller: Standpoint, callers_find: Callable[[st
 
 def _is_closed_by_the_umask(folder: str, uid: int, groups: set[int]) -> bool:
     with contextlib.suppress(OSError):
-        if (status := os.lstat(folder)).st_uid == os.geteuid() != uid:
+        if (status := os.lstat(folder)).st_uid == os.geteuid() != uid and stat.S_ISDIR(status.st_mode):
             may_read = status.st_mode & (stat.S_IRGRP if status.st_gid in groups else stat.S_IROTH)
-            return not may_read and ~status.st_mode & 0o777 == standpoint(folder).login.umask
+            unreadable = ~status.st_mode & (stat.S_IRGRP | stat.S_IROTH)
+            return not (may_read or unreadable & ~standpoint(folder).login.umask)
     return False

@@ -150,6 +150,12 @@ class Looks:
             with contextlib.suppress(OSError):
                 cls._in_force._note_folders(os.path.abspath(os.fsdecode(path)))
 
+    @classmethod
+    def notice_rename(cls, target: Any) -> None:
+        if cls._in_force:
+            with contextlib.suppress(OSError):
+                cls._in_force._new_folders.add(os.path.abspath(os.fsdecode(target)))
+
     def _note_folders(self, *folders: str) -> None:
         self._asked_for.update(folders)
         self._new_folders.update(folders)
@@ -216,7 +222,8 @@ class Looks:
         while batch := tracing.ask("tell", "take"):
             looks += batch
         self._note_folders(*(os.path.normpath(each.path) for each in looks if each.look == "mkdir"))
-        differences = (self._check_unseen(each) for each in looks if each.look != "mkdir")
+        self._new_folders.update(os.path.normpath(each.path) for each in looks if each.look == "rename")
+        differences = (self._check_unseen(each) for each in looks if each.look not in ("mkdir", "rename"))
         self._difference = self._difference or next(filter(None, differences), "")
 
     def _check_unseen(self, unseen: UnseenLook) -> str:
@@ -466,6 +473,8 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
             Looks.notice(path, "write" if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL) else "read", is_opening=True)
     elif event == "os.mkdir":
         Looks.notice_mkdir(arguments[0])
+    elif event == "os.rename":
+        Looks.notice_rename(arguments[1])
     elif event in ("os.listdir", "os.scandir"):
         Looks.notice(arguments[0], "list")
 

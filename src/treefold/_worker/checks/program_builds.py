@@ -26,12 +26,11 @@ from treefold._system.file_stamps import opened
 from treefold._system.machine import ALWAYS_COMPARED, canonical, installs, versions_in
 from treefold._system.signals import handling_batch_warnings, ignores_batch_warnings
 from treefold._tracing import tracing
-from treefold._tracing.program_files import ProgramFile, examine
-from treefold._tracing.programs import Origin, Used, is_the_systems
+from treefold._tracing.program_files import ProgramFile, examine, examine_with_links
+from treefold._tracing.programs import Origin, Used, is_the_systems, without_version
 
 _CLOCK_TICK_S = 0.02
 _NUMBER = re.compile(r"[-+]?[\d.]+([eE][-+]?\d+)?")
-_VERSION = re.compile(r"(?<=\.so)[.\d]+$")
 _NOT_COMPARED_HERE = {"pip", "setuptools", "wheel", *ALWAYS_COMPARED}
 _MAY_BE_UNREADABLE = {"sudo", "ssh", "scp"}
 """Some systems let nobody read these setuid programs or their helpers. A tracer then cannot give them their rights."""
@@ -102,7 +101,8 @@ class ProgramBuilds:
             names = {word or used.program, *_names_of(used.program)}
             if used.library:
                 pairs = itertools.product(_names_of(used.library), names)
-                names = {f"the library {_VERSION.sub('', library)} of {program}" for library, program in pairs}
+                rank = f" (number {used.rank + 1})" if used.rank else ""
+                names = {f"the library {without_version(library)}{rank} of {program}" for library, program in pairs}
                 names.add(used.library)
             digest = used.file.digest + _digest_of_another_python(used.file)
             yield from ((name, digest, used.file.changed_at >= self._began_at) for name in names)
@@ -143,8 +143,8 @@ def _named() -> Iterator[tuple[str, Used]]:
         with contextlib.suppress(ValueError, OSError):
             if (path := shutil.which(word, path=search_path) or "").startswith("/"):
                 is_usual = search_path == os.pathsep.join(os.get_exec_path())
-                yield word if is_usual else "", (used := Used(path, "", examine(path, opened), is_a_librarys))
-                yield "", used._replace(program=os.path.realpath(path))
+                yield word if is_usual else "", Used(path, "", examine_with_links(path, opened), is_a_librarys)
+                yield "", Used(os.path.realpath(path), "", examine(path, opened), is_a_librarys)
 
 
 def _names_of(path: str) -> Iterator[str]:

@@ -22,7 +22,7 @@ _NEEDS = {"read": os.R_OK, "list": os.R_OK, "write": os.W_OK, "run": os.X_OK}
 class UnseenLook(NamedTuple):
     path: str
     look: str
-    """A `Look`, or "mkdir"."""
+    """A `Look`, "mkdir", or "rename" for the new name."""
     is_relative: bool = False
     """To the working folder."""
     pattern: bytes = b""
@@ -85,6 +85,9 @@ class UnseenLooks:
             return None
         if call.startswith("mkdir") and not self._is_a_copy:
             self._note(thread, UnseenLook(path_in(thread, arguments[: 1 + call.endswith("at")]), "mkdir"))
+        elif call.startswith("rename") and self._has_other_rights:
+            width = width_of_a_path(call)
+            self._note(thread, UnseenLook(path_in(thread, arguments[width : 2 * width]), "rename"))
         on_return = self._called_in_a_copy(thread, call, arguments) if self._is_a_copy else None
         look = _permission_for(thread, call, arguments)
         if self._has_other_rights and look:

@@ -57,7 +57,8 @@ def is_for_a_users_path(login: Login | None) -> bool:
     if not (path := path_being_expanded()) or path[2:3] not in ("", "."):
         return bool(path)
     given = (os.fspath(each) for each in given_to_the_library(is_library_module) if isinstance(each, str | PurePath))
-    if any(each[:1] == "~" and PurePath(each).parts[:2] == PurePath(path).parts[:2] for each in given):
+    paths = (part for each in given for part in each.split("://"))
+    if any(each[:1] == "~" and PurePath(each).parts[:2] == PurePath(path).parts[:2] for each in paths):
         return True
     if not login or login.home in ("", _NODES_HOME, *_out_of_reach):
         return False
