@@ -6,5 +6,5 @@
 - **A bug of the fix:** After a pause two unfinished attempts both ran on, against the promise that they never overlap, as an older case showed. The driver now names the items that another node has yet to finish, and those are treated as losers of a race.
 - **Rejected on paper:** To let workers go on after the job's `End`. Their questions would get no answer, and a node that wakes late would write over a later call's files. To spare only workers with an open file misses an item that removes its output first.
 - **Cost:** A call with a needless repeat returns up to one item later, or 10 s later if that node then goes silent. Indexing a `Persisted`, and closing a cluster, wait for a repair's running items. The simulator's workers are still killed at once, so only real processes test this.
-- **Still open:** The repeat's own node may be killed, stopped or paused in mid-write, or stop it for memory. The driver does not know what a dead worker had opened, so it would have to map every such item once more after the result has come. That was not tried. A call that fails or is cancelled still kills its workers.
+- **Still open:** See `a-repeat-died-with-its-node.md`. A call that fails or is cancelled still kills its workers.
 - **Test:** `tests/faults/test_repeats.py`

@@ -118,6 +118,37 @@ def test_two_that_write_nothing_do_not_both_go_on_after_a_pause(cluster, tmp_pat
     assert (job.result(), len([*tmp_path.glob("ended *")])) == (1, 1)
 
 
+def kill_with_its_node(node):
+    node.kill()
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def test_a_call_raises_if_a_dead_nodes_repeat_cannot_be_made_good(cluster, tmp_path):
+    def in_the_repeat(wake_the_first):
+        (tmp_path / "shot").unlink()  # which raises the next time
+        wake_the_first()
+        until_unwanted()
+        kill_with_its_node(node_of(tmp_path, 0, 1))
+
+    with pytest.raises(treefold.JobError, match=r"repeating item 0, .* may be incomplete"):
+        overtaken_by_a_returning_node(cluster, tmp_path, in_the_repeat)
+
+
+@pytest.mark.parametrize("is_unwanted", [False, True])
+def test_one_that_dies_with_its_node_is_mapped_once_more(cluster, tmp_path, is_unwanted):
+    def in_the_repeat(wake_the_first):
+        with open(tmp_path / "shot", "w") as file:
+            if not (tmp_path / "attempt 0 2").is_symlink():
+                wake_the_first()
+                if is_unwanted:
+                    until_unwanted()
+                kill_with_its_node(node_of(tmp_path, 0, 1))
+            file.write(from_the_caller("text"))
+
+    overtaken_by_a_returning_node(cluster, tmp_path, in_the_repeat)
+    assert (tmp_path / "shot").read_text() == "whole"
+
+
 CALLS = {
     "map_reduce": lambda cluster, fn: cluster.map_reduce(fn, operator.add, range(2), speculate=True),
     "submit": lambda cluster, fn: cluster.submit(fn, operator.add, range(2), speculate=True).result(),
@@ -140,6 +171,30 @@ def test_the_loser_of_a_race_ends_its_write_and_gets_the_callers_answers(cluster
         return [item]
 
     assert CALLS[call](cluster, fn) == [0, 1]
+    assert (tmp_path / "shot").read_text() == "whole"
+
+
+WITH_SENT_ITEMS = {
+    "a list": lambda cluster, fn: cluster.map_reduce(fn, operator.add, [0, 1], speculate=True),
+    "an iterator": lambda cluster, fn: [item for [item] in cluster.imap(fn, iter([0, 1]), speculate=True)],
+}
+
+
+@pytest.mark.parametrize("call", CALLS | WITH_SENT_ITEMS)
+def test_the_loser_of_a_race_dies_with_its_node(cluster, tmp_path, call):
+    def fn(item):
+        if item == 0:
+            if attempt(tmp_path, item) == 1:
+                with open(tmp_path / "shot", "w") as file:
+                    (tmp_path / "opened").touch()
+                    until_unwanted()
+                    file.truncate(0)
+                    kill_with_its_node(node_of(tmp_path, 0, 1))
+            wait_until((tmp_path / "opened").exists)
+            (tmp_path / "shot").write_text("whole")
+        return [item]
+
+    assert (CALLS | WITH_SENT_ITEMS)[call](cluster, fn) == [0, 1]
     assert (tmp_path / "shot").read_text() == "whole"
 
 

@@ -237,6 +237,8 @@ class RetryPlan(Struct, array_like=True):
     """The serials of its own doubts whose stand-ins count."""
     searches: bool = False
     """Its doubts wait until `fn` has returned somewhere, so it maps on although it holds many."""
+    again: list[Span] = field(default_factory=list)
+    """Items to map only for what they write, once none is wanted. Their values are dropped, as a probe's is."""
 
 
 Sources = tuple[Peer | None, Peer | None]
@@ -395,6 +397,8 @@ class Work(Struct, array_like=True):
     """How long its workers have waited for blocks. That is no part of any task's time."""
     spilled_bytes: int = 0
     """What it has put on disk for want of memory."""
+    mapped_again: list[Span] = field(default_factory=list)
+    """Of `RetryPlan.again`."""
 
 
 class Running(Struct, frozen=True, array_like=True, gc=False):

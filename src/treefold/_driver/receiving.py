@@ -69,7 +69,7 @@ class Receiving:
         if holder and root:
             plan = replace(plan, makers=dict(holder.pieces)[self._coordinator.goals.whole].makers)
         is_at_hand = root and packed and not (packed.is_submitted or self.sections)
-        if is_at_hand and not self._coordinator.repeats.may_run_on(time.monotonic()):  # The loop cannot wait for them.
+        if is_at_hand and not self._coordinator.repeats.hold_up_the_end(time.monotonic()):  # The loop cannot wait.
             self.collector.received_bytes += len(root)
             self._take_root(memoryview(root), plan.makers)
             return True

@@ -335,7 +335,7 @@ class Run:
 
     def finish(self, deliver: Callable[[PackedJob], Any]) -> None:
         may_wait = threading.current_thread() is not self._loops_thread
-        if may_wait and self.coordinator.repeats.may_run_on(time.monotonic()):
+        if may_wait and self.coordinator.repeats.hold_up_the_end(time.monotonic()):
             self.post(self._wind_down)
             self._wound_down.wait()
         packed, self.packed = self.packed, None  # so that a round that was planned meanwhile finishes nothing

@@ -362,12 +362,12 @@ class Coordinator:
         elif self._is_winding_down:
             self._health.wake(now)
             if self.repeats.have_ended(now):
-                self._commands.append(WoundDown())
+                self._commands.append(Fail(errors.JobError(self.repeats.loss)) if self.repeats.loss else WoundDown())
             elif self._deadline is not None and now >= self._deadline:
                 self._fail(Fail(errors.JobTimeout(f"the job timed out, waiting for {self.waiting_for()}")))
         for node in sorted(roster.touched):
             member = self.members[node]
-            if not self._over and _is_addressed(member):
+            if (not self._over or self.repeats.awaited) and _is_addressed(member):
                 self._send_orders(member, now)
                 member.note_activity(now)
         roster.touched.clear()

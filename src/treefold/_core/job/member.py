@@ -52,6 +52,8 @@ class Member:
     """By its last status and the orders since, without those that are offered."""
     spares: list[Span] = field(default_factory=list)
     """Spans that it was given although another node had them first."""
+    in_common: dict[NodeId, Ranges] = field(default_factory=dict)
+    """When it last stopped answering: the items that it may have been at, and that another node or the driver had."""
     inherited_s: float = 0.0
     """What the pieces that it has inherited took to make."""
     delivered_s: float = 0.0
@@ -138,6 +140,12 @@ class Member:
         """Now or before it next hears from the driver."""
         wanted = ranges.union(self.ordered.wanted, *(orders.wanted for orders, _ in self.ordered.in_force))
         return ranges.union(ranges.subtract(wanted, self.heard.done), self.heard.mapping, self.may_be_trying)
+
+    @property
+    def may_have_begun(self) -> Ranges:
+        """And not ended. Unlike `may_be_mapping`, this leaves out the pieces that it only fetches."""
+        copies = ranges.union(copy.span for orders, _ in self.ordered.in_force for copy in orders.copies)
+        return ranges.union(ranges.subtract(self.may_be_mapping, copies), self.heard.mapping)
 
     @property
     def may_be_trying(self) -> list[Span]:

@@ -1,7 +1,7 @@
 """A job's nodes. Every change to a node's standing goes through here."""
 
 from .. import ranges
-from ..messages import NodeId
+from ..messages import DRIVER, NodeId
 from ..ranges import Ranges
 from ..timings import BLOCKED_S, NO_NODES_S, RECALL_S
 from ..tree import Span
@@ -65,6 +65,8 @@ class Roster:
     def mark(self, member: Member, cause: Cause, now: float, detail: str = "") -> None:
         if cause in member.causes:
             return
+        if cause in (Cause.SILENT, Cause.GONE) and member.answers:
+            member.in_common = self._items_in_common(member)
         member.causes[cause] = detail
         member.past_causes.add(cause)
         self.reassessed[member] = None
@@ -79,6 +81,15 @@ class Roster:
             self.take(member, member.ordered.wanted)
         self.changed, self._live = True, None
         member.note_activity(now)
+
+    def _items_in_common(self, lost: Member) -> dict[NodeId, Ranges]:
+        """Whoever gets its items from now on begins them after it, and so mends their files."""
+        begun, repeats = lost.may_have_begun, lost.spares or lost.may_be_trying
+        had = {DRIVER: self.goals.delivered}
+        for other in self.members.values():
+            if (repeats or other.spares) and other is not lost and Cause.GONE not in other.causes:
+                had[other.id] = ranges.union(other.ordered.wanted, other.heard.done)
+        return {node: items for node, each in had.items() if (items := ranges.intersect(begun, each))}
 
     def clear(self, member: Member, cause: Cause, now: float) -> None:
         if member.causes.pop(cause, None) is None:

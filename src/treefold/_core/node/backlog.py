@@ -96,6 +96,10 @@ class Backlog:
             self.queue = [probe]
         self.queue[:0] = asked
 
+    def queue_again(self, begun: Ranges) -> None:
+        if not (self.is_closed or self.failed):
+            self.queue = ranges.subtract(self.retry_plan.again, begun)
+
     def next_span(self, most_items: int) -> Span:
         start, stop = self.queue[0]
         for _, edge in ranges.touching(self.goals, (start, start + 1)):

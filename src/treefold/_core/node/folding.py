@@ -173,7 +173,9 @@ class Folding:
         if step.kind == "merge" and 4 * form.side_bytes > 3 * side_bytes(step.operands):  # `op` only gathers them
             self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
         if step.is_probe:
-            if stand_ins:
+            if self._is_mapped_again(step.span):
+                self.work.mapped_again = ranges.union(self.work.mapped_again, [step.span])
+            elif stand_ins:
                 text = f"raised {stand_ins.errors[0]}"
                 self.backlog.failed.append(
                     FailedAttempt(self._ledger.new_id(), task.id, step.span, "probe", "raised", text)
@@ -281,7 +283,8 @@ class Folding:
         else:
             most = self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted))
             span = self.backlog.next_span(int(min(most, self.pages.most_items(span[0]))))
-            step = Step("map", span, is_probe=span == self._probe and not ranges.contains(self.backlog.unstarted, span))
+            is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
+            step = Step("map", span, is_probe=is_probe or self._is_mapped_again(span))
         return step if self._may_start(span) and not self.awaits_items() else None
 
     def is_retry(self, step: Step) -> bool:
@@ -342,7 +345,8 @@ class Folding:
         if step.opinion:
             return step.opinion not in backlog.retry_plan.asked
         if step.is_probe:
-            return not backlog.retry_plan.probe or backlog.retry_plan.probe.item != step.span
+            probe = backlog.retry_plan.probe
+            return not ((probe and probe.item == step.span) or self._is_mapped_again(step.span))
         if step.kind == "map":
             return not ranges.contains(backlog.wanted, step.span)
         if ranges.contains(backlog.delivered, step.span) and not self.shelf.drivers_merge.owns(step):
@@ -359,6 +363,9 @@ class Folding:
             return None
         span = self.backlog.queue[0]
         return span if span in self.doubts.unanswered() else (span[0], span[0] + 1)
+
+    def _is_mapped_again(self, span: Span) -> bool:
+        return bool(ranges.touching(self.backlog.retry_plan.again, span))
 
     def _first_span(self, task: Task) -> Span:
         return first_span(*task.span, self._count, self._count)
@@ -400,6 +407,8 @@ class Folding:
         asked = [span for span in self.doubts.unanswered() if span not in under_way]
         begun = ranges.union(self.shelf.pieces, self._unpaired, self.doubts.held, under_way, coming, asked)
         self.backlog.refill(begun, self._probe, asked, is_held=self.doubts.are_too_many)
+        if self.backlog.retry_plan.again:
+            self.backlog.queue_again(ranges.union(self.work.mapped_again, under_way))
 
     def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
         above = self.backlog.parent(span)

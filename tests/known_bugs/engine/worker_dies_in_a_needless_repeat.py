@@ -1,6 +1,6 @@
-"""A paused node comes back with its item done. The other is killed while it repeats that, so the file stays empty.
+"""A paused node comes back with its item done. A worker is killed while it repeats that, so the file stays empty.
 
---control: no node is killed.
+--control: no worker is killed.
 """
 
 import operator
@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import psutil
-from _nodes import node, nodes
+from _nodes import node
 
 import treefold
 
@@ -27,7 +27,7 @@ def migrate(item):
         is_a_repeat = shot.exists()
         with shot.open("w") as file:
             if is_a_repeat:
-                again.touch()
+                again.write_text(str(os.getpid()))
                 time.sleep(8)
             file.write(str(psutil.Process().parent().ppid()))
     return bytes(1_000_000)
@@ -43,6 +43,7 @@ with treefold.Cluster(first, min_nodes=2) as cluster:
         time.sleep(0.05)
     os.kill(paused, signal.SIGCONT)
     if "--control" not in sys.argv:
-        next(each for each in nodes if each.pid != paused).kill()
+        time.sleep(4)
+        os.kill(int(again.read_text()), signal.SIGKILL)
     job.result()
     sys.exit(0 if shot.read_text() else "the file of an item that counts is empty")
