@@ -13,7 +13,7 @@ That comes after the loss, so the authorizer also keeps a repeated call's `DELET
 | Count before and after the whole set-up | Not built. Other workers' inserts would hide the loss. |
 | Count only the 10,000 highest rowids | The first fix. An independent model tester lost rows with low keys, unseen. It remains for files over 256 MiB, since other writers wait for a count and SQLite gives up after 5 s: `tests/known_bugs/output/cached_delete_in_a_large_database_loses_rows.py`. |
 
-**Still open.** A set-up that overwrites data in place, as `volume[:] = 0` or an `UPDATE` does: `tests/known_bugs/output/cached_set_up_overwrites_in_place.py`. A store to a map makes no system call, and a cached function that only opens the volume is common and sound. Comparing the file before and after does not tell its changes from those of other workers' items.
+**Still open.** A set-up that overwrites data in place, as an `UPDATE` does. See `a-cached-fill-wiped-a-volume.md`.
 
 **Cost.** Two counts of each table for each transaction of a set-up. A later call's `DELETE` is refused even if it would take no row.
 

@@ -6,6 +6,8 @@ MADE, DESTROYED, WRITTEN = 1, 2, 4
 """A path is destroyed by a call that empties, removes or replaces it, even if it happens not to be there yet."""
 THINNED = 8
 """A table from which some rows may be deleted."""
+BLANKED = 16
+"""A file in which zeros or NaNs have taken the place of data."""
 
 
 class Writer(NamedTuple):

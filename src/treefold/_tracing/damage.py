@@ -113,7 +113,7 @@ class Damage:
         elif call == "fallocate":
             is_harmful = arguments[1] & ~_KEEP_SIZE and arguments[2] < size
         else:
-            is_harmful = call in WRITES and _place_of_a_write(thread, descriptor, call, arguments) < size
+            is_harmful = call in WRITES and place_of_a_write(thread, descriptor, call, arguments) < size
         return path if is_harmful else ""
 
 
@@ -135,7 +135,7 @@ def descriptor_in(call: str, arguments: Sequence[int]) -> int:
     return ctypes.c_int(arguments[4 if call == "mmap" else WRITES.get(call, (0,))[0]]).value
 
 
-def _place_of_a_write(thread: int, descriptor: int, call: str, arguments: Sequence[int]) -> int:
+def place_of_a_write(thread: int, descriptor: int, call: str, arguments: Sequence[int]) -> int:
     with open(f"/proc/{thread}/fdinfo/{descriptor}") as file:
         _, position, _, flags, *_ = file.read().split()
     if int(flags, 8) & os.O_APPEND:

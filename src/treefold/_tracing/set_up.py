@@ -6,8 +6,9 @@ import os
 import stat
 from collections.abc import Iterator, Sequence
 
-from treefold._system.file_changes import DESTROYED, MADE, WRITTEN
+from treefold._system.file_changes import BLANKED, DESTROYED, MADE, WRITTEN
 from treefold._tracing.any_write import AnyWrite
+from treefold._tracing.blanked_data import BlankedData
 from treefold._tracing.damage import HOLDS_NO_DATA, WRITES, entry_in
 from treefold._tracing.database_rows import DatabaseRows
 from treefold._tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
@@ -34,7 +35,7 @@ class SetUp:
         """What became of the paths that the same code made in the caller's earlier calls."""
         self._changes: dict[str, tuple[int, float]] = {}
         self._emptied: dict[str, float] = {}
-        self._rows, self._stops_left = DatabaseRows(), 0
+        self._rows, self._blanked, self._stops_left = DatabaseRows(), BlankedData(), 0
         self.calls: dict[int, int] = {}
         """How many each thread has stopped at."""
         self._refused = ""
@@ -44,6 +45,8 @@ class SetUp:
         """With each: when the data were last written that its removal took away, or 0."""
         losses = self._rows.take_losses().items()
         self._changes |= {table: (DESTROYED, at) for table, at in losses if not table.startswith(self._private)}
+        for path, at in self._blanked.take_losses(self.thread).items():
+            self._changes.setdefault(path, (BLANKED, at))
         return self._changes
 
     def take_emptied(self) -> tuple[dict[str, float], str]:
@@ -59,12 +62,13 @@ class SetUp:
         self.outer, self.calls, self._touched, self._listed = outer, outer.calls, outer._touched, outer._listed
 
     def refuses(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
-        self.has_looked |= call not in ("mmap", "fcntl") and call not in WRITES
+        self.has_looked |= call not in ("mmap", "munmap", "fcntl") and call not in WRITES
         self._follow_databases(thread, call, arguments)
+        self._follow_overwrites(thread, call, arguments)
         if call.startswith("getdents"):
             self._listed.add(path_of(thread, arguments[0]))
         for path in self._changed_by(thread, call, arguments) if call.startswith(_CHANGING_CALLS) else ():
-            if f"{path}/".startswith(self._private) or HOLDS_NO_DATA.search(path) or path.endswith(_JOURNALS):
+            if self._is_no_output(path):
                 continue
             if not (how := _effect_on(path, thread, call, arguments)):
                 continue
@@ -81,6 +85,18 @@ class SetUp:
 
     def refusals(self) -> list[tuple[str, bool]]:
         return [(self._refused, True)] if self._refused else []
+
+    def _is_no_output(self, path: str) -> bool:
+        return bool(f"{path}/".startswith(self._private) or HOLDS_NO_DATA.search(path) or path.endswith(_JOURNALS))
+
+    def _follow_overwrites(self, thread: int, call: str, arguments: Sequence[int]) -> None:
+        if call == "munmap":
+            self._blanked.note_touched_pages(thread)
+        elif call in ("mmap", "write", "pwrite"):
+            for path in self._writes.changed_by(thread, call, arguments):
+                is_a_database = path in self._rows.under_way or os.path.exists(f"{path}-wal")  # It blanks free pages.
+                if not (is_a_database or path in self._touched or self._is_no_output(path)):
+                    self._blanked.before(thread, call, arguments, path)
 
     def _follow_databases(self, thread: int, call: str, arguments: Sequence[int]) -> None:
         if call in ("write", "pwrite"):

@@ -95,6 +95,7 @@ _REACH_OTHERS: _Table = {
     "semctl": (66, 191),
     "umount2": (166, 39),
 }
+_UNMAP: _Table = {"munmap": (11, 215)}
 _UNIX, _INTERNET, _LONGEST_ADDRESS_BYTES = 1, (2, 10), 110
 """The families of IPv4 and IPv6."""
 SHIELDED: _Table = {"recvmsg": (47, 212), "recvmmsg": (299, 243), "sendmmsg": (307, 269), "splice": _WRITE["splice"]}
@@ -113,7 +114,7 @@ _long = ctypes.c_long
 
 
 def names_of_calls(machine: Architecture) -> dict[int, str]:
-    return _numbers(machine, _NAME_FILES | _NAME_PEERS | _WRITE | _CLOSE | _LOCK | SHIELDED)
+    return _numbers(machine, _NAME_FILES | _NAME_PEERS | _WRITE | _CLOSE | _LOCK | _UNMAP | SHIELDED)
 
 
 def _numbers(machine: Architecture, table: _Table) -> dict[int, str]:

@@ -1,4 +1,4 @@
-"""A cached function that fills a volume with zeros wipes no item's part of it, or the job is refused.
+"""A cached function that fills a volume with -1 wipes no item's part of it, or the job is refused.
 
 --control lets the script fill it.
 """
@@ -15,7 +15,7 @@ import treefold
 def volume():
     mapped = np.load("volume.npy", mmap_mode="r+")
     if "--control" not in sys.argv:
-        mapped[:] = 0
+        mapped[:] = -1
     return mapped.filename
 
 
@@ -31,5 +31,5 @@ try:
             cluster.map_reduce(migrate, max, shots)
 except treefold.ImpureFunction:
     sys.exit("--control" in sys.argv)
-print(f"got {(got := np.load('volume.npy').sum())} shots and no error; expected 8")
+print(f"got {(got := (np.load('volume.npy') == 1).sum())} shots and no error; expected 8")
 sys.exit(int(got != 8))

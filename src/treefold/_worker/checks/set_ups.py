@@ -24,7 +24,7 @@ from treefold._libraries.cache_folders import cache_starts
 from treefold._pack.manifest import Manifest
 from treefold._python.contexts import around_users_code
 from treefold._supervision.tempfolder import RECORD
-from treefold._system.file_changes import DESTROYED, MADE, THINNED, WRITTEN, Runs, SetUpCall, Writer
+from treefold._system.file_changes import BLANKED, DESTROYED, MADE, THINNED, WRITTEN, Runs, SetUpCall, Writer
 from treefold._system.file_stamps import disk_of
 from treefold._tracing import tracing, write_guard
 from treefold._tracing.opened_to_write import Before, OpenedToWrite, version_of
@@ -218,9 +218,12 @@ class SetUps:
         return {path: each for path, each in paths.items() if not (path in own or is_ignored(path))}
 
     def _tell_changes(self, call: SetUpCall, changes: dict[str, tuple[int, float]]) -> dict[str, float]:
-        """Gives the paths that have gone, and when each was last written."""
+        """Gives the paths that have gone or lost their data, and when each was last written."""
         news, removed, disks = [], {}, dict[int, str]()
         for path, (how, written_at) in changes.items():
+            if how == BLANKED:
+                removed[path] = written_at
+                continue
             try:
                 status = os.lstat(path)
             except (FileNotFoundError, NotADirectoryError):
@@ -244,6 +247,7 @@ class SetUps:
         for path, written_at in removed.items():
             if time.time() - runs.first_age_s < written_at < until:
                 what = "rows of " * os.path.isfile(os.path.dirname(path)) + path
+                what = f"data from {path}" if os.path.isfile(path) else what
                 self._refuse(f"{_named(call.function)} has removed {what}, which items may have written. {_REMEDY}")
         return runs
 
