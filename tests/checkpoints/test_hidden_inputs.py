@@ -13,6 +13,7 @@ import pytest
 from tests.checkpoints.disks import loop_disk
 from tests.checkpoints.test_evidence import OWN_NODE, SCRIPT, run  # noqa: F401
 from tests.memory.gauge import wait_until
+from treefold._evidence.compiled_code import variables_named_by
 
 # ruff: noqa: F811
 
@@ -90,6 +91,25 @@ def test_so_are_the_variables_that_compiled_code_in_the_worker_names(run, tmp_pa
     assert run(body, **OWN_NODE, SOLVER_GAIN="2") == (18, 0) and "$SOLVER_GAIN" in run.said
     assert run(body, **OWN_NODE, SOLVER_GAIN="2", TICKET="7") == (18, 9)
     assert run(body, **OWN_NODE, SOLVER_GAIN="3") == (27, 0)
+
+
+@pytest.mark.skipif(not shutil.which("cc") or os.uname().machine != "x86_64", reason="needs a C compiler for x86-64")
+@pytest.mark.parametrize(
+    ("folder", "body", "counted"),
+    [
+        ("build", 'return getenv("GEOMETRY");', ["GEOMETRY"]),
+        ("build", 'return getenv(i ? "GEOMETRY" : "TRY");', ["GEOMETRY", "TRY"]),
+        ("build", 'static char *all[] = {"GEOMETRY", "TRY"}; return getenv(all[i]);', ["GEOMETRY", "TRY"]),
+        ("build", 'return getenv("MASTER_PORT");', ["MASTER_PORT"]),
+        ("site-packages", 'return getenv(i ? "MASTER_PORT" : "AWS_ACCESS_KEY_ID");', []),
+    ],
+)
+def test_which_of_a_librarys_names_count(tmp_path, folder, body, counted):
+    (library := tmp_path / folder / "solver.so").parent.mkdir()
+    source = f"#include <stdlib.h>\nchar *ask(int i) {{ {body} }}"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, text=True, check=True)
+    names = [b"GEOMETRY", b"TRY", b"MET", b"MASTER_PORT", b"AWS_ACCESS_KEY_ID"]
+    assert variables_named_by(str(library), names, ()) == counted
 
 
 @pytest.mark.parametrize(("asked", "then"), [("extra", (9, 0)), ("other", (0, 9))])

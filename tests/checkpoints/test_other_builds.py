@@ -56,3 +56,29 @@ def test_a_restart_goes_on_with_the_build_that_made_the_save(tmp_path, variables
     with node_with(solver, 1, key := secrets.token_hex(32)) as first, node_with(solver, 2, key, **variables) as other:
         assert call([first], 8) == (8, 0)
         assert call([other, first], 16) == (16, 8)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ln -sfn v2 current",
+        "cd env/lib/*/site-packages; mkdir x-1.dist-info; cd x-*; (echo Name: x; echo Version: 1) >METADATA; >RECORD",
+    ],
+)
+def test_a_vouched_restart_goes_on_with_a_new_build(cluster, tmp_path, change):
+    def call(count):
+        options = {"checkpoint": tmp_path / "saved", "same_inputs": True}
+        total = cluster.map_reduce(subprocess.call, operator.add, [f"{tmp_path}/current/solver"] * count, **options)
+        restart()
+        return total, cluster.last_report.items_resumed
+
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", tmp_path / "env"], check=True)
+    for version in ("v1", "v2"):
+        (solver := tmp_path / version / "solver").parent.mkdir()
+        solver.write_text(f"#!{tmp_path}/env/bin/python\nexit(1)  # {version}")
+        solver.chmod(0o755)
+    (tmp_path / "current").symlink_to("v1")
+    for count in (2, 4):  # To the first call, the solver may be so new that its items might have written it.
+        assert call(count)[0] == count
+    subprocess.run(change, shell=True, cwd=tmp_path, check=True)
+    assert call(8) == (8, 4)

@@ -1,6 +1,7 @@
 """A worker of an earlier run may wake during the restart, and another task of a job array may share the folder."""
 
 import contextlib
+import fcntl
 import os
 import shutil
 import time
@@ -76,6 +77,33 @@ def test_what_it_writes_while_the_new_task_has_the_file_open_or_later_goes_nowhe
         paused.write(b"ft")
     assert path.read_bytes() == b"whole" and not data_files().obstacle(saved)
     assert (path.stat().st_mode & 0o777, os.getxattr(path, "user.survey")) == (0o660, b"north")
+
+
+LOCKS = {
+    "flock": lambda file: fcntl.flock(file, fcntl.LOCK_SH),
+    "a range": lambda file: fcntl.fcntl(file, fcntl.F_OFD_SETLK, bytes(32)),
+}
+
+
+@pytest.mark.parametrize("how", LOCKS)
+def test_no_file_takes_the_place_of_one_that_the_caller_has_locked(tmp_path, how):
+    (earlier := Task(path := tmp_path / "lock")).made.begin_task("earlier")
+    (later := Task(path)).made.begin_task("later", "earlier")
+    earlier.open().close()
+    with path.open() as callers:
+        LOCKS[how](callers)
+        with later.open() as items:
+            assert os.path.sameopenfile(callers.fileno(), items.fileno())
+
+
+def test_nor_of_one_that_an_earlier_task_held_as_a_lock(tmp_path):
+    (earlier := Task(path := tmp_path / "lock")).made.begin_task("earlier")
+    (later := Task(path)).made.begin_task("later", "earlier")
+    with earlier.open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        earlier.made.closing(os.getpid(), file.fileno())
+    with path.open() as callers, later.open() as items:
+        assert os.path.sameopenfile(callers.fileno(), items.fileno())
 
 
 def test_a_task_of_a_job_array_resumes_only_its_own_work(call, monkeypatch):  # noqa: F811

@@ -27,7 +27,8 @@ from treefold._checkpoint.script import script
 from treefold._driver.saver import Saver
 from treefold._evidence import signatures
 from treefold._evidence.made_files import MadeFiles
-from treefold._evidence.states import LEFT, PARTS, Use, state_of
+from treefold._evidence.states import BYTES, LEFT, PARTS, Event, Use, state_of
+from treefold._evidence.temporary_paths import leading_to
 from treefold._pack.ignored_files import IgnoredFiles
 
 
@@ -379,6 +380,14 @@ def test_other_temporary_files_are_litter_unless_an_output_leads_to_them(call, h
     os.remove(image := f"{Path('log0').read_text()}/image")
     with contextlib.nullcontext() if how == "nothing" else pytest.raises(treefold.InputChanged, match=image):
         assert call(fn, ignore_files=["log*"]) == (4, True)
+
+
+def test_only_the_smallest_of_a_tasks_compressed_outputs_are_unpacked_whole(tmp_path):
+    for name, size in ("bulk", 8 << 20), ("note", 99):
+        (tmp_path / name).write_bytes(gzip.compress(bytes(size) + b"/litter/" * 9))
+    paths = sorted(map(str, tmp_path.iterdir()))
+    events = [Event(how, path, state_of(LEFT, path)) for path in paths for how in (LEFT, BYTES)]
+    assert [each.name for each in leading_to("litter", events)] == [f"{tmp_path}/note"]
 
 
 @contextlib.contextmanager

@@ -219,13 +219,16 @@ class DataFiles:
 
     def programs_to_keep(self, lists: list[FileList]) -> dict[str, bytes]:
         """The builds that have made a save, if any node still has them. Else no node could take part."""
-        programs = {use.name: use.state for use in _uses_in(lists) if use.how == PROGRAM}
-        paths = [(PROGRAM, name) for name in programs if name.startswith("/")]
-        present = set[str]().union(*self._states_on_nodes(paths))
-        if paths and not self._is_vouched_for:  # These have been compared.
-            read = {use.name for use in _uses_in(lists) if use.how in ("read", INSTALLED)}
-            present |= {programs[path].split()[0] for path in read & programs.keys()}
-        return {name: digest.encode() for name, digest in programs.items() if digest.split()[0] in present}
+        programs = _builds_among(_uses_in(lists))
+        paths = [name for name in programs if name.startswith("/")]
+        answers = zip(paths, self._states_on_nodes([(PROGRAM, path) for path in paths]), strict=True)
+        kept = {path for path, now in answers if programs[path] in now}
+        if not self._is_vouched_for:  # Else a build's other names may lead elsewhere by now.
+            compared = {use.name for use in _uses_in(lists) if use.how in ("read", INSTALLED)}
+            kept |= compared.intersection(paths)
+            builds = {programs[path] for path in kept}
+            kept = {name for name, digest in programs.items() if digest in builds}
+        return {name: programs[name].encode() for name in kept}
 
     def obstacle(self, lists: list[FileList], *, is_finished: bool = False) -> Obstacle | None:
         """For a save whose inputs are the same, as far as anybody can tell."""
@@ -286,7 +289,7 @@ class DataFiles:
         doubted = [use for use in states if not (os.path.dirname(use[1]) in shared and _is_here(*use, states[use]))]
         present = dict(zip(doubted, self._states_on_nodes(doubted), strict=True))
         differing = {use: now for use, now in present.items() if not _is_same(use[0], states[use], now)}
-        programs = {name for how, name, _ in uses if how == PROGRAM}
+        programs = _builds_among(uses)
         differing = {use: now for use, now in differing.items() if not (use[1] in programs and states[use] <= now)}
         doubts: list[Use] = []
         for (how, name), now in ((use, now) for use, now in present.items() if self._callers_copies.covers(*use)):
@@ -382,6 +385,11 @@ def _empty() -> FileList:
 def _uses_in(lists: list[FileList]) -> Iterable[Use]:
     for each in lists:
         yield from (Use(how, name, state) for how, pairs in each.items() for name, state in pairs)
+
+
+def _builds_among(uses: Iterable[Use]) -> dict[str, str]:
+    """Those that a node can be asked for. A second word stands for the packages of a script's own Python."""
+    return {use.name: use.state for use in uses if use.how == PROGRAM and " " not in use.state}
 
 
 def _with_fixed_times(uses: Iterable[Use], digested: Container[Use]) -> list[Use]:

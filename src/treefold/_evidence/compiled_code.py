@@ -7,11 +7,19 @@ import re
 import struct
 from collections.abc import Iterable
 
-from treefold._evidence.whereabouts import is_a_search_path_or_locale, is_a_sessions_variable
+from treefold._evidence.whereabouts import (
+    is_a_rendezvous_or_credential,
+    is_a_search_path_or_locale,
+    is_a_sessions_variable,
+)
 from treefold._system.file_stamps import opened, times_at
 
-_HEADER, _SECTION = struct.Struct("<6s34xQ12xHH"), struct.Struct("<I20xQQ24x")
+_HEADER, _SECTION = struct.Struct("<6s34xQ12xHH"), struct.Struct("<I12xQQQ24x")
 _READS_VARIABLES = re.compile(rb"getenv|environ|get_env")
+_OF_CONSTANTS, _OF_POINTERS = (b".rodata", b".data"), (b".rela.dyn", b".data", b".data.rel.ro")
+_OF_FORTRAN = re.compile(rb"(?i)fortran|libifcore|flang|libnvf|\0for_")
+_LEA = re.compile(rb"\x8d[\x05\x0d\x15\x1d\x25\x2d\x35\x3d](?=(.{4}))", re.DOTALL)
+"""The instruction of x86-64 that takes an address, by its distance from the next instruction."""
 _INSTALLED = re.compile(r"(/usr)?/lib\d*/|.*/(site|dist)-packages/")
 _ONLY_CAPITALS = bytes(each if re.fullmatch(rb"[A-Z0-9_]", bytes([each])) else 32 for each in range(256))
 _SMALL_BYTES = 16 << 10
@@ -19,15 +27,37 @@ _SMALL_BYTES = 16 << 10
 
 
 def variables_named_by(library: str, names: Iterable[bytes], prefixes: Iterable[str]) -> list[str]:
-    """In the user's own, a name may be any part of a text: Fortran ends none, and a linker joins their tails."""
     texts = {os.fsdecode(name): name for name in names}
     if _INSTALLED.match(library) or any(library.startswith(f"{each}/lib") for each in prefixes):
         words = _words_in(library, times_at(library))
         named = (text for text, name in texts.items() if name in words and not is_a_search_path_or_locale(text))
-    else:
-        constants = _constants_of(library)
-        named = (text for text, name in texts.items() if name in constants)
-    return sorted(name for name in named if not is_a_sessions_variable(name))
+        return sorted(name for name in named if not is_a_sessions_variable(name))
+    sections = [_section_of(library, each) for each in _OF_CONSTANTS]
+    counted = (text for text in texts if is_a_rendezvous_or_credential(text) or not is_a_sessions_variable(text))
+    return sorted(text for text in counted if _may_ask_for(texts[text], library, sections))
+
+
+def _may_ask_for(name: bytes, library: str, sections: list[tuple[int, bytes]]) -> bool:
+    """Fortran ends no text, and a linker joins their tails. So a part of a word counts, if anything points at it."""
+    for address, constants in (each for each in sections if name in each[1]):
+        for start in (each.start() for each in re.finditer(b"(?=%s)" % re.escape(name), constants)):
+            if not re.fullmatch(rb"\w", constants[start - 1 : start]):
+                return True
+            if (targets := _targets_in(library, times_at(library))) is None or address + start in targets:
+                return True
+    return False
+
+
+@functools.lru_cache(4)
+def _targets_in(library: str, _times: str) -> set[int] | None:
+    """The addresses that it takes. None if it may compute them, as other processors and Fortran's arrays do."""
+    if os.uname().machine != "x86_64" or _OF_FORTRAN.search(_section_of(library, b".dynstr")[1]):
+        return None
+    address, code = _section_of(library, b".text")
+    targets = {address + it.end(1) + int.from_bytes(it[1], "little", signed=True) for it in _LEA.finditer(code)}
+    for _, table in (_section_of(library, each) for each in _OF_POINTERS):
+        targets.update(memoryview(table)[: len(table) // 8 * 8].cast("Q"))
+    return targets
 
 
 @functools.lru_cache(1 << 12)
@@ -37,19 +67,21 @@ def _words_in(library: str, _times: str) -> set[bytes]:
 
 
 def reads_variables(library: str) -> bool:
-    return bool(_READS_VARIABLES.search(_section_of(library, b".dynstr")))
+    return bool(_READS_VARIABLES.search(_section_of(library, b".dynstr")[1]))
 
 
 def _constants_of(library: str) -> bytes:
-    return _section_of(library, b".rodata") + _section_of(library, b".data")
+    return b"".join(_section_of(library, each)[1] for each in _OF_CONSTANTS)
 
 
-def _section_of(library: str, name: bytes) -> bytes:
+def _section_of(library: str, name: bytes) -> tuple[int, bytes]:
+    """Its address and its bytes."""
     with contextlib.suppress(OSError, struct.error, IndexError), opened(os.fsencode(library)) as file:
         magic, table, count, of_names = _HEADER.unpack(os.pread(file, _HEADER.size, 0))
         if magic == b"\x7fELF\2\1":  # of 64 bits, and little-endian
             sections = [*_SECTION.iter_unpack(os.pread(file, count * _SECTION.size, table))]
-            names = os.pread(file, sections[of_names][2], sections[of_names][1])
-            wanted = ((size, start) for at, start, size in sections if names.startswith(name + b"\0", at))
-            return b"".join(os.pread(file, *each) for each in wanted)
-    return b""
+            names = os.pread(file, sections[of_names][3], sections[of_names][2])
+            for at, address, start, size in sections:
+                if names.startswith(name + b"\0", at):
+                    return address, os.pread(file, size, start)
+    return 0, b""

@@ -12,7 +12,7 @@ from pathlib import Path, PurePath
 from typing import NamedTuple
 
 from treefold._evidence.paths import exists, is_file, is_folder, is_link
-from treefold._evidence.signatures import Signatures
+from treefold._evidence.signatures import Signatures, never_replace
 from treefold._evidence.states import (
     ADDED,
     BYTES,
@@ -122,6 +122,7 @@ class MadeFiles:
                 self._locks.discard(real)
                 if "lock:" in rest and int(flags, 8) & os.O_WRONLY and not self._written_to[real]:
                     self._locks.add(real)
+                    never_replace(real)
                 if self._earlier_job(real) and not _has_another_hold(thread, descriptor, real):
                     times = _times_once_written(real)
                     self._let_go[real] = times, self._whole_content(real, times)

@@ -8,9 +8,11 @@ signed, a task *marks* the file with an attribute of its own.
 """
 
 import contextlib
+import fcntl
 import functools
 import os
 import stat
+import struct
 import time
 import zlib
 from collections.abc import Callable, Container
@@ -21,6 +23,8 @@ from treefold._system.file_stamps import boot_id, opened
 
 _ATTRIBUTE = "user.treefold"
 _BEING_REPLACED, _LONGEST_REPLACEMENT_S = "user.treefold-replaced", 10.0
+_LOCK = struct.Struct("h30x")
+"""A `struct flock` for a whole file."""
 
 
 class Signatures:
@@ -51,7 +55,13 @@ class Signatures:
             except FileExistsError:  # Tasks that lock it must all get the same file.
                 deadline = time.monotonic() + _LONGEST_REPLACEMENT_S
                 while os.path.samestat(status, os.stat(real)) and time.monotonic() < deadline:
+                    if os.getxattr(old, _BEING_REPLACED):
+                        return
                     time.sleep(0.01)
+            else:
+                if _is_locked(old):  # Its holder may be the caller, whom a new file would let the items pass.
+                    never_replace(real)
+                    return
             if os.path.samestat(status, os.stat(real)):
                 os.unlink(real)
                 os.close(os.open(real, os.O_WRONLY | os.O_CREAT, stat.S_IMODE(status.st_mode)))
@@ -133,6 +143,24 @@ class Signatures:
     def _sign(self, real: str, flags: int = 0) -> None:
         signature = f"{self._token}/{self.job} {os.stat(real).st_ino} {self.cut[real]}"
         os.setxattr(real, _ATTRIBUTE, signature.encode(), flags)
+
+
+def never_replace(real: str) -> None:
+    """Of a lock file, which a restart's caller may have open."""
+    with contextlib.suppress(OSError):
+        os.setxattr(real, _BEING_REPLACED, b"never")
+
+
+def _is_locked(descriptor: int) -> bool:
+    with contextlib.suppress(OSError):  # NFS refuses this for a reader, but shows such locks to the second question.
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+    with contextlib.suppress(OSError):
+        return _LOCK.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, _LOCK.pack(fcntl.F_WRLCK))) != (fcntl.F_UNLCK,)
+    return False
 
 
 def _signature_of(real: str) -> tuple[str, str, str]:

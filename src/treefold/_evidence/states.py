@@ -39,8 +39,6 @@ REWRITTEN = "rewritten"
 """The real path of a file that a task found and changed. It is an output, whichever task made it or looked at it."""
 LEFT = "left"
 """The real path of an output, with its state as the task ended."""
-LEFT_FOLDER = "left folder"
-"""The real path of one that a task has `MADE`, or has `FOUND` as it tried to, and has put nothing in."""
 UPDATED = "updated"
 """A further state of one that was open for reading too."""
 UNSIGNED = "unsigned"
@@ -66,7 +64,7 @@ The state is that job's id, a NUL, and the file's times after the task's last wr
 """
 JOB = "job"
 """The id of one that has been run for the call."""
-OUTPUTS = (LEFT, LEFT_FOLDER, ADDED, REMOVED, MADE, TEMPORARY, LEADS_TO, TAKEN_OVER)
+OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY, LEADS_TO, TAKEN_OVER)
 LOGGED = "logged"
 """The real path of a file to which the caller has written workers' records or prints. The state is an `Addition`."""
 REMOTE = "remote"

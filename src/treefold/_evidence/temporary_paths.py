@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import io
 import mmap
 import os
 from collections.abc import Iterable, Iterator
@@ -12,6 +13,8 @@ from treefold._system.file_stamps import opened
 
 _BLOCK_BYTES, _MOST_BYTES = 1 << 20, 64 << 20
 """Every task may fill a part of a larger file."""
+_MOST_UNPACKED_BYTES = 2 << 20
+"""For each task. To unpack a file can take a hundred times as long as to copy it."""
 _CODECS = {b"\x1f\x8b": "gzip", b"BZh": "bz2", b"\xfd7zXZ": "lzma", b"PK\3\4": "zipfile"}
 
 
@@ -19,6 +22,7 @@ def leading_to(folder: str, events: list[Event]) -> Iterator[Event]:
     """`folder` is the last part of a path."""
     updated = {each.name for each in events if each.state == UPDATED}
     whole = {each.name for each in events if each.how in (BYTES, ADDED)}
+    packed: set[tuple[int, int, str]] = set()
     for how, real, state, _ in events:
         with contextlib.suppress(OSError, ValueError):
             if how == LEFT and state.startswith(A_LINK):
@@ -27,11 +31,18 @@ def leading_to(folder: str, events: list[Event]) -> Iterator[Event]:
                 start = Addition.parse(state).start if how == ADDED else 0
                 with opened(os.fsencode(real)) as file:
                     is_found = _has(_blocks(file, start, is_whole=real in whole), folder)
-                    is_found = is_found or (real in whole and real not in updated and _unpacks_to(file, start, folder))
+                    if not is_found and real in whole and real not in updated:
+                        packed.add((os.fstat(file).st_size - start, start, real))
             else:
                 continue
             if is_found:
                 yield Event(LEADS_TO, real, folder)
+    budget = _MOST_UNPACKED_BYTES
+    for _, start, real in sorted(packed):
+        blocks = [*_unpacked(real, start, budget)] if budget else []
+        budget -= sum(map(len, blocks))
+        if _has(blocks, folder):
+            yield Event(LEADS_TO, real, folder)
 
 
 def _has(blocks: Iterable[bytes], text: str) -> bool:
@@ -61,19 +72,23 @@ def _blocks(file: int, start: int, *, is_whole: bool) -> Iterator[bytes]:
             yield os.pread(copy.fileno(), size, 0)
 
 
-def _unpacks_to(descriptor: int, start: int, text: str) -> bool:
-    head = os.pread(descriptor, 8, start)
+def _unpacked(real: str, start: int, budget: int) -> Iterator[bytes]:
+    # Each codec has errors of its own for a file that only begins like one of its kind, or is unfinished.
+    with contextlib.suppress(Exception), opened(os.fsencode(real)) as it, open(it, "rb", closefd=False) as file:
+        file.seek(start)
+        for stream in _streams(file, os.pread(it, 8, start)):
+            while block := stream.read(min(budget, io.DEFAULT_BUFFER_SIZE)):
+                budget -= len(block)
+                yield block
+            if not budget:
+                return
+
+
+def _streams(file: IO[bytes], head: bytes) -> Iterator[IO[bytes]]:
     for codec in (name for magic, name in _CODECS.items() if head.startswith(magic)):
-        # Each codec has errors of its own for a file that only begins like one of its kind, or is unfinished.
-        with contextlib.suppress(Exception), open(descriptor, "rb", closefd=False) as file:
-            file.seek(start)
-            return _has(_unpacked(codec, file), text)
-    return False
-
-
-def _unpacked(codec: str, file: IO[bytes]) -> Iterator[bytes]:
-    module = importlib.import_module(codec)
-    streams = map((it := module.ZipFile(file)).open, it.infolist()) if codec == "zipfile" else [module.open(file)]
-    for stream in streams:
-        while block := stream.read(_BLOCK_BYTES):
-            yield block
+        module = importlib.import_module(codec)
+        if codec == "zipfile":
+            archive = module.ZipFile(file)
+            yield from map(archive.open, sorted(archive.infolist(), key=lambda member: member.file_size))
+        else:
+            yield module.open(file)

@@ -19,6 +19,14 @@ _OF_A_SESSION = re.compile(
     """,
     re.VERBOSE,
 )
+_GIVES_ACCESS = re.compile(
+    r"""
+    MASTER_(ADDR|PORT) | NCCL_COMM_ID | JAX_COORDINATOR_ADDRESS | GOOGLE_APPLICATION_CREDENTIALS
+    | AWS_(ACCESS_KEY_ID|SECRET_ACCESS_KEY|SESSION_TOKEN|WEB_IDENTITY_TOKEN_FILE|CONTAINER_.*)
+    | AZURE_(CLIENT_SECRET|STORAGE_KEY|STORAGE_SAS_TOKEN)
+    """,
+    re.VERBOSE,
+)
 _OF_A_MACHINE = re.compile(
     r"""
     /sys(/.*)? | /etc/(passwd|group|hosts?(name|\.conf)?|(nsswitch|resolv|gai)\.conf|machine-id|mtab|ld\.so\..*)
@@ -46,7 +54,11 @@ def is_a_plain_tool(program: str) -> bool:
 
 def is_a_sessions_variable(name: str) -> bool:
     """The user's own code may compute with one, and then it counts."""
-    return bool(_OF_A_SESSION.fullmatch(name)) or is_the_nodes_own(name)
+    return bool(_OF_A_SESSION.fullmatch(name)) or is_the_nodes_own(name) or is_a_rendezvous_or_credential(name)
+
+
+def is_a_rendezvous_or_credential(name: str) -> bool:
+    return bool(_GIVES_ACCESS.fullmatch(name))
 
 
 def is_a_search_path_or_locale(name: str) -> bool:
