@@ -10,13 +10,13 @@ The first try (83c2e5e0) had the features but not the triggers. On 90993cce only
 | Rows | A fast file | Stdout stalls for 3 s at a submitted job's last row | 0 | `rows_are_there`: two rows were missing | Kept |
 | Objects | `fn` captured them | They come out of a `Persisted`, and the job captures none | 27 | `same_bits`: copies came back | Kept |
 | `on_error` over persisted items | One bad item | One in ten, and items are quick | 1520 | `no_false_suspicion` in 2 of 2: nodes failed with `KeyError` | Kept |
-| A busy neighbour | Items of 6 s everywhere | It holds the node where a bad item first ran, until that job ends | 1, with `--long` | `no_hang`: 175 s, when the neighbour gave up | Kept, with 99 s |
+| A busy neighbour | Items of 6 s everywhere | It holds the node where a bad item first ran, until that job ends | 1, with `--long` | `no_hang`: 175 s, when the neighbour gave up | Still broken, with 99 s |
 
 Each row is one run of `python -m soak.client` on each commit, on three nodes of two workers with no fault, at a load of about 200 on 32 cores. Its seed was picked so that the first batch has that shape.
 No whole soak with these shapes was run on 90993cce. After the fixes, the run of seed 27 broke `refused_at_submit`, with 2.4 s for 2 s. The load may explain that; it was not run again.
 
-**The neighbour's minute.** The 99 s at first broke `no_hang` too, which allows 60 s without a fault. The record shows 66 s with no try, and the manual says that a try waits a minute for a busy node.
-So these two new jobs, and no others, get that minute. The limit of 150 s holds for them as well. Another driver's bad item could meet the same wait, and would be reported.
+**The neighbour's minute.** The 99 s break `no_hang` too, which allows 60 s without a fault. The record shows 66 s with no try, and the manual says that a try waits a minute for a busy node.
+These two jobs were briefly allowed that minute, which loosened a check because it had failed, and was undone. The wait is an open bug, and soaks from 8000000 can fail by it.
 The node is let go when fewer than three answer, since a verdict then needs it.
 
 ## Sound nodes sit out after churn

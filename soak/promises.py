@@ -18,7 +18,6 @@ Findings = Iterator[str]
 LONGEST_CALL_S = 150.0
 LONGEST_CALM_S = 60.0  # of that, with no fault in force
 SPILL_S = 0.005  # and for each item's folder and file, on a busy disk
-BUSY_NODE_S = 60.0  # and for a verdict that waits for a busy node, as docs/failures.md allows
 PROMPT_S = 2.0
 FREED_S = 10.0
 REJOIN_S = 10.0
@@ -103,8 +102,7 @@ def no_hang(history: History) -> Findings:
         took_s = _running_s(history, call, call.start)
         if "end" in call.later or history.was_killed(call.driver):
             calm_s = min(history.calm_s(call), took_s) if history.faults and "end" in call.later else 0
-            waits_s = BUSY_NODE_S * ("has_neighbour" in call.spec or "beside" in call.spec)
-            in_time = took_s <= LONGEST_CALL_S and calm_s <= LONGEST_CALM_S + SPILL_S * call.spec["count"] + waits_s
+            in_time = took_s <= LONGEST_CALL_S and calm_s <= LONGEST_CALM_S + SPILL_S * call.spec["count"]
             yield _unless(in_time, call, f"it took {took_s:.0f} s, {calm_s:.0f} s of them with no fault")
         else:
             yield f"{call}: it had not ended after {took_s:.0f} s, when the record stops"
