@@ -89,6 +89,8 @@ def writing_finalizers(handles: list[Handle], holders: list[Any]) -> list[Any]:
 
 def _is_an_unknown_writer(holder: Any) -> bool:
     """A library's object around a file may write to it as it is closed."""
+    if type(holder) in FLUSHED:
+        return False
     modules = [str(kind.__module__) for kind in type(holder).__mro__ if "close" in vars(kind)]
     return not _is_buffering(holder) and any(is_library_module(each) and not passes_writes_on(each) for each in modules)
 
