@@ -103,3 +103,39 @@ def test_sick_nodes_do_not_use_up_the_retries_before_the_first_success(monkeypat
     monkeypatch.setattr(Workers, "_compute", fail_at_once)
     _, coordinator = play(healthy_job(nodes, 2, 4, 5.0, "even"), Fault("pause", "start", 0, 0, (), 0), partial_bytes=8)
     assert not coordinator.attempts.fatal and struck == passing
+
+
+@pytest.mark.parametrize("kind", ["pause", "pause_driver"])
+@pytest.mark.parametrize("at", [4.0, 4.5, 5.0, 5.5])
+def test_a_last_chance_does_not_hide_that_all_nodes_are_sick(monkeypatch, kind, at):
+    monkeypatch.setattr("treefold._core.job.attempts.OUTAGE_S", 5.0)
+    faults = Fault("raise_always", "map", 0.1, None, (0,), 0), Fault(kind, "map", at, 1.5, (0,), 0)
+    _, coordinator = play(healthy_job(1, 1, 16, 0.02, "even"), *faults, partial_bytes=8)
+    assert coordinator.attempts.fatal and coordinator.attempts.are_all_nodes_sick
+
+
+@pytest.mark.parametrize(("sick", "lasts_s", "bad"), [("all", 10, set()), ("witness", 1000, {7})])
+def test_a_success_before_a_witness_broke_down_does_not_speak_for_it(monkeypatch, sick, lasts_s, bad):
+    compute, first = Workers._compute, []
+
+    def err_after_item_7(workers, worker, spec, operands):
+        node, task = workers._node, worker.task
+        if first and task.kind == "map" and node.clock.now < first[1] + lasts_s and (sick == "all" or node != first[0]):
+            worker.item = task.span[0]
+            node.after(0.1, workers._raised, worker, b"an OSError")
+        elif not first and task.kind == "map" and task.span == (7, 8):
+            node.after(
+                5, lambda: (first.extend([node, node.clock.now, task]), compute(workers, worker, spec, operands))
+            )
+        else:
+            compute(workers, worker, spec, operands)
+
+    monkeypatch.setattr(Workers, "_compute", err_after_item_7)
+    raising_where(monkeypatch, lambda _, item, task: item in bad or task in first[2:])
+    world, coordinator = play(
+        healthy_job(2, 1, 8, 1.0, "even"),
+        Fault("pause", "start", 0, 0, (), 0),
+        on_error=dict.fromkeys(bad, "raises"),
+        partial_bytes=8,
+    )
+    assert (coordinator.attempts.fatal, world.ended["job0"].bad_items) == (None, bad)

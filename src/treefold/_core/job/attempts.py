@@ -91,7 +91,7 @@ class Attempts:
     @property
     def are_all_nodes_sick(self) -> bool:
         """Each live one has only failed since its last success, and some at an item that is sound."""
-        recent = [self._records[member].recent if member in self._records else [] for member in self._roster.live]
+        recent = [self._records[m].since_success if m in self._records else [] for m in self._roster.live]
         return all(recent) and any(attempt.is_sound for attempts in recent for attempt in attempts)
 
     def has_failed_on(self, member: Member, items: Span) -> bool:
@@ -516,7 +516,16 @@ class Attempts:
         """Retries go before a probe, so a run of bad items could keep it out until that passed for an outage."""
         recent = self._records[member].recent
         may_be_an_outage = self._replaces and self._sound and self._has_hope and not self._census.available
-        return bool(may_be_an_outage and recent and recent[-1].failure.work != "probe")
+        is_owed = may_be_an_outage and recent and recent[-1].failure.work != "probe"
+        return bool(is_owed) or self._decides_on_the_kind(member)
+
+    def _decides_on_the_kind(self, member: Member) -> bool:
+        """Whether its first probe does, since only a sound item's failure hands the job to nodes of another kind."""
+        if self._census.available or not (self._sound and self._has_hope):
+            return False
+        if any(attempt.is_sound for attempt in self._records[member].since_success):
+            return False
+        return any(other.cause is Cause.UNLIKE for other in self._roster.members.values())
 
     def _may_retry_in_vain(self, now: float) -> bool:
         """A failing node may recover. With no hope left, one try at a time soon brings the verdict."""
@@ -586,6 +595,7 @@ class Attempts:
             # Otherwise a sick node would hand all its items to the others one by one.
             plan.only_retried = member.is_failing and record.is_held and not self._is_searching
             may_begin = self._has_hope or not self._awaits_first_items or record.trial_item
+            may_begin = may_begin and (record.trial_item or not self._decides_on_the_kind(member))
             if plan.only_retried and may_begin and (trial := record.trial(member, now)):
                 plan.retried.append(trial)
             if member in self._to_probe or self._needs_a_probe(member, record, now):

@@ -118,6 +118,8 @@ class NodeRecord:
     failures: int = 0
     recent: list[Attempt] = field(default_factory=list)
     """Its failures at items since it last mapped one."""
+    forgiven: list[Attempt] = field(default_factory=list)
+    """Those that a recall has taken out of `recent`."""
     streak: int = 0
     """How many waves of those count against it."""
     against: list[Attempt] = field(default_factory=list)
@@ -135,12 +137,17 @@ class NodeRecord:
     """Since it last mapped an item."""
     lease: Lease = field(default_factory=Lease)
 
+    @property
+    def since_success(self) -> list[Attempt]:
+        return [attempt for attempt in self.forgiven if not attempt.is_confirmed] + self.recent
+
     def has_rested(self, now: float) -> bool:
         """Since a probe last failed."""
         return all(now >= attempt.at + RETRY_S for attempt in self.recent if attempt.failure.work == "probe")
 
     def review(self, member: Member) -> None:
         if member.recalls != self.recalls:
+            self.forgiven = self.since_success
             self.recalls, self.recent, self.against = member.recalls, [], []
         if any(attempt.is_sound for attempt in self.recent):
             for attempt in self.recent:

@@ -339,7 +339,8 @@ class SecondOpinions:
             if has_stalled and is_spent:
                 case.hung.add(witness)
             elif is_spent or (witness.is_failing and not has_stalled):
-                case.note_failure_on(witness, self._last_doubted.get(witness, 0), now)
+                begun = [witness.heard.work.last_mapped, *(task.task for task in witness.heard.running)]
+                case.note_failure_on(witness, max(self._last_doubted.get(witness, 0), *begun), now)
             elif opinion.item is not None:  # It may break every worker, and must not keep the others from their try.
                 case.items = case.items.without([(0, opinion.item + 1)]) or case.items
 
