@@ -594,9 +594,8 @@ class Attempts:
             plan.acknowledged = record.acknowledged
             # Otherwise a sick node would hand all its items to the others one by one.
             plan.only_retried = member.is_failing and record.is_held and not self._is_searching
-            may_begin = self._has_hope or not self._awaits_first_items or record.trial_item
-            may_begin = may_begin and (record.trial_item or not self._decides_on_the_kind(member))
-            if plan.only_retried and may_begin and (trial := record.trial(member, now)):
+            may_begin = (self._has_hope or not self._awaits_first_items) and not self._decides_on_the_kind(member)
+            if plan.only_retried and (may_begin or record.trial_item) and (trial := record.trial(member, now)):
                 plan.retried.append(trial)
             if member in self._to_probe or self._needs_a_probe(member, record, now):
                 probe, serial = member.ordered.retry_plan.probe, record.last_serial
