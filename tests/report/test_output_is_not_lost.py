@@ -615,8 +615,8 @@ def test_but_the_work_that_fn_gives_to_any_pool_is(tmp_path, library, method):
 
 
 def test_also_through_an_event_loop(cluster, tmp_path):
-    async def save_later(command):
-        asyncio.get_running_loop().run_in_executor(ThreadPoolExecutor(1), os.system, command)
+    async def save_later(path):
+        asyncio.get_running_loop().run_in_executor(ThreadPoolExecutor(1), lambda: time.sleep(1) or path.touch())
 
-    cluster.map_reduce(lambda each: asyncio.run(save_later(each)), max, [f"sleep 1; echo whole >{tmp_path}/image"])
-    assert (tmp_path / "image").read_text() == "whole\n"
+    cluster.map_reduce(lambda each: asyncio.run(save_later(each)), max, [tmp_path / "image"])
+    assert (tmp_path / "image").exists()
