@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 CONTROL = "--control" in sys.argv
-os.chdir(top := tempfile.mkdtemp(prefix="t-saves-"))
+os.chdir(top := tempfile.mkdtemp(prefix="saves-"))
 atexit.register(shutil.rmtree, top, True)
 Path("job.py").write_text(r"""
 import operator, os, sys, time
