@@ -18,7 +18,7 @@ from benchmarks.figures import spread
 from benchmarks.models import make_model
 from testbed import Testbed
 from testbed.cluster import BedCluster, connection
-from treefold._core.job import uplink
+from treefold._engine.core.job import uplink
 
 JOBS, NODES, WORKERS, MBIT, MODEL_BYTES = 4, 8, 4, 250, 50 * 10**6
 SURVEY = Survey(256, 0.2, 0.25, "box", "along", is_busy=False, is_dense=False)

@@ -20,7 +20,7 @@ import treefold
 from benchmarks.figures import positive, spread
 from testbed import Testbed
 from testbed.cluster import BedCluster
-from treefold._core.job.roster import Roster
+from treefold._engine.core.job.roster import Roster
 
 
 def holders(layout: str, pieces: int, nodes: int, seed: int) -> list[int]:

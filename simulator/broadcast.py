@@ -1,12 +1,12 @@
-"""One job's inputs on one node, after `_node/broadcast.py`. A block's chunks in one tree move as one."""
+"""One job's inputs on one node, after `_engine/node/broadcast.py`. A block's chunks in one tree move as one."""
 
 from collections import deque
 from collections.abc import Callable
 
-from treefold._core import ranges
-from treefold._core.blocks import TREES, BlockKey, all_block_sizes, blocks_of, half, turns_in
-from treefold._core.messages import DRIVER, Peer, Sources
-from treefold._core.timings import MOST_PATIENCE_S, PATIENCE_S
+from treefold._engine.core import ranges
+from treefold._engine.core.blocks import TREES, BlockKey, all_block_sizes, blocks_of, half, turns_in
+from treefold._engine.core.messages import DRIVER, Peer, Sources
+from treefold._engine.core.timings import MOST_PATIENCE_S, PATIENCE_S
 
 from .clock import Steps
 from .network import Route

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from random import Random
 
-from treefold._core.node.ledger import DAEMON_BYTES
+from treefold._engine.core.node.ledger import DAEMON_BYTES
 
 from .scenario import (
     DEPARTURES,

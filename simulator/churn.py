@@ -8,8 +8,8 @@ from dataclasses import asdict, dataclass, fields, replace
 
 import numpy as np
 
-from treefold._core import ranges
-from treefold._core.job.sections import SAVES
+from treefold._engine.core import ranges
+from treefold._engine.core.job.sections import SAVES
 
 from . import node as node_module
 from . import quiet, stripes

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from treefold._core.messages import JobId
+from treefold._engine.core.messages import JobId
 
 from .common import Common
 from .driver import Driver

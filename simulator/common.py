@@ -7,9 +7,9 @@ from itertools import pairwise
 from random import Random
 from typing import Any
 
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.messages import JobId
-from treefold._core.tree import Span
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.messages import JobId
+from treefold._engine.core.tree import Span
 
 from .clock import Clock
 from .in_order import Loop

@@ -2,9 +2,9 @@
 
 import msgspec
 
-from treefold._core.messages import Beat, DriverId, Goodbye, JobId, Ping, Status
-from treefold._core.parcels import Holds
-from treefold._core.timings import DIAL_S, PING_S, REDIAL_S
+from treefold._engine.core.messages import Beat, DriverId, Goodbye, JobId, Ping, Status
+from treefold._engine.core.parcels import Holds
+from treefold._engine.core.timings import DIAL_S, PING_S, REDIAL_S
 
 from .clock import Steps, Thread
 from .common import Common

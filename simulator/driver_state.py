@@ -3,8 +3,8 @@
 from dataclasses import dataclass, field
 from typing import Any
 
-from treefold._core.job.crews import Crews
-from treefold._core.messages import DriverId, JobId, Message, NodeId
+from treefold._engine.core.job.crews import Crews
+from treefold._engine.core.messages import DriverId, JobId, Message, NodeId
 
 from .clock import Signal
 from .common import Common

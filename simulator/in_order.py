@@ -3,12 +3,12 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Container, Iterable
 
-from treefold._core import ranges
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.in_order import CALLERS_BYTES
-from treefold._core.job.member import Member
-from treefold._core.messages import NodeId
-from treefold._core.tree import Span
+from treefold._engine.core import ranges
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.job.in_order import CALLERS_BYTES
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.messages import NodeId
+from treefold._engine.core.tree import Span
 
 from .network import Host
 from .scenario import JobSpec

@@ -7,20 +7,20 @@ import heapq
 from collections import deque
 from collections.abc import Sequence
 
-from treefold._core import ranges
-from treefold._core.job.assignment import Assignment
-from treefold._core.job.attempts import Attempts
-from treefold._core.job.costs import Costs
-from treefold._core.job.goals import Goals
-from treefold._core.job.member import Member
-from treefold._core.job.pieces import Pieces
-from treefold._core.job.policy import Policy
-from treefold._core.job.roster import Roster
-from treefold._core.job.sections import Sections
-from treefold._core.job.standing import Cause
-from treefold._core.messages import Admit, Orders, Running, Status, Traffic, Work
-from treefold._core.node.backlog import Backlog
-from treefold._core.timings import PATIENCE_S, beat_s
+from treefold._engine.core import ranges
+from treefold._engine.core.job.assignment import Assignment
+from treefold._engine.core.job.attempts import Attempts
+from treefold._engine.core.job.costs import Costs
+from treefold._engine.core.job.goals import Goals
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.job.pieces import Pieces
+from treefold._engine.core.job.policy import Policy
+from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.job.sections import Sections
+from treefold._engine.core.job.standing import Cause
+from treefold._engine.core.messages import Admit, Orders, Running, Status, Traffic, Work
+from treefold._engine.core.node.backlog import Backlog
+from treefold._engine.core.timings import PATIENCE_S, beat_s
 
 from .scenario import JobSpec
 

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import msgspec
 
-from treefold._core.messages import Arrived, Message, Traffic
+from treefold._engine.core.messages import Arrived, Message, Traffic
 
 from .clock import Clock, Process, Signal, Steps
 

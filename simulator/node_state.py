@@ -6,12 +6,12 @@ from collections.abc import Callable, Generator, Hashable
 
 import msgspec
 
-from treefold._core import ranges
-from treefold._core.form import Form, Joinable
-from treefold._core.messages import DRIVER, Admit, DriverId, JobId, NodeId, Peer, Traffic
-from treefold._core.node.commands import Task, ValueId, WorkerId
-from treefold._core.node.scheduler import Scheduler
-from treefold._core.stand_ins import Makers, StandIns
+from treefold._engine.core import ranges
+from treefold._engine.core.form import Form, Joinable
+from treefold._engine.core.messages import DRIVER, Admit, DriverId, JobId, NodeId, Peer, Traffic
+from treefold._engine.core.node.commands import Task, ValueId, WorkerId
+from treefold._engine.core.node.scheduler import Scheduler
+from treefold._engine.core.stand_ins import Makers, StandIns
 from treefold._worker.leaves import LEAST_ARRAY_BYTES
 
 from .clock import Scope, Signal

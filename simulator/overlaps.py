@@ -3,9 +3,9 @@
 from collections import defaultdict
 from collections.abc import Container, Hashable, Mapping
 
-from treefold._core import ranges
-from treefold._core.messages import Beat, JobId, NodeId, Orders, Status
-from treefold._core.node.commands import Task
+from treefold._engine.core import ranges
+from treefold._engine.core.messages import Beat, JobId, NodeId, Orders, Status
+from treefold._engine.core.node.commands import Task
 
 from .clock import Clock
 from .network import Host

@@ -1,14 +1,14 @@
-"""A node that keeps persisted values, after `_node/parcels.py` and `_worker/parcelling.py`."""
+"""A node that keeps persisted values, after `_engine/node/parcels.py` and `_worker/parcelling.py`."""
 
 from collections.abc import Generator
 
-from treefold._core import ranges
-from treefold._core.blocks import DIGEST_BYTES, digest
-from treefold._core.messages import DRIVER, DriverId, Peer
-from treefold._core.node import commands as do
-from treefold._core.parcels import Parcel, SeriesId, Source
-from treefold._core.timings import DRIVER_PATIENCE_S, HEIRS_PATIENCE_S
-from treefold._core.tree import Span
+from treefold._engine.core import ranges
+from treefold._engine.core.blocks import DIGEST_BYTES, digest
+from treefold._engine.core.messages import DRIVER, DriverId, Peer
+from treefold._engine.core.node import commands as do
+from treefold._engine.core.parcels import Parcel, SeriesId, Source
+from treefold._engine.core.timings import DRIVER_PATIENCE_S, HEIRS_PATIENCE_S
+from treefold._engine.core.tree import Span
 
 from .clock import Scope, Steps
 from .network import POLL_S, Control, Route

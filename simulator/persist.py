@@ -2,14 +2,14 @@
 
 from dataclasses import replace
 
-from treefold._core import ranges
-from treefold._core.holdings import CancelRepair, Holdings, Repair, SendKeep
-from treefold._core.job.coordinator import ASSUMED_LINK_RATE
-from treefold._core.job.policy import Policy
-from treefold._core.messages import Admit, JobId, Message, NodeId
-from treefold._core.parcels import Holds, SeriesId, Source
-from treefold._core.series import Series
-from treefold._core.tree import cover
+from treefold._engine.core import ranges
+from treefold._engine.core.holdings import CancelRepair, Holdings, Repair, SendKeep
+from treefold._engine.core.job.coordinator import ASSUMED_LINK_RATE
+from treefold._engine.core.job.policy import Policy
+from treefold._engine.core.messages import Admit, JobId, Message, NodeId
+from treefold._engine.core.parcels import Holds, SeriesId, Source
+from treefold._engine.core.series import Series
+from treefold._engine.core.tree import cover
 
 from . import faults
 from .chains import Chain

@@ -4,7 +4,7 @@ Heartbeats go straight to the coordinator, and a node decides only at news. The 
 one, which can only cost time. Nothing notices a pause or a cut, so the only faults may be losses of nodes.
 """
 
-from treefold._core.messages import Beat
+from treefold._engine.core.messages import Beat
 
 from . import node as node_module
 from .driver import Driver

@@ -7,10 +7,10 @@ from collections.abc import Callable
 from dataclasses import replace
 from random import Random
 
-from treefold._core.job.coordinator import Coordinator, Send
-from treefold._core.job.sections import SAVES
-from treefold._core.messages import NodeId, Status
-from treefold._core.tree import cover
+from treefold._engine.core.job.coordinator import Coordinator, Send
+from treefold._engine.core.job.sections import SAVES
+from treefold._engine.core.messages import NodeId, Status
+from treefold._engine.core.tree import cover
 
 from .run import Run
 from .scenario import MB, JobSpec, NodeSpec, Scenario, SectionsSpec, item_costs

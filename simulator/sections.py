@@ -2,12 +2,12 @@
 
 from collections.abc import Callable, Container, Iterable
 
-from treefold._core import ranges
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.goals import Agenda, Goal, Goals
-from treefold._core.job.member import Member
-from treefold._core.messages import NodeId, Orders, Status
-from treefold._core.tree import Span, tile
+from treefold._engine.core import ranges
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.job.goals import Agenda, Goal, Goals
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.messages import NodeId, Orders, Status
+from treefold._engine.core.tree import Span, tile
 
 from .network import Host
 from .scenario import JobSpec

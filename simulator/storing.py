@@ -1,4 +1,4 @@
-"""A round whose result goes to storage, after `_driver/storer.py` and `_node/storing_round.py`.
+"""A round whose result goes to storage, after `_driver/storer.py` and `_engine/node/storing_round.py`.
 
 A node's steps run in the driver's threads, and go on only while it answers. A staged box is the pieces that it was
 summed from, with their bits and makings.
@@ -6,12 +6,12 @@ summed from, with their bits and makings.
 
 from collections.abc import Callable, Generator
 
-from treefold._core import ranges
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.reduction import CollectRoot
-from treefold._core.job.storing import BOX_COPIES, BoxId, Storing, Writers
-from treefold._core.messages import NodeId
-from treefold._core.tree import Span
+from treefold._engine.core import ranges
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.job.reduction import CollectRoot
+from treefold._engine.core.job.storing import BOX_COPIES, BoxId, Storing, Writers
+from treefold._engine.core.messages import NodeId
+from treefold._engine.core.tree import Span
 
 from .clock import Scope, Signal, Steps
 from .driver_state import DriverState

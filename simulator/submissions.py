@@ -5,11 +5,11 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
 
-from treefold._core.job.coordinator import ASSUMED_LINK_RATE
-from treefold._core.job.uplink import Uplink
-from treefold._core.messages import Admit, JobId
 from treefold._driver.job_queue import JobQueue
 from treefold._driver.session import UPLINK_POLL_S
+from treefold._engine.core.job.coordinator import ASSUMED_LINK_RATE
+from treefold._engine.core.job.uplink import Uplink
+from treefold._engine.core.messages import Admit, JobId
 
 from .values import Violation
 

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.reduction import CollectRoot
-from treefold._core.tree import Span
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.job.reduction import CollectRoot
+from treefold._engine.core.tree import Span
 
 from .scale import MEMORY
 from .scenario import KB, Scenario, draw

@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.member import Member
-from treefold._core.timings import (
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.timings import (
     BLOCKED_S,
     DRIVER_PAUSE_S,
     MOST_PATIENCE_S,

@@ -1,17 +1,17 @@
-"""A node's worker processes, after `_node/runtime.py` and `_worker/worker.py`."""
+"""A node's worker processes, after `_engine/node/runtime.py` and `_worker/worker.py`."""
 
 from bisect import bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
 
-from treefold._core.blocks import BlockKey, all_block_sizes, blocks_of
-from treefold._core.messages import JobId
-from treefold._core.node.commands import Task, WorkerId
-from treefold._core.node.ledger import WORKER_BYTES
-from treefold._core.stand_ins import StandIns
-from treefold._core.tree import cover, first_span
-from treefold._supervision.protocol import INLINE_BYTES
+from treefold._engine.core.blocks import BlockKey, all_block_sizes, blocks_of
+from treefold._engine.core.messages import JobId
+from treefold._engine.core.node.commands import Task, WorkerId
+from treefold._engine.core.node.ledger import WORKER_BYTES
+from treefold._engine.core.stand_ins import StandIns
+from treefold._engine.core.tree import cover, first_span
+from treefold._engine.supervision.protocol import INLINE_BYTES
 
 from .common import Mishap
 from .node_state import NodeState

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 import treefold
-from treefold._pack.ignored_files import IgnoredFiles
+from treefold._shipping.pack.ignored_files import IgnoredFiles
 
 
 @pytest.mark.parametrize(

@@ -2,8 +2,8 @@
 
 import pytest
 
-from treefold._core.job.costs import ItemTimes
 from treefold._driver.known_costs import KnownCosts
+from treefold._engine.core.job.costs import ItemTimes
 
 
 @pytest.mark.parametrize(

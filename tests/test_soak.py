@@ -22,7 +22,7 @@ from soak.history import History
 from soak.promises import PROMISES, chains_grow, target_is_never_torn
 from soak.record import Recorder, fingerprint, read
 from tests.memory.gauge import wait_until
-from treefold._wire.codec import Encoder
+from treefold._engine.wire.codec import Encoder
 
 ROOT = Path(__file__).parent.parent
 NODE = "10.0.0.1:7420"

@@ -12,7 +12,7 @@ import pytest
 from benchmarks import models
 from testbed import Testbed
 from testbed.cluster import BedCluster, connection
-from treefold._core.blocks import digest
+from treefold._engine.core.blocks import digest
 
 MB = 10**6
 MODEL = 40 * MB

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from simulator.survey import SHAPES, draw_costs, queue_s
-from treefold._core.job.layout import count_pieces
+from treefold._engine.core.job.layout import count_pieces
 
 from ..figures import positive, save
 from .driver import Driver

@@ -5,14 +5,14 @@ from collections import Counter, deque
 
 import msgspec
 
-from treefold._core.job.coordinator import TICK_S, Coordinator, Fail, Send
-from treefold._core.job.costs import ItemTimes
-from treefold._core.job.policy import Policy
-from treefold._core.job.reduction import CollectRoot
-from treefold._core.messages import DRIVER, Beat, Names, Status
-from treefold._core.timings import PING_S
 from treefold._driver import reporting, run
-from treefold._wire import lag
+from treefold._engine.core.job.coordinator import TICK_S, Coordinator, Fail, Send
+from treefold._engine.core.job.costs import ItemTimes
+from treefold._engine.core.job.policy import Policy
+from treefold._engine.core.job.reduction import CollectRoot
+from treefold._engine.core.messages import DRIVER, Beat, Names, Status
+from treefold._engine.core.timings import PING_S
+from treefold._engine.wire import lag
 
 from .nodes import JOB
 

@@ -8,13 +8,13 @@ from math import inf
 
 import msgspec
 
-from treefold._core import ranges
-from treefold._core.form import Form
-from treefold._core.messages import Admit, Beat, Orders, Running, Status, Traffic, Work
-from treefold._core.node.backlog import Backlog
-from treefold._core.summary import may_only_beat, summarize
-from treefold._core.timings import beat_s, status_s
-from treefold._core.tree import cover
+from treefold._engine.core import ranges
+from treefold._engine.core.form import Form
+from treefold._engine.core.messages import Admit, Beat, Orders, Running, Status, Traffic, Work
+from treefold._engine.core.node.backlog import Backlog
+from treefold._engine.core.summary import may_only_beat, summarize
+from treefold._engine.core.timings import beat_s, status_s
+from treefold._engine.core.tree import cover
 
 JOB = "0" * 12
 MODEL_BYTES, IMAGE_BYTES = 2_000_000_000, 400_000_000

@@ -5,21 +5,21 @@ import os
 from collections.abc import Callable, Generator, Iterable
 from typing import Any, Unpack
 
-from . import _worker
-from ._call.iterators import as_sequence, in_blocks
-from ._driver.call import Call, last_blocking
-from ._driver.cluster import Cluster, Item, Result
-from ._driver.imap import start_imap
-from ._driver.outcome import Outcome
-from ._driver.persist import run_persist
-from ._driver.persisted import Persisted, Zipped
-from ._errors import JobTimeout
-from ._ops.accumulate import add_block, block_length, count_in_items, replace_block, with_scalars, zeros
-from ._options import NOT_FOR_IMAP, NOT_FOR_PERSIST, CallOptions, run_serially, shows_options, with_defaults
-from ._report.report import Report
-from ._system.waiting import seconds_until
-from ._values.add import add
-from ._wire.pool import in_background
+from treefold import _worker
+from treefold._driver.call import Call, last_blocking
+from treefold._driver.cluster import Cluster, Item, Result
+from treefold._driver.imap import start_imap
+from treefold._driver.outcome import Outcome
+from treefold._driver.persist import run_persist
+from treefold._driver.persisted import Persisted, Zipped
+from treefold._engine.wire.pool import in_background
+from treefold._errors import JobTimeout
+from treefold._ops.accumulate import add_block, block_length, count_in_items, replace_block, with_scalars, zeros
+from treefold._options import NOT_FOR_IMAP, NOT_FOR_PERSIST, CallOptions, run_serially, shows_options, with_defaults
+from treefold._report.report import Report
+from treefold._shipping.call.iterators import as_sequence, in_blocks
+from treefold._system.waiting import seconds_until
+from treefold._values.add import add
 
 _defaults: dict[tuple[int, str], Outcome[Cluster]] = {}
 

@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from treefold._engine.wire.addresses import join_address, port_range, split_address
 from treefold._errors import ClusterUnreachable, JobError
 from treefold._launch import succession, supervised
 from treefold._launch.key import find_key
@@ -20,7 +21,6 @@ from treefold._launch.resources import available_cores, available_memory
 from treefold._sizes import format_size, parse_size
 from treefold._system.cores import BINDING_VARIABLES, use_own_cores
 from treefold._system.platform import NO_GUARD
-from treefold._wire.addresses import join_address, port_range, split_address
 
 if TYPE_CHECKING:
     from treefold import Cluster
@@ -197,11 +197,11 @@ def _node(args: argparse.Namespace) -> int:
     succession.take_over()
     key, machine = supervised.read_orders(0) if args.supervised else (find_key(), None)
     advertise, share = (machine.host, machine.share) if machine else (args.advertise, None)
-    from treefold._core.node.ledger import usable_bytes
+    from treefold._engine.core.node.ledger import usable_bytes
+    from treefold._engine.node.daemon import run_node
+    from treefold._engine.node.footprint import count_shared_pages
+    from treefold._engine.node.on_demand import OnDemand
     from treefold._launch.slurm_job import own_machine, own_rack
-    from treefold._node.daemon import run_node
-    from treefold._node.footprint import count_shared_pages
-    from treefold._node.on_demand import OnDemand
 
     if args.sums_resident_sizes or (machine and machine.sums_resident_sizes):
         count_shared_pages()

@@ -8,11 +8,11 @@ from collections.abc import Callable, Container, Iterable, Sequence
 from types import FunctionType, MethodType
 from typing import Annotated, Any, TypedDict, TypeVar, cast, get_args
 
-from ._ops.bad_items import OnError
-from ._ops.initial import NO_INITIAL
-from ._ops.serial import check_arguments, serial_map_reduce
-from ._report.model import Progress
-from ._sizes import parse_size
+from treefold._ops.bad_items import OnError
+from treefold._ops.initial import NO_INITIAL
+from treefold._ops.serial import check_arguments, serial_map_reduce
+from treefold._report.model import Progress
+from treefold._sizes import parse_size
 
 MOST_NAME_LENGTH = 200
 _URL = re.compile(r"(\w+::)*[A-Za-z][A-Za-z0-9+.-]*:/")

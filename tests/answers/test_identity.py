@@ -7,7 +7,7 @@ import numpy as np
 from program_tables import table
 
 import treefold
-from treefold._call import iterators
+from treefold._shipping.call import iterators
 
 SERIAL = types.SimpleNamespace(map_reduce=treefold.serial_map_reduce)
 SHOT = """

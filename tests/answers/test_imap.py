@@ -17,7 +17,7 @@ import pytest
 
 import treefold
 from treefold._driver import run_puller
-from treefold._wire import lending
+from treefold._engine.wire import lending
 
 
 @pytest.fixture(scope="module")

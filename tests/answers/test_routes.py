@@ -8,7 +8,7 @@ from program_tables import LAYOUTS, loaded, table
 from serial_loop import plain
 
 import treefold
-from treefold._call.parts import Held
+from treefold._shipping.call.parts import Held
 
 
 def same(value):

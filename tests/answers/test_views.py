@@ -6,9 +6,9 @@ import numpy as np
 from program_tables import table
 
 import treefold
-from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults
-from treefold._pack.buffers import memory_of
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._shipping.pack.buffers import memory_of
 
 IN_VALUES = {
     "fields of an object": """

@@ -11,7 +11,7 @@ JOB = """
 import fcntl, operator, signal, sys, time
 from pathlib import Path
 import treefold
-from treefold._core.job.unattended import Unattended
+from treefold._engine.core.job.unattended import Unattended
 
 def migrate(shot):
     if shot < 16:

@@ -22,7 +22,7 @@ import pytest
 
 import treefold
 from tests.checkpoints.test_losses import Gated, assert_mapped
-from treefold._checkpoint.folder import MOST_FINISHED
+from treefold._stores.checkpoint.folder import MOST_FINISHED
 from treefold._values.compare import digest
 
 

@@ -9,11 +9,11 @@ import pathlib
 import numpy as np
 import pytest
 
-from treefold._checkpoint.data_files import DataFiles
-from treefold._evidence.states import Use, state_of
-from treefold._pack.code import Shipment
-from treefold._pack.digests import Digester
-from treefold._pack.ignored_files import IgnoredFiles
+from treefold._guards.evidence.states import Use, state_of
+from treefold._shipping.pack.code import Shipment
+from treefold._shipping.pack.digests import Digester
+from treefold._shipping.pack.ignored_files import IgnoredFiles
+from treefold._stores.checkpoint.data_files import DataFiles
 
 Pair = collections.namedtuple("Pair", "x y")
 

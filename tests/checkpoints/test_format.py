@@ -20,9 +20,9 @@ import pytest
 from blake3 import blake3
 
 import treefold
-from treefold._checkpoint import files
-from treefold._checkpoint.durable import Encoded, decode, loaded_class
-from treefold._checkpoint.folder import CheckpointFolder, Index, Part
+from treefold._stores.checkpoint import files
+from treefold._stores.checkpoint.durable import Encoded, decode, loaded_class
+from treefold._stores.checkpoint.folder import CheckpointFolder, Index, Part
 
 SAMPLE = pathlib.Path(__file__).parent / "format_1"
 Shot = collections.namedtuple("Shot", "x y")

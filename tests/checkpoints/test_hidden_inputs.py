@@ -13,7 +13,7 @@ import pytest
 from tests.checkpoints.disks import loop_disk
 from tests.checkpoints.test_evidence import OWN_NODE, SCRIPT, run  # noqa: F401
 from tests.memory.gauge import wait_until
-from treefold._evidence.compiled_code import variables_named_by
+from treefold._guards.evidence.compiled_code import variables_named_by
 
 # ruff: noqa: F811
 
@@ -206,7 +206,7 @@ def test_a_server_behind_a_unix_socket_counts_as_the_network(run, tmp_path, monk
 SLOW_ITEMS = """
 import os, pathlib, sys, time
 import treefold
-from treefold._core.job import sections
+from treefold._engine.core.job import sections
 
 sections.LEAST_ITEMS = 2  # as it is for far longer items
 

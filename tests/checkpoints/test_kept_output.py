@@ -18,8 +18,8 @@ import pytest
 
 from tests.checkpoints.test_saving import Driver
 from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa: F401
-from treefold._checkpoint.kept_output import KeptOutput
 from treefold._report.transcript import Line
+from treefold._stores.checkpoint.kept_output import KeptOutput
 
 # ruff: noqa: F811
 
@@ -218,7 +218,7 @@ def test_nor_for_one_that_is_mapped_again_and_no_later_save_has_it(tmp_path, mon
         (output := KeptOutput()).play = lambda line, _: played.append(line.data)
         return output
 
-    monkeypatch.setattr("treefold._checkpoint.work.KeptOutput", heard)
+    monkeypatch.setattr("treefold._stores.checkpoint.work.KeptOutput", heard)
     played, driver = [], Driver(tmp_path)
     rows = {b"import": None, b"saved": (0, 8), b"failed": (8, 16)}
     driver.work._output.transcript.lines.extend(Line("node", 1, row, 1, span) for row, span in rows.items())

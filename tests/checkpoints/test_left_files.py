@@ -15,10 +15,10 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._checkpoint.contents import FileContents
-from treefold._checkpoint.left_files import left_files
-from treefold._evidence.made_files import MadeFiles
-from treefold._evidence.states import ADDED, BYTES, MISSING, Addition, Use
+from treefold._guards.evidence.made_files import MadeFiles
+from treefold._guards.evidence.states import ADDED, BYTES, MISSING, Addition, Use
+from treefold._stores.checkpoint.contents import FileContents
+from treefold._stores.checkpoint.left_files import left_files
 
 COUNT = 16
 

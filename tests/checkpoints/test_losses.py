@@ -16,12 +16,12 @@ import psutil
 import pytest
 
 import treefold
-from treefold._checkpoint.folder import Entry
-from treefold._checkpoint.script import script
-from treefold._checkpoint.work import FinishedWork
 from treefold._driver.saver import Saver
 from treefold._launch.local import LocalNodes
 from treefold._libraries.arithmetic import processor
+from treefold._stores.checkpoint.folder import Entry
+from treefold._stores.checkpoint.script import script
+from treefold._stores.checkpoint.work import FinishedWork
 
 OLDER = {"OPENBLAS_CORETYPE": "Nehalem" if platform.machine() == "x86_64" else "ARMV8"}
 
@@ -202,14 +202,14 @@ def test_a_resume_that_fails_verify_leaves_the_earlier_runs_work(tmp_path, start
 
 
 def test_a_model_that_is_out_of_reach_for_a_while_has_not_changed(cluster, tmp_path, monkeypatch):
-    def check(packed, real=treefold._call.packed_job.PackedJob.check):
+    def check(packed, real=treefold._shipping.call.packed_job.PackedJob.check):
         with monkeypatch.context() as patches:
-            patches.setattr("treefold._pack.file_versions.stamp_at", lambda path: "")
+            patches.setattr("treefold._shipping.pack.file_versions.stamp_at", lambda path: "")
             real(packed)
 
     np.save(tmp_path / "model.npy", np.ones(4_000_000))
     model = np.load(tmp_path / "model.npy", mmap_mode="r")
-    monkeypatch.setattr(treefold._call.packed_job.PackedJob, "check", check)
+    monkeypatch.setattr(treefold._shipping.call.packed_job.PackedJob, "check", check)
     assert cluster.map_reduce(lambda i: model[i], operator.add, range(64), checkpoint=tmp_path / "saved") == 64
 
 
@@ -284,7 +284,7 @@ def test_an_overflow_between_sections_raises_if_setup_has_asked_for_that(cluster
 def test_a_caller_with_another_processor_merges_only_what_has_the_same_bits(
     cluster, tmp_path, monkeypatch, op, is_here
 ):
-    monkeypatch.setattr("treefold._call.sections.processor", lambda: "another")
+    monkeypatch.setattr("treefold._shipping.call.sections.processor", lambda: "another")
     op = (lambda a, b: np.concatenate([a, b])) if op is np.concatenate else op
     got = cluster.map_reduce(lambda i: np.full(9000, i), op, range(16), checkpoint=tmp_path)
     assert np.array_equal(got, treefold.serial_map_reduce(lambda i: np.full(9000, i), op, range(16)))

@@ -13,12 +13,12 @@ import pytest
 
 import treefold
 from tests.checkpoints.test_what_resumed_items_left import call, restart  # noqa: F401
-from treefold._checkpoint import contents
-from treefold._checkpoint.folder import CheckpointFolder
-from treefold._evidence.states import BYTES, PENDING, Use
+from treefold._guards.evidence.states import BYTES, PENDING, Use
 from treefold._python.main_frame import MainFrame
-from treefold._storage.file_marks import FileMark
-from treefold._storage.locks import Lock
+from treefold._stores.checkpoint import contents
+from treefold._stores.checkpoint.folder import CheckpointFolder
+from treefold._stores.out.file_marks import FileMark
+from treefold._stores.out.locks import Lock
 
 # ruff: noqa: F811
 

@@ -14,9 +14,9 @@ import pytest
 import treefold
 from tests.checkpoints.test_what_resumed_items_left import Task, call, data_files, restart  # noqa: F401
 from tests.memory.gauge import wait_until
-from treefold._checkpoint.earlier_workers import EarlierWorkers
-from treefold._evidence.states import LEFT, TAKEN_OVER, state_of
+from treefold._guards.evidence.states import LEFT, TAKEN_OVER, state_of
 from treefold._launch.local import LocalNodes
+from treefold._stores.checkpoint.earlier_workers import EarlierWorkers
 from treefold._system.environment import VARIABLES_AT_START
 
 # ruff: noqa: F811
@@ -240,7 +240,7 @@ def test_a_call_on_a_copy_of_the_folder_leaves_the_live_job_alone(start_script, 
 @pytest.mark.parametrize("held", [b"whole", b"draft"])
 def test_new_times_of_an_output_that_was_taken_over_count_only_with_new_bytes(tmp_path, monkeypatch, held):
     # Here the tracer's own descriptors lie among the task's.
-    monkeypatch.setattr("treefold._evidence.made_files._has_another_hold", lambda *_: False)
+    monkeypatch.setattr("treefold._guards.evidence.made_files._has_another_hold", lambda *_: False)
     for job in ("earlier", "later"):
         (task := Task(path := tmp_path / "out")).made.begin_task(job)
         with task.open() as file:

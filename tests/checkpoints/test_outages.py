@@ -11,9 +11,9 @@ import pytest
 
 import treefold
 from tests.memory.gauge import WatchedNode, wait_until
-from treefold._checkpoint.script import script
-from treefold._core import hope
 from treefold._driver import node_states
+from treefold._engine.core import hope
+from treefold._stores.checkpoint.script import script
 
 
 def test_an_outage_that_strikes_one_item_of_a_section_earns_no_stand_in(tmp_path):

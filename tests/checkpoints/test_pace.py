@@ -8,10 +8,10 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
-from treefold._checkpoint.folder import CheckpointFolder
-from treefold._core import ranges
-from treefold._core.job import sections
-from treefold._core.job.remote_merge import RemoteMerge
+from treefold._engine.core import ranges
+from treefold._engine.core.job import sections
+from treefold._engine.core.job.remote_merge import RemoteMerge
+from treefold._stores.checkpoint.folder import CheckpointFolder
 
 
 @pytest.fixture

@@ -8,9 +8,9 @@ import time
 import pytest
 
 import treefold
-from treefold._checkpoint.script import script
 from treefold._driver import printing
 from treefold._driver.saver import Saver
+from treefold._stores.checkpoint.script import script
 
 
 def shoot(shot):

@@ -14,14 +14,14 @@ from pathlib import Path
 import pytest
 
 import treefold
-from treefold._checkpoint import work as work_module
-from treefold._checkpoint.durable import Encoded, loaded_class
-from treefold._checkpoint.files import Content
-from treefold._checkpoint.folder import MOST_FINISHED, MOST_UNFINISHED, CheckpointFolder
-from treefold._checkpoint.script import script
-from treefold._checkpoint.work import FinishedWork
-from treefold._core import ranges
-from treefold._core.tree import children, first_span, floor_power_of_two, length
+from treefold._engine.core import ranges
+from treefold._engine.core.tree import children, first_span, floor_power_of_two, length
+from treefold._stores.checkpoint import work as work_module
+from treefold._stores.checkpoint.durable import Encoded, loaded_class
+from treefold._stores.checkpoint.files import Content
+from treefold._stores.checkpoint.folder import MOST_FINISHED, MOST_UNFINISHED, CheckpointFolder
+from treefold._stores.checkpoint.script import script
+from treefold._stores.checkpoint.work import FinishedWork
 from treefold._system import file_stamps
 
 
@@ -271,7 +271,7 @@ def test_seeded_histories_of_kills_and_restarts(tmp_path, monkeypatch, seed):
 
 
 def test_a_twin_resumes_from_a_running_job_and_leaves_it_alone(tmp_path, monkeypatch):
-    monkeypatch.setattr("treefold._checkpoint.folder.GIVEN_UP_S", -1)
+    monkeypatch.setattr("treefold._stores.checkpoint.folder.GIVEN_UP_S", -1)
     first = Driver(tmp_path).finish((0, 32))
     before = {path: path.read_bytes() for path in first.work._entry.path.iterdir()}
     twin = Driver(tmp_path)
@@ -314,7 +314,7 @@ def test_a_file_system_without_locks(tmp_path, monkeypatch):
 )
 def test_a_lock_that_other_machines_do_not_see_proves_nothing_there(tmp_path, monkeypatch, mount, is_local):
     def on(machine):
-        monkeypatch.setattr("treefold._checkpoint.folder.boot_id", lambda: machine * 36)
+        monkeypatch.setattr("treefold._stores.checkpoint.folder.boot_id", lambda: machine * 36)
         return Driver(tmp_path)
 
     device = f"{os.major(tmp_path.stat().st_dev)}:{os.minor(tmp_path.stat().st_dev)}"

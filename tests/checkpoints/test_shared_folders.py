@@ -9,9 +9,9 @@ import pytest
 
 import treefold
 from tests.checkpoints.test_saving import Disk, Driver, a_script_of_its_own, refusing  # noqa: F401
-from treefold._checkpoint.folder import GIVEN_UP_S, MOST_FINISHED, CheckpointFolder
-from treefold._checkpoint.script import script
-from treefold._core import ranges
+from treefold._engine.core import ranges
+from treefold._stores.checkpoint.folder import GIVEN_UP_S, MOST_FINISHED, CheckpointFolder
+from treefold._stores.checkpoint.script import script
 
 
 @pytest.fixture
@@ -64,7 +64,7 @@ def test_a_killed_runs_calls_are_needed_until_its_restart_ends(run, tmp_path, co
 
 def test_another_builds_entry_is_never_rewritten(run, tmp_path, monkeypatch):
     with monkeypatch.context() as patches:
-        patches.setattr("treefold._checkpoint.work.this_build", str, raising=False)
+        patches.setattr("treefold._stores.checkpoint.work.this_build", str, raising=False)
         run("invert.py", "a")
     (entry,) = tmp_path.glob("job-*")
     (entry / "outputs").write_text("what that build reads")

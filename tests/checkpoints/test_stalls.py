@@ -9,7 +9,7 @@ import time
 import pytest
 
 import treefold
-from treefold._core.job import stalls
+from treefold._engine.core.job import stalls
 from treefold._launch.local import LocalNodes
 
 

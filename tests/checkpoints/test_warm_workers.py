@@ -7,7 +7,7 @@ from concurrent.futures import Future
 import pytest
 
 import treefold
-from treefold._checkpoint.warm_workers import WarmWorkers
+from treefold._stores.checkpoint.warm_workers import WarmWorkers
 
 
 @pytest.fixture(scope="module")

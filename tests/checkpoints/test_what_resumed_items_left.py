@@ -20,17 +20,17 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from treefold._guards.evidence.temporary_paths import leading_to
 
 import treefold
-from treefold._checkpoint.call import CheckpointedJob
-from treefold._checkpoint.data_files import DataFiles
-from treefold._checkpoint.script import script
 from treefold._driver.saver import Saver
-from treefold._evidence import signatures
-from treefold._evidence.made_files import MadeFiles
-from treefold._evidence.states import BYTES, LEFT, PARTS, Event, Use, state_of
-from treefold._evidence.temporary_paths import leading_to
-from treefold._pack.ignored_files import IgnoredFiles
+from treefold._guards.evidence import signatures
+from treefold._guards.evidence.made_files import MadeFiles
+from treefold._guards.evidence.states import BYTES, LEFT, PARTS, Event, Use, state_of
+from treefold._shipping.pack.ignored_files import IgnoredFiles
+from treefold._stores.checkpoint.call import CheckpointedJob
+from treefold._stores.checkpoint.data_files import DataFiles
+from treefold._stores.checkpoint.script import script
 
 
 def restart():

@@ -6,9 +6,9 @@ from math import inf
 
 import pytest
 
-from treefold._core.adapting import Adapting, BatchJob, NodeUse
-from treefold._core.demand import Need, cores_wanted
-from treefold._core.timings import IDLE_NODE_S, UNHEARD_S
+from treefold._engine.core.adapting import Adapting, BatchJob, NodeUse
+from treefold._engine.core.demand import Need, cores_wanted
+from treefold._engine.core.timings import IDLE_NODE_S, UNHEARD_S
 
 
 class Site:

@@ -5,9 +5,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from treefold._core import ranges
-from treefold._core.job.costs import Costs, ItemTimes
-from treefold._core.job.forecast import Forecast
+from treefold._engine.core import ranges
+from treefold._engine.core.job.costs import Costs, ItemTimes
+from treefold._engine.core.job.forecast import Forecast
 
 
 @given(st.integers(1, 200), st.integers(0, 4), st.integers(0, 3), st.booleans(), st.data())

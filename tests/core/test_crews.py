@@ -8,8 +8,8 @@ import pytest
 from simulator.scale import healthy_job
 from simulator.scenario import Fault
 from simulator.world import World
-from treefold._core.job.crews import Candidate, Crews
-from treefold._core.messages import Admit
+from treefold._engine.core.job.crews import Candidate, Crews
+from treefold._engine.core.messages import Admit
 
 NODES = [Candidate(f"node{at}", f"host{at}:1", "", 8, 0) for at in range(20)]
 

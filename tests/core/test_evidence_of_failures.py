@@ -108,7 +108,7 @@ def test_sick_nodes_do_not_use_up_the_retries_before_the_first_success(monkeypat
 @pytest.mark.parametrize("kind", ["pause", "pause_driver"])
 @pytest.mark.parametrize("at", [4.0, 4.5, 5.0, 5.5])
 def test_a_last_chance_does_not_hide_that_all_nodes_are_sick(monkeypatch, kind, at):
-    monkeypatch.setattr("treefold._core.job.attempts.OUTAGE_S", 5.0)
+    monkeypatch.setattr("treefold._engine.core.job.attempts.OUTAGE_S", 5.0)
     faults = Fault("raise_always", "map", 0.1, None, (0,), 0), Fault(kind, "map", at, 1.5, (0,), 0)
     _, coordinator = play(healthy_job(1, 1, 16, 0.02, "even"), *faults, partial_bytes=8)
     assert coordinator.attempts.fatal and coordinator.attempts.are_all_nodes_sick

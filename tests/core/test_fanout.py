@@ -4,9 +4,9 @@ import pytest
 from generated import for_all
 from hypothesis import strategies as st
 
-from treefold._core.blocks import TREES
-from treefold._core.job.fanout import Node, choose_sources
-from treefold._core.messages import DRIVER
+from treefold._engine.core.blocks import TREES
+from treefold._engine.core.job.fanout import Node, choose_sources
+from treefold._engine.core.messages import DRIVER
 
 NODES = [f"node{index:02}" for index in range(24)]
 roles = st.dictionaries(st.sampled_from(NODES), st.sampled_from(["relay", "relay", "late", "slow"]), min_size=1)

@@ -10,15 +10,15 @@ from simulator.scenario import FIRST_WITH_SECTIONS, MB, Fault
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
-from treefold._core.job.assignment import Assignment
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.goals import Agenda, Goal, Goals
-from treefold._core.job.kinds import Kind
-from treefold._core.job.member import Member
-from treefold._core.job.pieces import Pieces
-from treefold._core.node.backlog import Backlog
-from treefold._core.node.shelf import Shelf
-from treefold._core.tree import parent
+from treefold._engine.core.job.assignment import Assignment
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.job.goals import Agenda, Goal, Goals
+from treefold._engine.core.job.kinds import Kind
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.job.pieces import Pieces
+from treefold._engine.core.node.backlog import Backlog
+from treefold._engine.core.node.shelf import Shelf
+from treefold._engine.core.tree import parent
 
 
 def play(scenario, *faults, **job):

@@ -5,8 +5,8 @@ from collections import Counter
 import pytest
 
 from tests.core.test_sharing_a_node import GB, Node
-from treefold._core.messages import End, Ping
-from treefold._core.node.gpus import GPU_TURN_S
+from treefold._engine.core.messages import End, Ping
+from treefold._engine.core.node.gpus import GPU_TURN_S
 
 
 class GpuNode(Node):

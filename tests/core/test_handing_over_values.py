@@ -1,11 +1,11 @@
 """A leaving node's persisted values, as the driver and the node decide about them."""
 
-from treefold._core.blocks import DIGEST_BYTES, digest
-from treefold._core.holdings import Holdings
-from treefold._core.node.ledger import Ledger
-from treefold._core.node.store import Store
-from treefold._core.parcels import Holds, Parcel
-from treefold._core.timings import ABSENCE_S, LINGER_S
+from treefold._engine.core.blocks import DIGEST_BYTES, digest
+from treefold._engine.core.holdings import Holdings
+from treefold._engine.core.node.ledger import Ledger
+from treefold._engine.core.node.store import Store
+from treefold._engine.core.parcels import Holds, Parcel
+from treefold._engine.core.timings import ABSENCE_S, LINGER_S
 
 PARCEL = Parcel(1, 0, 1, b"", 100)
 

@@ -2,10 +2,10 @@
 
 import pytest
 
-from treefold._core.form import Form
-from treefold._core.messages import Admit, Copy, Flow, Orders, Peer, RetryPlan, Round
-from treefold._core.node.commands import FetchPiece, SendStatus, StartTask
-from treefold._core.node.scheduler import Scheduler
+from treefold._engine.core.form import Form
+from treefold._engine.core.messages import Admit, Copy, Flow, Orders, Peer, RetryPlan, Round
+from treefold._engine.core.node.commands import FetchPiece, SendStatus, StartTask
+from treefold._engine.core.node.scheduler import Scheduler
 
 LEAVER, FORM = Peer("leaver", "127.0.0.1:1"), Form(1000)
 

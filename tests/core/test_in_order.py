@@ -9,7 +9,7 @@ from simulator.scenario import BAD_ITEMS, FIRST_WITH_IMAP, KB, MB, Fault, Sectio
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
-from treefold._core.job import in_order
+from treefold._engine.core.job import in_order
 
 NODES, WORKERS, ITEMS = 3, 2, 200
 

@@ -3,8 +3,8 @@
 from test_sharing_a_node import GB, Node
 
 from simulator.seeds import try_seed
-from treefold._core.messages import Goodbye
-from treefold._core.node.interpreters import IDLE_S, MOST_IDLE
+from treefold._engine.core.messages import Goodbye
+from treefold._engine.core.node.interpreters import IDLE_S, MOST_IDLE
 
 
 def node_after_callers(count, memory):

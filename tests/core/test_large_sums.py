@@ -6,14 +6,14 @@ from collections import Counter
 
 import pytest
 
-from treefold._core.form import Form
-from treefold._core.messages import Admit, Orders, RetryPlan
-from treefold._core.node.apart import Apart
-from treefold._core.node.commands import EndWorker, Place, Spill, StartTask
-from treefold._core.node.ledger import Ledger
-from treefold._core.node.scheduler import Scheduler
-from treefold._core.node.steps import Partial
-from treefold._core.tree import tile
+from treefold._engine.core.form import Form
+from treefold._engine.core.messages import Admit, Orders, RetryPlan
+from treefold._engine.core.node.apart import Apart
+from treefold._engine.core.node.commands import EndWorker, Place, Spill, StartTask
+from treefold._engine.core.node.ledger import Ledger
+from treefold._engine.core.node.scheduler import Scheduler
+from treefold._engine.core.node.steps import Partial
+from treefold._engine.core.tree import tile
 
 MIB = 1 << 20
 

@@ -8,11 +8,11 @@ import pytest
 from generated import for_all
 from hypothesis import strategies as st
 
-from treefold._core import ranges
-from treefold._core.job.costs import Costs
-from treefold._core.job.layout import Load, count_pieces, one_span_each, spread
-from treefold._core.job.stealing import steal
-from treefold._core.tree import cover, length
+from treefold._engine.core import ranges
+from treefold._engine.core.job.costs import Costs
+from treefold._engine.core.job.layout import Load, count_pieces, one_span_each, spread
+from treefold._engine.core.job.stealing import steal
+from treefold._engine.core.tree import cover, length
 
 counts = st.integers(1, 10**7)
 clusters = st.lists(st.integers(1, 64), min_size=1, max_size=40).map(

@@ -7,8 +7,8 @@ from simulator.scale import healthy_job
 from simulator.scenario import Fault
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
-from treefold._core.node.folding import Folding
-from treefold._core.timings import BLOCKED_S, BUSY_STALL_S
+from treefold._engine.core.node.folding import Folding
+from treefold._engine.core.timings import BLOCKED_S, BUSY_STALL_S
 
 
 def busy_where(monkeypatch, is_busy):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from treefold._core.node.ledger import MOST_TINY_BLOCKS, Ledger
+from treefold._engine.core.node.ledger import MOST_TINY_BLOCKS, Ledger
 
 GB = 1 << 30
 

@@ -1,10 +1,10 @@
 """An item finds the disk full, while a partial that has room in memory waits there."""
 
-from treefold._core.form import Form
-from treefold._core.messages import Admit, Orders, RetryPlan
-from treefold._core.node.commands import Spill, StartTask
-from treefold._core.node.peak import Peak
-from treefold._core.node.scheduler import Scheduler
+from treefold._engine.core.form import Form
+from treefold._engine.core.messages import Admit, Orders, RetryPlan
+from treefold._engine.core.node.commands import Spill, StartTask
+from treefold._engine.core.node.peak import Peak
+from treefold._engine.core.node.scheduler import Scheduler
 
 MB = 10**6
 

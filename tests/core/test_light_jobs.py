@@ -2,12 +2,12 @@
 
 import pytest
 
-from treefold._core.form import Form
-from treefold._core.messages import Admit, End, Orders, RetryPlan
-from treefold._core.node.commands import StartTask
-from treefold._core.node.light_jobs import HOLD_S
-from treefold._core.node.scheduler import Scheduler
-from treefold._core.tree import length
+from treefold._engine.core.form import Form
+from treefold._engine.core.messages import Admit, End, Orders, RetryPlan
+from treefold._engine.core.node.commands import StartTask
+from treefold._engine.core.node.light_jobs import HOLD_S
+from treefold._engine.core.node.scheduler import Scheduler
+from treefold._engine.core.tree import length
 
 WORKERS = 32
 

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from treefold._core.job.link_watch import LinkWatch
-from treefold._core.messages import DRIVER, Traffic, TreeTraffic
+from treefold._engine.core.job.link_watch import LinkWatch
+from treefold._engine.core.messages import DRIVER, Traffic, TreeTraffic
 
 RATE = 50_000_000
 NODES = [f"n{k}" for k in range(12)]

@@ -3,8 +3,8 @@
 import pytest
 
 from tests.core.test_unforeseen_results import MB, first_wave
-from treefold._core.node.commands import EndWorker
-from treefold._core.node.ledger import DAEMON_BYTES
+from treefold._engine.core.node.commands import EndWorker
+from treefold._engine.core.node.ledger import DAEMON_BYTES
 
 
 @pytest.mark.parametrize("gb_a_second", range(8, 21, 2))

@@ -13,14 +13,14 @@ from simulator.world import World
 from tests.core.test_layout import flat, load, tile_exactly
 from tests.core.test_sharing_a_node import GB, Node
 from tests.core.test_verdicts import play
-from treefold._core.form import Form
-from treefold._core.job.costs import Costs
-from treefold._core.job.layout import spread
-from treefold._core.messages import Admit, End, Flow, Orders, Peer, Ping, RetryPlan, Round
-from treefold._core.node.commands import Exit, FetchPage, FetchPiece, Spill
-from treefold._core.node.scheduler import Scheduler
-from treefold._core.timings import ABSENCE_S, LINGER_S, YIELD_S
 from treefold._driver.job_queue import JobQueue
+from treefold._engine.core.form import Form
+from treefold._engine.core.job.costs import Costs
+from treefold._engine.core.job.layout import spread
+from treefold._engine.core.messages import Admit, End, Flow, Orders, Peer, Ping, RetryPlan, Round
+from treefold._engine.core.node.commands import Exit, FetchPage, FetchPiece, Spill
+from treefold._engine.core.node.scheduler import Scheduler
+from treefold._engine.core.timings import ABSENCE_S, LINGER_S, YIELD_S
 
 MB = 10**6
 

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from treefold._core.node_order import order_key
+from treefold._engine.core.node_order import order_key
 
 
 @pytest.mark.parametrize(

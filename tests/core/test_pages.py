@@ -2,10 +2,10 @@
 
 import pytest
 
-from treefold._core.messages import Admit
-from treefold._core.node.commands import Discard, FetchPage
-from treefold._core.node.ledger import Ledger
-from treefold._core.node.pages import Pages
+from treefold._engine.core.messages import Admit
+from treefold._engine.core.node.commands import Discard, FetchPage
+from treefold._engine.core.node.ledger import Ledger
+from treefold._engine.core.node.pages import Pages
 
 MB = 1 << 20
 

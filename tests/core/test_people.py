@@ -9,8 +9,8 @@ import pytest
 from simulator.scenario import JobSpec, NodeSpec, Scenario, item_costs
 from simulator.world import World
 from tests.core.test_sharing_a_node import GB, Node
-from treefold._core.job import places
-from treefold._core.node.gpus import GPU_TURN_S
+from treefold._engine.core.job import places
+from treefold._engine.core.node.gpus import GPU_TURN_S
 
 
 def submit_for(node, user, *callers, **options):

@@ -10,8 +10,8 @@ from simulator.persist import ChainWorld
 from simulator.scenario import KB, MB, Fault, JobSpec, NodeSpec, Scenario
 from simulator.seeds import try_seed
 from simulator.values import Violation
-from treefold._core import holdings, ranges
-from treefold._core.series import Series
+from treefold._engine.core import holdings, ranges
+from treefold._engine.core.series import Series
 
 ITEMS = 16
 

@@ -12,9 +12,9 @@ from simulator.scenario import MB, Fault
 from simulator.survey import Survey
 from simulator.survey import play as play_survey
 from simulator.world import World
-from treefold._core.job import assignment
-from treefold._core.job.layout import count_pieces
-from treefold._core.node.dispatch import Dispatch
+from treefold._engine.core.job import assignment
+from treefold._engine.core.job.layout import count_pieces
+from treefold._engine.core.node.dispatch import Dispatch
 
 
 def play(scenario, *faults, **job):

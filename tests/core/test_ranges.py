@@ -3,7 +3,7 @@ from itertools import pairwise
 from generated import for_all
 from hypothesis import strategies as st
 
-from treefold._core import ranges
+from treefold._engine.core import ranges
 
 span = st.builds(lambda start, length: (start, start + length), st.integers(0, 40), st.integers(1, 12))
 spans = st.lists(span, max_size=8)

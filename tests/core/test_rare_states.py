@@ -11,13 +11,13 @@ from simulator.scenario import KB, MB, Fault, NodeSpec
 from simulator.values import Violation
 from simulator.workers import Workers
 from simulator.world import World
-from treefold._core.job.costs import Costs
-from treefold._core.job.goals import Goals
-from treefold._core.job.layout import Load, spread
-from treefold._core.job.member import Member
-from treefold._core.job.roster import Roster
-from treefold._core.job.stalls import Stalls
-from treefold._core.job.standing import Cause
+from treefold._engine.core.job.costs import Costs
+from treefold._engine.core.job.goals import Goals
+from treefold._engine.core.job.layout import Load, spread
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.job.stalls import Stalls
+from treefold._engine.core.job.standing import Cause
 
 
 def job(items, item_s, **changes):

@@ -3,13 +3,13 @@
 import msgspec
 import pytest
 
-from treefold._core.form import Form
-from treefold._core.job.goals import Goals
-from treefold._core.job.member import Member
-from treefold._core.job.pieces import Pieces
-from treefold._core.job.reduction import Reduction
-from treefold._core.job.roster import Roster
-from treefold._core.messages import Admit
+from treefold._engine.core.form import Form
+from treefold._engine.core.job.goals import Goals
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.job.pieces import Pieces
+from treefold._engine.core.job.reduction import Reduction
+from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.messages import Admit
 
 MB = 1 << 20
 FORM = Form(400 * MB, b"alike", 400 * MB)

@@ -3,10 +3,10 @@
 import pytest
 
 from treefold import EnvironmentMismatch, NoNodesLeft
-from treefold._core.job.coordinator import Coordinator, Fail
-from treefold._core.job.policy import Policy
-from treefold._core.messages import Admit
-from treefold._core.timings import NO_NODES_S
+from treefold._engine.core.job.coordinator import Coordinator, Fail
+from treefold._engine.core.job.policy import Policy
+from treefold._engine.core.messages import Admit
+from treefold._engine.core.timings import NO_NODES_S
 
 
 @pytest.mark.parametrize(

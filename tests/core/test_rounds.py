@@ -5,10 +5,10 @@ from generated import for_all
 from hypothesis import strategies as st
 
 from simulator.values import op, reference
-from treefold._core.form import Form
-from treefold._core.job.rounds import buffer_bytes, plan_round, stripe_bytes, why_whole
-from treefold._core.messages import DRIVER, Peer, Round
-from treefold._core.tree import children, length
+from treefold._engine.core.form import Form
+from treefold._engine.core.job.rounds import buffer_bytes, plan_round, stripe_bytes, why_whole
+from treefold._engine.core.messages import DRIVER, Peer, Round
+from treefold._engine.core.tree import children, length
 
 DENSE, SLIVER = Form(1 << 30, b"a", 1 << 30), Form(1 << 20, b"a", 1 << 30, sparse=True)
 periods = st.sampled_from([1, 2, 4, 8, 16, 32])

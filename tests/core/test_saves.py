@@ -12,8 +12,8 @@ from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
 from tests.core.test_goals import items_mapped, play
-from treefold._core.job.sections import Sections
-from treefold._core.messages import DRIVER
+from treefold._engine.core.job.sections import Sections
+from treefold._engine.core.messages import DRIVER
 
 
 def with_costs(costs, nodes=2, workers=2, **options):

@@ -11,7 +11,7 @@ from itertools import pairwise
 import pytest
 
 from simulator.scale import driver_cost, healthy_job
-from treefold._core.job.coordinator import Coordinator
+from treefold._engine.core.job.coordinator import Coordinator
 
 SIZES = (10, 100, 300, 1000)
 ACCOUNTS = ("messages", "cost", "heartbeat cost")

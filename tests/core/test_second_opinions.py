@@ -12,10 +12,10 @@ from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
-from treefold._core.job.attempts import Attempts
-from treefold._core.job.second_opinions import SecondOpinions
-from treefold._core.node.evidence import Evidence
-from treefold._core.node.folding import Folding
+from treefold._engine.core.job.attempts import Attempts
+from treefold._engine.core.job.second_opinions import SecondOpinions
+from treefold._engine.core.node.evidence import Evidence
+from treefold._engine.core.node.folding import Folding
 
 
 def raising_where(monkeypatch, raises):
@@ -170,7 +170,7 @@ def test_a_verdict_names_its_wait_and_the_simulator_sees_one_that_does_not(monke
         away = Fault("pause", "map", 20.0, 400, (1,), 0)
         return play(healthy_job(2, 1, 100, 1.0, "even"), away, on_error={60: "errs"}, partial_bytes=8)
 
-    monkeypatch.setattr("treefold._core.job.census.ABSENCE_S", 500)
+    monkeypatch.setattr("treefold._engine.core.job.census.ABSENCE_S", 500)
     world, _ = play_a_long_wait()
     assert world.ended["job0"].bad_items == {60}
     monkeypatch.setattr(Attempts, "awaits_a_node", False)

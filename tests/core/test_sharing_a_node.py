@@ -8,12 +8,12 @@ import pytest
 from simulator import faults
 from simulator.scenario import MB, Fault, JobSpec, NodeSpec, Scenario
 from simulator.world import World
-from treefold._core.blocks import DIGEST_BYTES, all_block_sizes
-from treefold._core.form import Form
-from treefold._core.messages import Admit, End, Names, Orders, Ping, RetryPlan
-from treefold._core.node.commands import EndWorker, Log, PauseWorker, SendStatus, Spill, StartTask
-from treefold._core.node.scheduler import Scheduler
-from treefold._core.timings import ABSENCE_S, NO_NODES_S, RECONNECT_S
+from treefold._engine.core.blocks import DIGEST_BYTES, all_block_sizes
+from treefold._engine.core.form import Form
+from treefold._engine.core.messages import Admit, End, Names, Orders, Ping, RetryPlan
+from treefold._engine.core.node.commands import EndWorker, Log, PauseWorker, SendStatus, Spill, StartTask
+from treefold._engine.core.node.scheduler import Scheduler
+from treefold._engine.core.timings import ABSENCE_S, NO_NODES_S, RECONNECT_S
 
 GB = 10**9
 

@@ -21,16 +21,16 @@ from simulator.sites import FIRST_WITH_SITES
 from simulator.values import Violation
 from simulator.workers import Workers
 from simulator.world import World
-from treefold._core.job.assignment import Assignment
-from treefold._core.job.attempts import Attempts
-from treefold._core.job.health import Health
-from treefold._core.job.records import Attempt
-from treefold._core.messages import Admit
-from treefold._core.node.budget import MemoryBudget
-from treefold._core.node.commands import StartTask
-from treefold._core.node.folding import Folding
-from treefold._core.node.scheduler import Scheduler
-from treefold._core.tree import length, parent
+from treefold._engine.core.job.assignment import Assignment
+from treefold._engine.core.job.attempts import Attempts
+from treefold._engine.core.job.health import Health
+from treefold._engine.core.job.records import Attempt
+from treefold._engine.core.messages import Admit
+from treefold._engine.core.node.budget import MemoryBudget
+from treefold._engine.core.node.commands import StartTask
+from treefold._engine.core.node.folding import Folding
+from treefold._engine.core.node.scheduler import Scheduler
+from treefold._engine.core.tree import length, parent
 
 ROOT = Path(__file__).parents[2]
 
@@ -257,7 +257,7 @@ def test_a_planted_verdict_that_no_nodes_are_left_is_caught_if_it_is_early(monke
         healthy_job(1, 1, 100, 1.0, "even"), faults=[Fault("kill", "map", 70, None, (0,), 0)], heal_at=900
     )
     World(scenario).run_jobs()
-    monkeypatch.setattr("treefold._core.hope.NO_NODES_S", 50)
+    monkeypatch.setattr("treefold._engine.core.hope.NO_NODES_S", 50)
     with pytest.raises(Violation, match=r"needless error.*NoNodesLeft"):
         World(scenario).run_jobs()
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from treefold._core.form import Checking, Form
-from treefold._core.messages import Admit, Work
-from treefold._core.node.sizing import TASK_S, Sizing
+from treefold._engine.core.form import Checking, Form
+from treefold._engine.core.messages import Admit, Work
+from treefold._engine.core.node.sizing import TASK_S, Sizing
 
 
 def most_items(checking, unstarted):

@@ -8,8 +8,8 @@ from simulator.scenario import Fault
 from simulator.values import reference
 from simulator.workers import Workers
 from tests.core.test_verdicts import play
-from treefold._core.job.standing import Cause
-from treefold._core.stand_ins import StandIns, StandInTable, in_a_row
+from treefold._engine.core.job.standing import Cause
+from treefold._engine.core.stand_ins import StandIns, StandInTable, in_a_row
 
 
 @pytest.mark.parametrize("retries", [0, 2])

@@ -11,12 +11,12 @@ from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
 from simulator.values import Violation
 from simulator.world import World
-from treefold._core.job.member import Member
-from treefold._core.job.standing import Cause
-from treefold._core.messages import DRIVER
-from treefold._core.node.scheduler import Scheduler
-from treefold._core.timings import FLAP_S
 from treefold._driver.reporting import Tally, report
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.job.standing import Cause
+from treefold._engine.core.messages import DRIVER
+from treefold._engine.core.node.scheduler import Scheduler
+from treefold._engine.core.timings import FLAP_S
 
 
 def play(scenario, *faults, heal_at=600, **job):

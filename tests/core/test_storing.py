@@ -9,9 +9,9 @@ from simulator.scenario import FIRST_WITH_OUT, KB, Fault
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
-from treefold._core.form import Form
-from treefold._core.job import storing
-from treefold._core.job.storing import MOST_REFUSALS, Storing, StoringPlan, Writers
+from treefold._engine.core.form import Form
+from treefold._engine.core.job import storing
+from treefold._engine.core.job.storing import MOST_REFUSALS, Storing, StoringPlan, Writers
 
 NODES, BOXES = 4, 40
 

@@ -51,6 +51,6 @@ def test_a_waiting_job_times_out_or_is_cancelled_at_once():
 
 
 def test_a_wait_behind_a_model_that_stands_still_is_caught(monkeypatch):
-    monkeypatch.setattr("treefold._core.job.uplink.MOST_IDLE_S", 60)
+    monkeypatch.setattr("treefold._engine.core.job.uplink.MOST_IDLE_S", 60)
     with pytest.raises(Violation, match="needless wait"):
         play(Fault("pause", "start", 0.5, 5.0, (0, 1, 2, 3), 0))

@@ -11,10 +11,10 @@ from hypothesis import strategies as st
 from simulator.scale import healthy_job
 from simulator.scenario import FIRST_AS_IF_LARGE, Fault
 from simulator.world import World
-from treefold._core import ranges
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.messages import Admit, Orders, RetryPlan, Running, Status, Traffic, Work
-from treefold._core.summary import summarize, weights
+from treefold._engine.core import ranges
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.messages import Admit, Orders, RetryPlan, Running, Status, Traffic, Work
+from treefold._engine.core.summary import summarize, weights
 
 ADMIT = Admit("job", 1 << 20, [0], 0, 0, 0, b"")
 

@@ -4,9 +4,9 @@ import pytest
 
 from simulator.sweeps import draw_sweep, play, sweep
 from simulator.world import World
-from treefold._core.form import Form
-from treefold._core.job.rounds import scale
-from treefold._core.job.timetable import Timetable, beyond
+from treefold._engine.core.form import Form
+from treefold._engine.core.job.rounds import scale
+from treefold._engine.core.job.timetable import Timetable, beyond
 
 
 def test_costly_items_do_not_hold_their_section_to_the_end(monkeypatch):

@@ -2,7 +2,7 @@ import pytest
 from generated import for_all
 from hypothesis import strategies as st
 
-from treefold._core.tree import children, cover, length, parent, tile
+from treefold._engine.core.tree import children, cover, length, parent, tile
 
 counts = st.integers(1, 300)
 

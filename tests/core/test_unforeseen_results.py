@@ -1,10 +1,10 @@
 """A job's first tasks begin before the size of its results is known."""
 
-from treefold._core.form import Form
-from treefold._core.messages import Admit, End, Orders, RetryPlan
-from treefold._core.node.commands import EndWorker, Place, StartTask
-from treefold._core.node.dispatch import RESULT_WAIT_S
-from treefold._core.node.scheduler import Scheduler
+from treefold._engine.core.form import Form
+from treefold._engine.core.messages import Admit, End, Orders, RetryPlan
+from treefold._engine.core.node.commands import EndWorker, Place, StartTask
+from treefold._engine.core.node.dispatch import RESULT_WAIT_S
+from treefold._engine.core.node.scheduler import Scheduler
 
 MB = 10**6
 

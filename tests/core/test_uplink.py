@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._core.job.uplink import MOST_IDLE_S, Uplink
-from treefold._core.messages import Admit
 from treefold._driver.job_queue import JobQueue
 from treefold._driver.run import Run
+from treefold._engine.core.job.uplink import MOST_IDLE_S, Uplink
+from treefold._engine.core.messages import Admit
 
 MB = 10**6
 
@@ -47,8 +47,8 @@ def test_a_job_that_is_held_up_lets_others_pass_and_keeps_its_turn():
 
 
 def test_submitted_models_leave_in_turn_and_a_waiting_job_can_be_cancelled(monkeypatch):
-    monkeypatch.setattr("treefold._core.job.uplink.LEAST_TRANSFER_S", 0)
-    monkeypatch.setattr("treefold._core.job.uplink.MOST_IDLE_S", 60)
+    monkeypatch.setattr("treefold._engine.core.job.uplink.LEAST_TRANSFER_S", 0)
+    monkeypatch.setattr("treefold._engine.core.job.uplink.MOST_IDLE_S", 60)
     make_run, overlaps = Run.__init__, []
 
     def note_overlap(run, job, *arguments, **options):

@@ -12,9 +12,9 @@ from simulator.values import reference
 from simulator.workers import Workers
 from simulator.world import World
 from treefold import OutOfMemory
-from treefold._core.job.standing import Cause
-from treefold._core.messages import Failure
-from treefold._core.timings import NO_NODES_S
+from treefold._engine.core.job.standing import Cause
+from treefold._engine.core.messages import Failure
+from treefold._engine.core.timings import NO_NODES_S
 
 
 def play(scenario, *faults, heal_at=600, **job):

@@ -7,15 +7,15 @@ import pytest
 from simulator.scenario import FIRST_WITH_STREAMS, MB, Fault
 from simulator.seeds import try_seed
 from simulator.streams import LINK_RATE, play, streamed_job
-from treefold._core.blocks import DIGEST_BYTES
-from treefold._core.form import Form
-from treefold._core.job.streaming import Streaming
-from treefold._core.job.waves import StreamUse
-from treefold._core.messages import Admit, Names, Orders, RetryPlan
-from treefold._core.node.commands import EndWorker, StartTask
-from treefold._core.node.scheduler import Scheduler
-from treefold._core.node.workers import WorkerTable
-from treefold._core.timings import IDLE_STALL_S
+from treefold._engine.core.blocks import DIGEST_BYTES
+from treefold._engine.core.form import Form
+from treefold._engine.core.job.streaming import Streaming
+from treefold._engine.core.job.waves import StreamUse
+from treefold._engine.core.messages import Admit, Names, Orders, RetryPlan
+from treefold._engine.core.node.commands import EndWorker, StartTask
+from treefold._engine.core.node.scheduler import Scheduler
+from treefold._engine.core.node.workers import WorkerTable
+from treefold._engine.core.timings import IDLE_STALL_S
 
 
 def coordinator_of(world):

@@ -7,7 +7,7 @@ import pytest
 from stage import DRIVER, ITEM_STREAM, MBIT, PHASES, SEED
 from traced_job import wait_until
 
-from treefold._core.timings import PATIENCE_S
+from treefold._engine.core.timings import PATIENCE_S
 
 FAULTS = {}
 

@@ -10,7 +10,7 @@ from stage import PHASES, SEED
 from traced_job import TracedJob, blend, this_host
 
 import treefold
-from treefold._core.timings import NO_NODES_S
+from treefold._engine.core.timings import NO_NODES_S
 
 CRASHES = {
     "signal 11": lambda: ctypes.string_at(0),

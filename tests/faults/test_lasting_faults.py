@@ -7,7 +7,7 @@ from stage import DRIVER, PHASES
 
 from benchmarks.churn import Setup, measure
 from testbed.bed import ROUTER_ADDRESS
-from treefold._core import hope
+from treefold._engine.core import hope
 
 
 @pytest.mark.parametrize("mbit", [1000, 20], ids=["by_spare_copies", "by_early_delivery"])

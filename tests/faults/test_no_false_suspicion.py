@@ -10,7 +10,7 @@ from stage import BULK, DRIVER, PHASES
 from traced_job import TracedJob, wait_until
 
 from testbed.cluster import connection
-from treefold._core.timings import PATIENCE_S
+from treefold._engine.core.timings import PATIENCE_S
 
 
 def assert_none_was_suspected(report):

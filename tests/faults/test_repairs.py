@@ -16,8 +16,8 @@ from stage import BULK, DRIVER, MBIT, PHASES, SEED
 from traced_job import MB, TracedJob, this_host, wait_until
 
 import treefold
-from treefold._core.job.rounds import LEAST_CHUNKS
 from treefold._driver.run import Run
+from treefold._engine.core.job.rounds import LEAST_CHUNKS
 
 LOSSES = {
     "killed": lambda stage, host: stage.kill(host),

@@ -14,8 +14,8 @@ import pytest
 
 import treefold
 from tests.answers.test_imap import wait_until
-from treefold._core.job import coordinator
-from treefold._supervision.protocol import CLOSE_FILES
+from treefold._engine.core.job import coordinator
+from treefold._engine.supervision.protocol import CLOSE_FILES
 
 
 def attempt(folder, item):

@@ -27,7 +27,7 @@ def test_both_jobs_give_the_right_bits(new_stage, fault):
 
         with (
             mock.patch.object(Run, "_count_model", count_and_wait),
-            mock.patch.multiple("treefold._core.job.uplink", LEAST_TRANSFER_S=0, MOST_IDLE_S=1e6),
+            mock.patch.multiple("treefold._engine.core.job.uplink", LEAST_TRANSFER_S=0, MOST_IDLE_S=1e6),
             ThreadPoolExecutor() as pool,
         ):
             calls = [pool.submit(first.run, cluster, trace, call=submit)]

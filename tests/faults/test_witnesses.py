@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 import treefold
-from treefold._core.job import second_opinions
+from treefold._engine.core.job import second_opinions
 from treefold._launch.local import LocalNodes
 
 KEY = "k" * 64

@@ -18,8 +18,8 @@ from tests.nodes import test_head
 from tests.nodes.test_head import start  # noqa: F401 (a fixture)
 from tests.sharing.gates import Gates
 from treefold._driver.adapter import _unbegun, _use
+from treefold._engine.wire.protocol import Drain
 from treefold._launch.slurm_queue import _seconds
-from treefold._wire.protocol import Drain
 
 # The command, after the seconds for which an idle node is kept.
 IMPATIENT = """

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from treefold._node.footprint import Gauge, family_bytes
+from treefold._engine.node.footprint import Gauge, family_bytes
 
 OBEY = "import sys\nfor line in sys.stdin: exec(line); print(flush=True)"
 GROW = "kept = b'x' * (50 << 20)"

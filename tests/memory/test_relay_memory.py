@@ -10,7 +10,7 @@ import pytest
 import treefold
 from benchmarks.models import make_model
 from tests.memory.gauge import MB, Gauge
-from treefold._core.node.ledger import DAEMON_BYTES, HEADROOM
+from treefold._engine.core.node.ledger import DAEMON_BYTES, HEADROOM
 from treefold._launch.local import LocalNodes
 
 MODEL_BYTES = 600 * MB

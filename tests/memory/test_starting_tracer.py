@@ -2,8 +2,8 @@
 
 import subprocess
 
-from treefold._node.footprint import children_of, family_bytes, own_bytes
-from treefold._supervision.orphans import unmark
+from treefold._engine.node.footprint import children_of, family_bytes, own_bytes
+from treefold._engine.supervision.orphans import unmark
 
 
 def test_an_unmarked_child_is_not_charged_to_its_parent():

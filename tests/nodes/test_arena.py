@@ -2,7 +2,7 @@
 
 import os
 
-from treefold._node.arena import Arena
+from treefold._engine.node.arena import Arena
 from treefold._system.threads import Threads
 
 KB = 1 << 10

@@ -15,11 +15,11 @@ import pytest
 
 import treefold
 from tests.memory.gauge import AlteredNode, WatchedNode, wait_until
-from treefold._core.messages import Peer
 from treefold._driver import links
-from treefold._wire.handshake import credentials
-from treefold._wire.pool import dial_node
-from treefold._wire.protocol import Register
+from treefold._engine.core.messages import Peer
+from treefold._engine.wire.handshake import credentials
+from treefold._engine.wire.pool import dial_node
+from treefold._engine.wire.protocol import Register
 
 
 def add_images(cluster):
@@ -67,8 +67,8 @@ def test_an_idle_caller_costs_a_node_one_connection_and_no_thread():
 def test_a_node_whose_loop_is_held_up_by_a_burst_of_work_is_not_taken_for_silent():
     code = """
 import time
-from treefold._core.messages import Admit
-from treefold._node.runtime import Runtime
+from treefold._engine.core.messages import Admit
+from treefold._engine.node.runtime import Runtime
 heard = Runtime.heard
 Runtime.heard = lambda self, driver, said: time.sleep(3 * isinstance(said, Admit)) or heard(self, driver, said)
 """
@@ -79,7 +79,7 @@ Runtime.heard = lambda self, driver, said: time.sleep(3 * isinstance(said, Admit
 
 def test_a_node_whose_loop_is_stuck_for_good_holds_up_only_one_job():
     code = """
-from treefold._node.runtime import Runtime
+from treefold._engine.node.runtime import Runtime
 heard = Runtime.heard
 def hear_until_given_items(self, driver, said):
     if getattr(said, "wanted", None):

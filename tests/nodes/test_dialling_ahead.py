@@ -8,8 +8,8 @@ import psutil
 
 import treefold
 from tests.memory.gauge import wait_until
-from treefold._core.job import likely_peers, reduction
-from treefold._core.messages import DRIVER
+from treefold._engine.core.job import likely_peers, reduction
+from treefold._engine.core.messages import DRIVER
 
 
 def test_the_round_of_an_even_job_finds_all_its_connections_open(tmp_path, monkeypatch):

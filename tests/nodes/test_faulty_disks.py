@@ -15,7 +15,7 @@ import treefold
 from tests.core.test_sharing_a_node import Node
 from tests.memory.gauge import MB, AlteredNode, wait_until
 from tests.nodes.test_limits import FULL_DISK
-from treefold._call import spool
+from treefold._shipping.call import spool
 
 COUNT, SIZE = 24, 20 * MB // 8
 FAILING_WRITE_BACK = """
@@ -51,12 +51,12 @@ def emulated(fd, offset, nbytes, real=os.posix_fallocate):
 os.posix_fallocate = emulated
 """
 SPILL_EVERYTHING = """
-from treefold._core.node.scheduler import Scheduler
+from treefold._engine.core.node.scheduler import Scheduler
 Scheduler._lacks_room = lambda *_, **__: True
 """
 ALWAYS_OVER_ITS_PEAK = """
-from treefold._core.node.peak import Peak
-from treefold._node import values
+from treefold._engine.core.node.peak import Peak
+from treefold._engine.node import values
 Peak.surplus_bytes, values.DISK_PATIENCE_S = lambda *_: 1, 600
 """
 

@@ -19,7 +19,7 @@ from tests.nodes.test_head import command
 from tests.nodes.test_membership import answering, start, wait_until_listed  # noqa: F401 (a fixture)
 from tests.sharing.gates import Gates
 from treefold._driver import links
-from treefold._wire.addresses import split_address
+from treefold._engine.wire.addresses import split_address
 
 
 class Forwarder(contextlib.ExitStack):

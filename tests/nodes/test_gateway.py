@@ -20,8 +20,8 @@ from tests.nodes.test_head import start  # noqa: F401 (a fixture)
 from tests.sharing.gates import Gates
 from treefold._driver import links
 from treefold._driver.dialling import find_way
+from treefold._engine.wire.handshake import Connection, NotForwarded, credentials, dial
 from treefold._launch.key import find_key
-from treefold._wire.handshake import Connection, NotForwarded, credentials, dial
 
 NODES, HEAD = [1, 2, 3, 4], 5
 MODEL_BYTES, IMAGE_BYTES = 24_000_000, 8_000_000

@@ -15,8 +15,8 @@ import pytest
 import treefold
 from tests.memory.gauge import wait_until
 from tests.sharing.gates import Gates
-from treefold._core import hope
 from treefold._driver import links
+from treefold._engine.core import hope
 
 TREEFOLD = [sys.executable, "-m", "treefold"]
 

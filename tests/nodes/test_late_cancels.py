@@ -10,8 +10,8 @@ from tests.nodes.test_head import command, start  # noqa: F401 (a fixture)
 from tests.sharing.gates import Gates
 from treefold._cli import main
 from treefold._driver import links
-from treefold._wire.handshake import dial
-from treefold._wire.protocol import Cancel
+from treefold._engine.wire.handshake import dial
+from treefold._engine.wire.protocol import Cancel
 
 
 def cut_off(cluster, patch):

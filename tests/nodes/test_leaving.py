@@ -15,8 +15,8 @@ import psutil
 import pytest
 
 import treefold
-from treefold._core.messages import Ping
 from treefold._driver.links import Link
+from treefold._engine.core.messages import Ping
 
 TREEFOLD = [sys.executable, "-m", "treefold"]
 COUNT = 48
@@ -318,7 +318,7 @@ def test_an_idle_node_stops_at_once_and_so_does_any_on_sigint(site, number, has_
 
 
 def test_a_job_goes_on_beside_a_node_that_comes_back_with_another_protocol(site, caplog):
-    newer = "import treefold._wire.protocol as p; p.VERSION += 1; from treefold._cli import main; main()"
+    newer = "import treefold._engine.wire.protocol as p; p.VERSION += 1; from treefold._cli import main; main()"
     addresses = [site.start(), site.start()]
     with treefold.Cluster(addresses, min_nodes=2, key=site.key) as cluster:
         job = site.submit(cluster, "dense")
@@ -338,7 +338,7 @@ def test_a_job_goes_on_beside_a_node_that_comes_back_with_another_protocol(site,
 
 def test_a_node_with_the_last_releases_protocol_is_not_used(site, caplog):
     """Editable installs have no builds to tell them apart."""
-    older = "import treefold._wire.protocol as p; p.VERSION = 8; from treefold._cli import main; main()"
+    older = "import treefold._engine.wire.protocol as p; p.VERSION = 8; from treefold._cli import main; main()"
     addresses = [site.start(), site.start("127.0.0.1:0", [sys.executable, "-c", older])]
     with treefold.Cluster(addresses, key=site.key) as cluster:
         assert cluster.map_reduce(abs, operator.add, range(4), timeout=30) == 6

@@ -17,12 +17,12 @@ from tests.memory.gauge import MB, AlteredNode, WatchedNode, wait_until
 from tests.memory.workloads import dense_job, distinct_model
 from tests.sharing.gates import Gates
 from tests.sharing.test_sharing import other_driver, states
-from treefold._core.messages import Peer
-from treefold._node.arena import Gaps
+from treefold._engine.core.messages import Peer
+from treefold._engine.node.arena import Gaps
+from treefold._engine.wire.handshake import credentials
+from treefold._engine.wire.pool import dial_node
 from treefold._system import file_stamps
 from treefold._system.file_stamps import stamp_at
-from treefold._wire.handshake import credentials
-from treefold._wire.pool import dial_node
 
 
 def limited(name, most, **options):
@@ -134,7 +134,7 @@ os.fork = fork
     ],
 )
 def test_a_bug_in_one_jobs_work_fails_that_job(module, name):
-    code = f"from treefold._node import {module}\n{module}.{name} = lambda *_: 1 / 0"
+    code = f"from treefold._engine.node import {module}\n{module}.{name} = lambda *_: 1 / 0"
     with AlteredNode(code) as node, pytest.raises(treefold.JobError, match="ZeroDivisionError"):
         items = [np.full(100_000, item) for item in range(8)]
         node.cluster.map_reduce(lambda item: np.tile(item, 10), operator.add, items, timeout=30)
@@ -142,7 +142,7 @@ def test_a_bug_in_one_jobs_work_fails_that_job(module, name):
 
 def test_a_page_that_never_comes_fails_the_job():
     code = """
-from treefold._node import client, job_transfers
+from treefold._engine.node import client, job_transfers
 client.FETCH_AGAIN_S = 0
 job_transfers.pull_value = lambda *_: os.close(-1)
 """
@@ -152,8 +152,8 @@ job_transfers.pull_value = lambda *_: os.close(-1)
 
 def test_a_link_that_keeps_damaging_a_page_is_waited_out():
     code = """
-from treefold._node import client, job_transfers
-from treefold._wire.frames import BadFrame
+from treefold._engine.node import client, job_transfers
+from treefold._engine.wire.frames import BadFrame
 client.FETCH_AGAIN_S, left = 0, [*range(3 * client.MOST_ERRORS)]
 def keep_trying(self, fetch, *args, real=client.Client.keep_trying, **options):
     def damaged():
@@ -224,7 +224,7 @@ def test_a_driver_that_spoils_a_shared_block_fails_only_its_own_job(monkeypatch)
 @pytest.mark.parametrize("is_distinct", [True, False])
 def test_more_arrays_than_a_process_may_have_mappings(monkeypatch, is_distinct):
     for module in ("arrays", "packet"):  # so that 70,000 large arrays need not be 18 GB
-        monkeypatch.setattr(f"treefold._pack.{module}.LARGE_BYTES", 64)
+        monkeypatch.setattr(f"treefold._shipping.pack.{module}.LARGE_BYTES", 64)
     model = [np.full(8, index if is_distinct else 7) for index in range(70_000)]
     with WatchedNode(workers=1) as node:
         total = node.cluster.map_reduce(lambda item: sum(each[item] for each in model), operator.add, range(2))

@@ -17,11 +17,11 @@ import pytest
 import treefold
 from tests.memory.gauge import wait_until
 from tests.nodes.test_connections import free_address, joined_node
-from treefold._core.timings import REGISTER_S
 from treefold._driver import links
-from treefold._node.membership import Membership
-from treefold._supervision.protocol import Fork
-from treefold._wire.protocol import Members, Register
+from treefold._engine.core.timings import REGISTER_S
+from treefold._engine.node.membership import Membership
+from treefold._engine.supervision.protocol import Fork
+from treefold._engine.wire.protocol import Members, Register
 
 NODE = [sys.executable, "-m", "treefold", "node", "--workers=1", "--memory=1GB"]
 

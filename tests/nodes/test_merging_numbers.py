@@ -8,7 +8,7 @@ import pytest
 
 import treefold
 from tests.core.test_sharing_a_node import Node
-from treefold._core.form import Form
+from treefold._engine.core.form import Form
 
 
 @pytest.mark.parametrize(("count", "operands"), [(8, [8]), (13, [13]), (64, [32, 32, 2])])

@@ -10,14 +10,14 @@ import pytest
 
 import treefold
 from tests.nodes.test_leaving import COUNT, KINDS, check_result, site, wait_until  # noqa: F401
-from treefold._call.dense_sections import DenseSection
-from treefold._call.parts import Parts
-from treefold._core.job.goals import Agenda, Goal
-from treefold._core.job.policy import Policy
-from treefold._core.job.sections import Cadence
-from treefold._core.tree import cover
 from treefold._driver.collector import Collector
 from treefold._driver.receiver import Receiver
+from treefold._engine.core.job.goals import Agenda, Goal
+from treefold._engine.core.job.policy import Policy
+from treefold._engine.core.job.sections import Cadence
+from treefold._engine.core.tree import cover
+from treefold._shipping.call.dense_sections import DenseSection
+from treefold._shipping.call.parts import Parts
 
 GOALS = [Goal(span) for span in cover(0, COUNT, COUNT, 8)]
 
@@ -122,8 +122,8 @@ def test_the_callers_own_objects_come_back_from_a_merge_on_a_worker(cluster, use
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_running_job_can_be_given_a_cadence(cluster, monkeypatch, kind):
     (fn, op), items = KINDS[kind], [item % COUNT for item in range(200)]
-    monkeypatch.setattr("treefold._core.job.sections.OVERDUE_S", 0.0)
-    monkeypatch.setattr("treefold._core.job.sections.LOOK_S", 0.0)
+    monkeypatch.setattr("treefold._engine.core.job.sections.OVERDUE_S", 0.0)
+    monkeypatch.setattr("treefold._engine.core.job.sections.LOOK_S", 0.0)
     run = run_of(cluster, job := cluster.submit(lambda item: time.sleep(0.05) or fn(item), op, items))
     wait_until(lambda: not run.coordinator.goals.undealt)
     run.coordinator.sections.cadence = Cadence(0.0)
@@ -186,7 +186,7 @@ def test_sections_that_wait_for_their_siblings_leave_the_callers_memory(cluster,
     merge_siblings, plus, on_disk = Parts.merge_siblings, DenseSection.plus, []
     monkeypatch.setattr(Parts, "merge_siblings", note)
     monkeypatch.setattr(DenseSection, "plus", lambda *pair: on_disk.append(pair[0]._is_set_aside) or plus(*pair))
-    monkeypatch.setattr("treefold._call.dense_sections.is_in_memory", lambda _: False)
+    monkeypatch.setattr("treefold._shipping.call.dense_sections.is_in_memory", lambda _: False)
     use_agenda([Goal((0, 8)), Goal((8, 16))])
     assert np.array_equal(cluster.map_reduce(shot, np.add, range(16)), np.full(300_000, 120))
     assert on_disk == [True]

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._core.job.assignment import Assignment
-from treefold._core.job.reduction import Reduction
-from treefold._core.job.roster import Roster
-from treefold._core.tree import length
+from treefold._engine.core.job.assignment import Assignment
+from treefold._engine.core.job.reduction import Reduction
+from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.tree import length
 
 COUNT, SHAPE = 16, (1500, 1500)
 

@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 
 import treefold
-from treefold._core.job.coordinator import Coordinator
-from treefold._core.job.crews import Crews
 from treefold._driver import admission
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.job.crews import Crews
 
 CALLER = os.getpid()
 

@@ -7,7 +7,7 @@ import signal
 import psutil
 
 import treefold
-from treefold._core.job import stalls
+from treefold._engine.core.job import stalls
 
 
 def test_items_move_from_a_node_whose_zygote_is_paused(monkeypatch):

@@ -15,8 +15,8 @@ import pytest
 
 import treefold
 from tests.memory.gauge import WatchedNode
-from treefold._core.form import Form
-from treefold._supervision import protocol
+from treefold._engine.core.form import Form
+from treefold._engine.supervision import protocol
 from treefold._worker.worker import Worker
 
 

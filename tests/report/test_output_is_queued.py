@@ -15,9 +15,9 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
-from treefold._core.node.workers import WorkerState
-from treefold._node.client import Client
-from treefold._wire.protocol import Output
+from treefold._engine.core.node.workers import WorkerState
+from treefold._engine.node.client import Client
+from treefold._engine.wire.protocol import Output
 
 
 @pytest.mark.parametrize("is_cut", [False, True], ids=["steady", "connections break"])

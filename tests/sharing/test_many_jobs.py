@@ -15,9 +15,9 @@ import treefold
 from tests.memory.gauge import MB, WatchedNode, own_growth_bytes, wait_until
 from tests.memory.workloads import distinct_model
 from tests.sharing.gates import Gates
-from treefold._core import hope
-from treefold._core.node.reports import JOBS_AT_EASE
 from treefold._driver.job_queue import USUALLY_AT_ONCE
+from treefold._engine.core import hope
+from treefold._engine.core.node.reports import JOBS_AT_EASE
 
 
 @contextlib.contextmanager

@@ -14,7 +14,7 @@ import treefold
 KEY = "k" * 32
 NODE = """
 import runpy
-from treefold._node import set_aside
+from treefold._engine.node import set_aside
 set_aside.PATIENCE_S, set_aside.is_in_memory = 600, lambda _: False  # whatever this machine's disk is
 append = set_aside._append
 set_aside._append = lambda *arguments: (append(*arguments), print("written", flush=True))[0]

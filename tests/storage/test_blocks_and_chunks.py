@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 from test_every_target import SHAPE, ones, store
 
-from treefold._storage import in_file
+from treefold._stores.out import in_file
 
 OTHER_SCRIPT = f"""
 import sys, time, types, netCDF4, numpy, treefold
-from treefold._storage import file_marks
+from treefold._stores.out import file_marks
 file_marks.time = types.SimpleNamespace(sleep=lambda seconds: (print("waiting", flush=True), time.sleep(seconds)))
 with netCDF4.Dataset(sys.argv[1], "r+") as file, treefold.Cluster.local(workers=1) as cluster:
     cluster.map_reduce(lambda _: numpy.ones({SHAPE}, "f4"), treefold.add, range(2), out=file["v"])

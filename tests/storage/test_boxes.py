@@ -7,13 +7,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from treefold._core.grid import Grid, grown
-from treefold._core.tree import children
-from treefold._partials import boxes
-from treefold._partials.boxes import BoxSum, compacted, runs_within, shaped, touched_boxes
-from treefold._partials.layout import ArrayLeaf
-from treefold._partials.operations import Operation
-from treefold._partials.runs import Runs, packed
+from treefold._engine.core.grid import Grid, grown
+from treefold._engine.core.tree import children
+from treefold._engine.partials import boxes
+from treefold._engine.partials.boxes import BoxSum, compacted, runs_within, shaped, touched_boxes
+from treefold._engine.partials.layout import ArrayLeaf
+from treefold._engine.partials.operations import Operation
+from treefold._engine.partials.runs import Runs, packed
 
 SPECIAL = np.array([0x80000000, 0x7FC00001, 0xFFC00002, 0x7F800000], np.uint32).view(np.float32)
 

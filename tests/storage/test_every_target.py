@@ -24,7 +24,7 @@ from test_out import SHOTS, window
 
 import treefold
 from treefold._driver import storer
-from treefold._storage import file_marks, in_file, out, target, zarr_folder
+from treefold._stores.out import file_marks, in_file, out, target, zarr_folder
 
 SHAPE, CHUNKS = (8, 6), (4, 6)
 FILE_CALLS = ["stat", "lstat", "open", "listdir", "listxattr", "mkdir", "rename", "replace", "unlink"]
@@ -101,7 +101,7 @@ def test_each_file_call_fails_in_turn(tmp_path, monkeypatch, kind):
         def call(*arguments, **options):
             modules = (frame.f_globals["__name__"] for frame, _ in traceback.walk_stack(sys._getframe(1)))
             caller = next(name for name in modules if name not in ("os", "posixpath", "genericpath"))
-            if caller.startswith(("treefold._storage", "treefold._system.durable")):
+            if caller.startswith(("treefold._stores.out", "treefold._system.durable")):
                 left[0] -= 1
                 if not left[0]:
                     raise OSError(errno.EIO, "injected")
@@ -288,7 +288,7 @@ def test_a_file_that_was_closed_meanwhile_is_not_taken_for_the_next(tmp_path, ki
 
 KILLED_AFTER_A_FORK = """
 import os, sys, zarr
-from treefold._storage.out import Out
+from treefold._stores.out.out import Out
 Out(zarr.open_array(sys.argv[1])).open(is_submitted=False, is_in_an_item=False)
 if not os.fork():
     print(flush=True)
@@ -341,7 +341,7 @@ ssize_t pwrite64(int, const void *, size_t, off_t) __attribute__((alias("pwrite"
 """
 FAILING_HDF5 = """
 import ctypes, io, itertools, os, pathlib, h5py, numpy as np
-from treefold._storage import out, target
+from treefold._stores.out import out, target
 
 left = ctypes.c_int.in_dll(ctypes.CDLL(None), "writes_left")
 old, files, target.PAUSES_S = np.random.default_rng(0).random((8, 2000)).round(3), [], (0,)

@@ -12,7 +12,7 @@ import pytest
 from test_every_target import SHAPE, made, ones, opened, store
 from test_failed_calls import MARK
 
-from treefold._storage import file_marks, target
+from treefold._stores.out import file_marks, target
 from treefold._system import mapped_writes
 
 

@@ -16,7 +16,7 @@ from test_failed_calls import MARK
 
 from tests.checkpoints.disks import loop_disk
 from treefold._libraries import zip_directory
-from treefold._storage.zarr_store import ZarrStore
+from treefold._stores.out.zarr_store import ZarrStore
 
 
 def after_each_write(monkeypatch, look):

@@ -6,16 +6,16 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from treefold._core.grid import Box
-from treefold._core.messages import Traffic
-from treefold._node.arena import Storage
-from treefold._node.disk import PART_BYTES, BadReadBack
-from treefold._node.storing_round import StoringRound
-from treefold._partials.fused import Flat, FusedValue
-from treefold._partials.layout import ArrayLeaf, Layout, places_of
-from treefold._partials.operations import Operation
-from treefold._partials.runs import Runs, rows_of_box
-from treefold._partials.sides import Side
+from treefold._engine.core.grid import Box
+from treefold._engine.core.messages import Traffic
+from treefold._engine.node.arena import Storage
+from treefold._engine.node.disk import PART_BYTES, BadReadBack
+from treefold._engine.node.storing_round import StoringRound
+from treefold._engine.partials.fused import Flat, FusedValue
+from treefold._engine.partials.layout import ArrayLeaf, Layout, places_of
+from treefold._engine.partials.operations import Operation
+from treefold._engine.partials.runs import Runs, rows_of_box
+from treefold._engine.partials.sides import Side
 
 SPAN, SHAPE, WINDOW = (0, 1), (100_000, 100), (100_000, 10)
 

@@ -5,8 +5,8 @@ import textwrap
 import pytest
 
 import treefold
-from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults
+from treefold._shipping.call.packed_job import PackedJob
 
 
 @pytest.fixture(scope="module")

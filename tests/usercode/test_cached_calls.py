@@ -25,7 +25,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._node.fills import FillRelay
+from treefold._engine.node.fills import FillRelay
 
 refused = functools.partial(pytest.raises, treefold.ImpureFunction)
 
@@ -120,7 +120,7 @@ def test_the_message_has_the_call_and_both_values(on_both):
 
 @pytest.mark.parametrize("allowance", [256, 65_536])
 def test_a_late_entry_is_compared_too(on_both, monkeypatch, allowance):
-    monkeypatch.setattr("treefold._call.inputs.most_told_by_each", lambda workers: allowance)
+    monkeypatch.setattr("treefold._shipping.call.inputs.most_told_by_each", lambda workers: allowance)
     gain = functools.cache(lambda station: station == 3000 and os.getpid())
     with refused(match="different values"):
         on_both(lambda i: sum(map(gain, range(i, 3001))))

@@ -17,7 +17,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._pack.cache_entries import entries_of
+from treefold._shipping.pack.cache_entries import entries_of
 
 CACHES = {
     "unbounded": functools.cache,

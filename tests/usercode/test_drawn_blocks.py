@@ -5,7 +5,7 @@ import tracemalloc
 import numpy as np
 
 import treefold
-from treefold._call import iterators, spool
+from treefold._shipping.call import iterators, spool
 
 
 def test_a_generators_records_stay_in_the_file(cluster, monkeypatch):

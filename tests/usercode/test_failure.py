@@ -9,8 +9,8 @@ import traceback
 import pytest
 
 from treefold import RemoteError, serial_map_reduce
-from treefold._pack.exceptions import capture, rebuild
-from treefold._pack.identity import Originals
+from treefold._shipping.pack.exceptions import capture, rebuild
+from treefold._shipping.pack.identity import Originals
 
 
 class TwoArguments(Exception):

@@ -33,10 +33,10 @@ import pytest
 import treefold
 from tests.memory.gauge import wait_until
 from tests.usercode.test_rival_writers import meet
-from treefold._core.job.sections import SAVES
 from treefold._driver.receiver import Receiver
+from treefold._engine.core.job.sections import SAVES
+from treefold._engine.supervision.protocol import CLOSE_FILES
 from treefold._launch.local import LocalNodes
-from treefold._supervision.protocol import CLOSE_FILES
 
 GFORTRANS = [*Path(np.__file__).parent.parent.glob("*.libs/libgfortran*.so.5*")]
 

@@ -188,11 +188,11 @@ def test_a_fresh_result_is_neither_copied_nor_kept(kind):
 ASKING_AGAIN = """
 import operator, os, pickle
 from treefold._system.libc import memfd_create
-from treefold._pack.identity import Originals
-from treefold._call.packed_job import PackedJob
+from treefold._shipping.pack.identity import Originals
+from treefold._shipping.call.packed_job import PackedJob
 from treefold._options import with_defaults
-from treefold._pack.packet import from_message
-from treefold._partials.encoding import decode
+from treefold._shipping.pack.packet import from_message
+from treefold._engine.partials.encoding import decode
 from treefold._worker.runner import Runner
 
 items = [[i] for i in range(5000)]

@@ -23,9 +23,9 @@ import treefold
 from tests.memory.gauge import MB, WatchedNode, wait_until
 from tests.no_ptrace import NO_PTRACE
 from tests.usercode.test_kinds_of_nodes import nodes
-from treefold._core.node.ledger import WORKER_BYTES
+from treefold._engine.core.node.ledger import WORKER_BYTES
+from treefold._guards.checks import import_guard
 from treefold._system.environment import VARIABLES_AT_START
-from treefold._worker.checks import import_guard
 
 PRELUDE = """
 import bz2, ctypes, io, logging.handlers, os, pathlib, shutil, sqlite3, subprocess, threading

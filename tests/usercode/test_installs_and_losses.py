@@ -15,8 +15,8 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._call import spool
-from treefold._pack import packages, settings
+from treefold._shipping.call import spool
+from treefold._shipping.pack import packages, settings
 from treefold._system import file_stamps
 from treefold._system.machine import build_of
 

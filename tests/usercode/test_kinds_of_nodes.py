@@ -229,7 +229,7 @@ def test_a_job_whose_kind_falls_sick_starts_again_on_another(monkeypatch, tmp_pa
             raise FileNotFoundError("no mount")
         return item
 
-    monkeypatch.setattr("treefold._core.job.attempts.OUTAGE_S", 5.0)
+    monkeypatch.setattr("treefold._engine.core.job.attempts.OUTAGE_S", 5.0)
     with nodes(OLDER, []) as (cluster, _), pytest.warns(UserWarning, match="failed on all its nodes"):
         assert cluster.map_reduce(fn, operator.add, range(16), timeout=120) == 120
 
@@ -241,7 +241,7 @@ def test_an_imap_that_has_lost_its_kind_yields_no_other_kinds_bits(monkeypatch):
             time.sleep(3600)
         return is_callers_kind
 
-    monkeypatch.setattr("treefold._core.hope.NO_NODES_S", 5.0)
+    monkeypatch.setattr("treefold._engine.core.hope.NO_NODES_S", 5.0)
     with nodes(OLDER, []) as (cluster, (_, alike)), pytest.raises(treefold.NoNodesLeft, match="kind that made"):
         for is_callers_kind in cluster.imap(fn, range(32)):
             assert is_callers_kind

@@ -13,9 +13,9 @@ import pytest
 import treefold
 from tests.samples import chain, label
 from tests.values.samples import assert_same, store
+from treefold._engine.partials.axis_orders import AxisOrders
 from treefold._ops.accumulate import block_length
 from treefold._ops.fold import Folder
-from treefold._partials.axis_orders import AxisOrders
 
 SHAPE = (300, 100, 300)  # 36 MB of float32, whose zeros are lazy
 

@@ -7,7 +7,7 @@ import pytest
 
 PAUSED = """
 import time
-from treefold._tracing import tracer, tracing
+from treefold._guards.tracing import tracer, tracing
 
 def start_and_pause(link, launch, start=tracing._Link.start):
     start(link, launch)

@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._call import iterators, spool
-from treefold._call.packed_job import PackedJob
-from treefold._call.pages import MOST_SURVEYED_ITEMS
 from treefold._options import with_defaults
-from treefold._pack import packages
+from treefold._shipping.call import iterators, spool
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._shipping.call.pages import MOST_SURVEYED_ITEMS
+from treefold._shipping.pack import packages
 
 COUNT = 5 * MOST_SURVEYED_ITEMS
 UNSEEN = 20_001

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._pack.variables import changes, take_marks
+from treefold._shipping.pack.variables import changes, take_marks
 
 
 def stored(encoded):

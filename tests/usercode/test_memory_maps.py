@@ -17,10 +17,10 @@ import pytest
 
 import treefold
 from tests.memory.gauge import WatchedNode, wait_until
-from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults
-from treefold._pack.mapped_files import map_again
-from treefold._pack.pickling import DeferredCall, Loader
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._shipping.pack.mapped_files import map_again
+from treefold._shipping.pack.pickling import DeferredCall, Loader
 from treefold._system import file_stamps
 
 SHAPE = (5000, 1000)

@@ -17,8 +17,8 @@ import pandas as pd
 import pytest
 
 import treefold
-from treefold._pack import modules
-from treefold._pack.packages import is_user_spec
+from treefold._shipping.pack import modules
+from treefold._shipping.pack.packages import is_user_spec
 from treefold._system.machine import build_of
 
 

@@ -5,7 +5,7 @@ import operator
 import numpy as np
 import pytest
 
-from treefold._pack.snapshot import Snapshot
+from treefold._shipping.pack.snapshot import Snapshot
 
 SCALARS = {
     "strings": (list(np.unique(["ANMO", "KIP"])), list(np.unique(["ANMO", "KIR"]))),

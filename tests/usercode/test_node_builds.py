@@ -4,8 +4,8 @@ import asyncio
 from types import SimpleNamespace
 
 from treefold._driver.builds import NodeBuilds
+from treefold._engine.wire.protocol import Versions, WorkersPython
 from treefold._system.machine import core_versions
-from treefold._wire.protocol import Versions, WorkersPython
 
 
 def test_an_answer_from_before_an_install_does_not_settle_a_later_job():

@@ -23,7 +23,7 @@ import pytest
 import treefold
 from tests.no_ptrace import NO_PTRACE
 from tests.usercode.test_kinds_of_nodes import nodes
-from treefold._checkpoint.script import script
+from treefold._stores.checkpoint.script import script
 
 
 @pytest.fixture
@@ -166,7 +166,7 @@ def test_what_a_link_of_fns_leads_to_is_checked(folder, parent):
 
 def test_a_link_of_fns_is_its_own_however_late_the_caller_tells_the_jobs_age(folder):
     def fn(_):
-        with mock.patch("treefold._worker.checks.looks.Looks._began_at", math.inf):
+        with mock.patch("treefold._guards.checks.looks.Looks._began_at", math.inf):
             return through_a_link(np.loadtxt, ".")
 
     with nodes(with_the_copy(folder)[0]) as (cluster, _):

@@ -8,7 +8,7 @@ import time
 import pytest
 
 import treefold
-from treefold._core.timings import MOST_SKIPPED_S
+from treefold._engine.core.timings import MOST_SKIPPED_S
 
 pytestmark = pytest.mark.filterwarnings("ignore:on_error")
 ON_ERROR = {"on_error": lambda *_: 0}
@@ -55,7 +55,7 @@ def test_a_file_that_cannot_be_written_again_fails_the_job(one_worker, tmp_path,
                 raise ConnectionError("no licence")
         return 1
 
-    monkeypatch.setattr("treefold._core.job.probes.OUTAGE_S", 0.5)
+    monkeypatch.setattr("treefold._engine.core.job.probes.OUTAGE_S", 0.5)
     with pytest.raises(treefold.JobError, match=r"item 0 .* may be incomplete.*no second licence"):
         one_worker.map_reduce(migrate, operator.add, range(100), timeout=100)
 

@@ -13,8 +13,8 @@ import pytest
 from threadpoolctl import threadpool_info
 
 import treefold
-from treefold._call import answers
-from treefold._pack import working_folder
+from treefold._shipping.call import answers
+from treefold._shipping.pack import working_folder
 
 
 def test_numpy_errors_in_fn_and_in_any_merge(cluster):

@@ -13,7 +13,7 @@ import pytest
 import treefold
 from tests.usercode.test_upgrades import install_files
 from tests.usercode.test_upgrades import start_node as start_node
-from treefold._worker.checks import program_builds
+from treefold._guards.checks import program_builds
 
 STARTS = {
     "by name": lambda: subprocess.call(["solver"]),

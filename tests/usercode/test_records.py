@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._call.packed_job import PackedJob
 from treefold._options import with_defaults
+from treefold._shipping.call.packed_job import PackedJob
 
 
 def broadcast_bytes(items, fn=id):

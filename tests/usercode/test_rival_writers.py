@@ -18,7 +18,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._tracing.opened_to_write import hdf5_digest
+from treefold._guards.tracing.opened_to_write import hdf5_digest
 
 
 def meet(folder):
@@ -243,7 +243,7 @@ def test_a_program_that_never_ends_must_wait_at_a_pipe_or_come_from_setup():
         return start(stdin=subprocess.PIPE, stdout=subprocess.PIPE), multiprocessing.get_context("fork").Pool(1)
 
     def impatient(_):
-        vars(importlib.import_module("treefold._worker.checks.background_work"))["LONGEST_WAIT_S"] = 0
+        vars(importlib.import_module("treefold._guards.checks.background_work"))["LONGEST_WAIT_S"] = 0
         return start().pid
 
     with treefold.Cluster.local(workers=1) as cluster:

@@ -9,9 +9,9 @@ import pytest
 import treefold
 from tests.values.samples import assert_same, fold, store
 from treefold import Collect, Window, add, elementwise
+from treefold._engine.partials.fused import FusedValue, stored_flat
 from treefold._ops import joins
-from treefold._pack.identity import Originals
-from treefold._partials.fused import FusedValue, stored_flat
+from treefold._shipping.pack.identity import Originals
 
 
 @pytest.fixture(scope="module")

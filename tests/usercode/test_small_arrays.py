@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._call.hashers import Hashers
 from treefold._driver.naming import name_blocks
-from treefold._pack.code import InputPickler
+from treefold._shipping.call.hashers import Hashers
+from treefold._shipping.pack.code import InputPickler
 
 
 def layers():

@@ -19,7 +19,7 @@ import pytest
 
 import treefold
 from treefold._ops import thread_pools
-from treefold._pack.packet import from_message
+from treefold._shipping.pack.packet import from_message
 
 NAME = "SURVEY_" + "GAIN"
 

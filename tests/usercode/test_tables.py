@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._pack import tables
+from treefold._shipping.pack import tables
 
 N = 10_000
 MAKERS = {

@@ -8,8 +8,8 @@ import pytest
 
 import treefold
 from tests.values.samples import awkward, fold, store
+from treefold._engine.partials.flat import NotFlat
 from treefold._ops.plan import OpPlan
-from treefold._partials.flat import NotFlat
 
 torch = pytest.importorskip("torch")
 

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._pack.packet import from_message
+from treefold._shipping.pack.packet import from_message
 from treefold._values.trees import TreeProver
 
 COUNT = 10_000

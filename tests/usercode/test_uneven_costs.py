@@ -9,7 +9,7 @@ import pandas as pd
 import pytest
 
 import treefold
-from treefold._core.tree import cover
+from treefold._engine.core.tree import cover
 from treefold._ops.fold import Folder
 
 

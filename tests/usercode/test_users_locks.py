@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from tests.memory.gauge import wait_until
-from treefold._pack.working_folder import find
+from treefold._shipping.pack.working_folder import find
 from treefold._system.descriptors import open_paths
 from treefold._system.file_stamps import digest_at, stamp_at
 

@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._tracing.write_guard import without_writes
+from treefold._guards.tracing.write_guard import without_writes
 
 
 @pytest.fixture

@@ -6,10 +6,10 @@ import numpy as np
 from hypothesis import settings
 from hypothesis import strategies as st
 
+from treefold._engine.partials.encoding import decode, encode
 from treefold._ops.plan import OpPlan
-from treefold._pack.identity import Originals
-from treefold._partials.encoding import decode, encode
 from treefold._python.containers import attributes
+from treefold._shipping.pack.identity import Originals
 from treefold._values.add import add
 from treefold._values.window import Window
 

@@ -11,9 +11,9 @@ import pandas as pd
 import pytest
 
 from tests.values.samples import assert_same, load, rule, store
+from treefold._engine.partials.encoding import encode
 from treefold._errors import NotSerializable
-from treefold._pack.identity import Originals
-from treefold._partials.encoding import encode
+from treefold._shipping.pack.identity import Originals
 from treefold._values.window import Window
 
 CUBE = np.arange(24.0).reshape(2, 3, 4)

@@ -10,11 +10,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
 
-from treefold._core.tree import children
-from treefold._partials import fused
-from treefold._partials.fused import FusedValue, stored_flat
-from treefold._partials.operations import UFUNCS, is_allowed
-from treefold._partials.runs import runs_of_array
+from treefold._engine.core.tree import children
+from treefold._engine.partials import fused
+from treefold._engine.partials.fused import FusedValue, stored_flat
+from treefold._engine.partials.operations import UFUNCS, is_allowed
+from treefold._engine.partials.runs import runs_of_array
 from treefold._values.window import Window
 
 shapes = st.sampled_from([(1,), (7,), (4095,), (4097,), (8192,), (12_289,), (90, 300), (9, 40, 70), (3, 5000)])

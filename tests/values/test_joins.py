@@ -12,14 +12,14 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._core.form import Form
-from treefold._core.joining import join_siblings
 from treefold._driver import collector
+from treefold._engine.core.form import Form
+from treefold._engine.core.joining import join_siblings
+from treefold._engine.wire.streams import pull_value
 from treefold._launch import process
 from treefold._ops.gathering import joinable
 from treefold._ops.plan import OpPlan
 from treefold._values.compare import digest
-from treefold._wire.streams import pull_value
 
 SIZE = 40_001
 LEAF_BYTES = 4 * SIZE

@@ -15,8 +15,8 @@ from hypothesis import strategies as st
 
 import treefold
 from tests.values.samples import assert_same, awkward, load, quick, seeds, store
-from treefold._partials.operations import UFUNCS, is_allowed
-from treefold._partials.stripes import Stripes
+from treefold._engine.partials.operations import UFUNCS, is_allowed
+from treefold._engine.partials.stripes import Stripes
 
 
 class Pair(NamedTuple):

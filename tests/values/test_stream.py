@@ -8,12 +8,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 import treefold
-from treefold._core.position import new_position
-from treefold._pack.code import Shipment
-from treefold._supervision.protocol import ABANDONED, CHECKED
+from treefold._engine.core.position import new_position
+from treefold._engine.supervision.protocol import ABANDONED, CHECKED
+from treefold._shipping.loading.gate import Flags
+from treefold._shipping.pack.code import Shipment
 from treefold._values.ownership import Ownership
 from treefold._values.stream import gates
-from treefold._worker.loading.gate import Flags
 
 ARRAY = np.arange(1.0, 121).reshape(6, 5, 4)
 

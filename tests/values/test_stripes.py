@@ -10,8 +10,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.values.samples import LISTED, assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
-from treefold._partials.fused import FusedValue, stored_flat
-from treefold._partials.stripes import Stripes
+from treefold._engine.partials.fused import FusedValue, stored_flat
+from treefold._engine.partials.stripes import Stripes
 from treefold._values.add import add
 from treefold._values.window import Window
 

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 import treefold
-from treefold._pack.identity import Originals
-from treefold._pack.persistence import ValueCodec
-from treefold._partials import value_digests
-from treefold._partials.parcels import encode_value
+from treefold._engine.partials import value_digests
+from treefold._engine.partials.parcels import encode_value
+from treefold._shipping.pack.identity import Originals
+from treefold._shipping.pack.persistence import ValueCodec
 
 
 def digest_of_value(value, key=bytes(value_digests.KEY_BYTES)):

@@ -9,24 +9,24 @@ import pytest
 
 from benchmarks.models import make_model
 from tests.wire.test_set_aside import Disk
-from treefold._core.blocks import TREES, UNIT_BYTES, block_sizes, chunk_size, chunks, digest, half, lane_count
-from treefold._core.messages import Admit, Peer, Traffic, TreeTraffic
 from treefold._driver.chunking import choose_chunk_bytes, serve_chunks
-from treefold._node import relayed
-from treefold._node.block_store import BlockStore
-from treefold._node.broadcast import Broadcast
-from treefold._node.lacking import Lacking
-from treefold._node.set_aside import SetAside
+from treefold._engine.core.blocks import TREES, UNIT_BYTES, block_sizes, chunk_size, chunks, digest, half, lane_count
+from treefold._engine.core.messages import Admit, Peer, Traffic, TreeTraffic
+from treefold._engine.node import relayed
+from treefold._engine.node.block_store import BlockStore
+from treefold._engine.node.broadcast import Broadcast
+from treefold._engine.node.lacking import Lacking
+from treefold._engine.node.set_aside import SetAside
+from treefold._engine.wire.channel import Channel
+from treefold._engine.wire.chunks import frame_of, send_frame
+from treefold._engine.wire.codec import Encoder
+from treefold._engine.wire.frames import BadFrame, Cipher
+from treefold._engine.wire.handshake import Connection
+from treefold._engine.wire.pool import Pool, Scope, in_background
+from treefold._engine.wire.protocol import Chunk, PullChunks
+from treefold._engine.wire.streams import answer_requests
+from treefold._engine.wire.window import RequestWindow, RoundTrips
 from treefold._system.threads import Threads
-from treefold._wire.channel import Channel
-from treefold._wire.chunks import frame_of, send_frame
-from treefold._wire.codec import Encoder
-from treefold._wire.frames import BadFrame, Cipher
-from treefold._wire.handshake import Connection
-from treefold._wire.pool import Pool, Scope, in_background
-from treefold._wire.protocol import Chunk, PullChunks
-from treefold._wire.streams import answer_requests
-from treefold._wire.window import RequestWindow, RoundTrips
 
 KIB, MIB = 1 << 10, 1 << 20
 MODEL = make_model("smooth", 3 * MIB, 0).data.cast("B")[: 3 * MIB + 5]
@@ -73,7 +73,7 @@ class Site:
 def site(request, monkeypatch):
     if request.param == "on spare cores":
         monkeypatch.setattr("os.sched_getaffinity", lambda _: range(8))
-        for module in ("_wire.chunks", "_node.spare_cores"):
+        for module in ("_engine.wire.chunks", "_engine.node.spare_cores"):
             monkeypatch.setattr(f"treefold.{module}.HAND_OVER_BYTES", 0)
     with contextlib.ExitStack() as stack:
         yield Site(stack)
@@ -113,7 +113,7 @@ def test_jobs_with_chunks_of_different_sizes_fetch_each_byte_once(site):
 
 @pytest.mark.parametrize("fate", ["unwritten", "written", "damaged"])
 def test_blocks_that_were_set_aside_are_fetched_only_if_they_are_damaged(site, fate, monkeypatch):
-    monkeypatch.setattr("treefold._node.set_aside.is_in_memory", lambda _: False)
+    monkeypatch.setattr("treefold._engine.node.set_aside.is_in_memory", lambda _: False)
     store = site.store()
     store.set_aside = SetAside(1 << 30, disk := Disk())
     finish(site.job(serve_as_driver, store))
@@ -234,7 +234,7 @@ def test_only_large_plain_chunks_on_a_fast_link_get_two_lanes(change, count):
 def test_a_second_lane_joins_in_and_leaves_no_chunk_behind(site, monkeypatch, then):
     count, lock, channels = [2], threading.Lock(), ([], [])
     joined = threading.Event(), threading.Event()
-    monkeypatch.setattr("treefold._node.broadcast.lane_count", lambda *_: count[0])
+    monkeypatch.setattr("treefold._engine.node.broadcast.lane_count", lambda *_: count[0])
     monkeypatch.setattr(RequestWindow, "nbytes", 64 * KIB)
 
     def source(channel, request):

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from benchmarks.models import make_model
+from treefold._engine.wire.codec import Encoder, decode
+from treefold._engine.wire.frames import BadFrame
 from treefold._native.kernels import pack, unpack
-from treefold._wire.codec import Encoder, decode
-from treefold._wire.frames import BadFrame
 
 CHUNK = 256 << 10
 SMOOTH = make_model("smooth", 4 << 20, 0)

@@ -12,11 +12,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from treefold import NotSerializable
-from treefold._wire.channel import WAKE_BYTES, Channel
-from treefold._wire.frames import MOST_BODY_BYTES, MOST_MESSAGE_BYTES, BadFrame, Cipher, MessageReader
-from treefold._wire.handshake import Connection
-from treefold._wire.pool import in_background
-from treefold._wire.protocol import Chunk
+from treefold._engine.wire.channel import WAKE_BYTES, Channel
+from treefold._engine.wire.frames import MOST_BODY_BYTES, MOST_MESSAGE_BYTES, BadFrame, Cipher, MessageReader
+from treefold._engine.wire.handshake import Connection
+from treefold._engine.wire.pool import in_background
+from treefold._engine.wire.protocol import Chunk
 
 KEY = bytes(range(32))
 MESSAGES = [b"first", b"", b"x" * 70, b"last"]
@@ -117,9 +117,9 @@ def test_both_ends_change_the_key_before_its_limit(monkeypatch, body_bytes):
     def exchange(sender_limit, receiver_limit):
         sender, receiver, body = Cipher(KEY), Cipher(KEY), memoryview(bytes([7]) * body_bytes)
         for _ in range(3 if body_bytes else 12):
-            monkeypatch.setattr("treefold._wire.frames.KEY_BYTES", sender_limit)
+            monkeypatch.setattr("treefold._engine.wire.frames.KEY_BYTES", sender_limit)
             frame = memoryview(sender.seal(b"hello", body))
-            monkeypatch.setattr("treefold._wire.frames.KEY_BYTES", receiver_limit)
+            monkeypatch.setattr("treefold._engine.wire.frames.KEY_BYTES", receiver_limit)
             assert receiver.open(frame[:12], frame[12:33]) == b"hello"
             if body:
                 receiver.open_into(frame[:12], frame[33:], out := memoryview(bytearray(body_bytes)))

@@ -13,11 +13,11 @@ import pytest
 from tests.memory.gauge import WatchedNode, wait_until
 from tests.sharing.gates import Gates
 from tests.wire.test_frames import flipped, header
-from treefold._core.messages import Ping
-from treefold._wire.addresses import split_address
-from treefold._wire.frames import HEADER_BYTES, TAG_BYTES, MessageReader
-from treefold._wire.handshake import credentials, dial
-from treefold._wire.protocol import Busy, PullPiece
+from treefold._engine.core.messages import Ping
+from treefold._engine.wire.addresses import split_address
+from treefold._engine.wire.frames import HEADER_BYTES, TAG_BYTES, MessageReader
+from treefold._engine.wire.handshake import credentials, dial
+from treefold._engine.wire.protocol import Busy, PullPiece
 
 either_role = pytest.mark.parametrize("role", ["control", "pull"])
 

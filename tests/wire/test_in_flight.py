@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from treefold._wire.in_flight import _SO_BUF_LOCK, InFlightLimit
+from treefold._engine.wire.in_flight import _SO_BUF_LOCK, InFlightLimit
 
 
 @pytest.fixture

@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from treefold._node.arena import Arena, Segment
-from treefold._node.job_transfers import _in_a_row
-from treefold._node.loans import lend_piece
+from treefold._engine.node.arena import Arena, Segment
+from treefold._engine.node.job_transfers import _in_a_row
+from treefold._engine.node.loans import lend_piece
+from treefold._engine.wire.lending import borrow
+from treefold._engine.wire.protocol import Borrowed, Done, PullPiece
 from treefold._system.threads import Threads
-from treefold._wire.lending import borrow
-from treefold._wire.protocol import Borrowed, Done, PullPiece
 
 REQUEST = PullPiece("job", (0, 2), may_borrow=True)
 

@@ -4,8 +4,8 @@ import threading
 
 import pytest
 
-from treefold._node import pages_ahead
-from treefold._node.block_store import BlockStore
+from treefold._engine.node import pages_ahead
+from treefold._engine.node.block_store import BlockStore
 from treefold._system.threads import Threads
 
 KEYS = [(bytes([number]), pages_ahead.STRETCH_BYTES) for number in range(8)]

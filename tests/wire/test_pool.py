@@ -9,8 +9,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from treefold._core.messages import Peer
-from treefold._wire.pool import MOST_DIALS, Cancelled, Pool, Scope
+from treefold._engine.core.messages import Peer
+from treefold._engine.wire.pool import MOST_DIALS, Cancelled, Pool, Scope
 
 
 def use_at_once(connect, users, patience_s):

@@ -9,13 +9,13 @@ import threading
 import pytest
 
 import treefold
-from treefold._call.packed_job import PackedJob
-from treefold._core.messages import Peer
-from treefold._wire import streams
-from treefold._wire.channel import Channel
-from treefold._wire.frames import BadFrame
-from treefold._wire.pool import Scope
-from treefold._wire.protocol import Chunk, Later, PullPiece
+from treefold._engine.core.messages import Peer
+from treefold._engine.wire import streams
+from treefold._engine.wire.channel import Channel
+from treefold._engine.wire.frames import BadFrame
+from treefold._engine.wire.pool import Scope
+from treefold._engine.wire.protocol import Chunk, Later, PullPiece
+from treefold._shipping.call.packed_job import PackedJob
 
 SIZE = 1_500_000
 

@@ -6,11 +6,11 @@ from concurrent.futures import Future
 
 import pytest
 
-from treefold._core.blocks import digest
-from treefold._node import set_aside
-from treefold._node.arena import Segment
-from treefold._node.block_store import BlockStore
-from treefold._node.pages_ahead import STRETCH_BYTES
+from treefold._engine.core.blocks import digest
+from treefold._engine.node import set_aside
+from treefold._engine.node.arena import Segment
+from treefold._engine.node.block_store import BlockStore
+from treefold._engine.node.pages_ahead import STRETCH_BYTES
 from treefold._system.threads import _settle
 
 SIZE = set_aside.LEAST_BYTES

@@ -13,21 +13,21 @@ import pytest
 
 import treefold
 from tests.values.samples import rule
-from treefold._core.job.goals import Goal
-from treefold._core.job.reduction import CollectRoot
-from treefold._core.job.rounds import plan_round
-from treefold._core.messages import DRIVER, Peer, Round, Traffic
 from treefold._driver.collector import Collector
-from treefold._node.striped_round import StripedRound, _spread_out
-from treefold._pack.identity import Originals
-from treefold._partials.encoding import decode, encode
-from treefold._partials.stripes import Stripes
-from treefold._wire.channel import Channel
-from treefold._wire.frames import Cipher
-from treefold._wire.handshake import Connection
-from treefold._wire.pool import Cancelled, Pool, Scope, in_background
-from treefold._wire.protocol import StripeFrame
-from treefold._wire.streams import answer_requests
+from treefold._engine.core.job.goals import Goal
+from treefold._engine.core.job.reduction import CollectRoot
+from treefold._engine.core.job.rounds import plan_round
+from treefold._engine.core.messages import DRIVER, Peer, Round, Traffic
+from treefold._engine.node.striped_round import StripedRound, _spread_out
+from treefold._engine.partials.encoding import decode, encode
+from treefold._engine.partials.stripes import Stripes
+from treefold._engine.wire.channel import Channel
+from treefold._engine.wire.frames import Cipher
+from treefold._engine.wire.handshake import Connection
+from treefold._engine.wire.pool import Cancelled, Pool, Scope, in_background
+from treefold._engine.wire.protocol import StripeFrame
+from treefold._engine.wire.streams import answer_requests
+from treefold._shipping.pack.identity import Originals
 
 SHAPE, CHUNK_BYTES = (1000, 1001), 32 << 10
 

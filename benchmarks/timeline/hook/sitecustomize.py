@@ -11,11 +11,11 @@ MARKS = {
     "treefold._driver.cluster": {"Cluster.map_reduce": "call"},
     "treefold._driver.chunking": {"send_frame": "send"},
     "treefold._driver.collector": {"Collector.collect": "plan", "Collector._read": "stripe"},
-    "treefold._node.broadcast": {"Broadcast._arrived": "chunk"},
-    "treefold._node.runtime": {"Runtime.inputs_ready": "ready"},
-    "treefold._node.tasks": {"Tasks._task_ended": "ended"},
-    "treefold._node.values": {"Values._add": "add"},
-    "treefold._node.striped_round": {"StripedRound.__init__": "join"},
+    "treefold._engine.node.broadcast": {"Broadcast._arrived": "chunk"},
+    "treefold._engine.node.runtime": {"Runtime.inputs_ready": "ready"},
+    "treefold._engine.node.tasks": {"Tasks._task_ended": "ended"},
+    "treefold._engine.node.values": {"Values._add": "add"},
+    "treefold._engine.node.striped_round": {"StripedRound.__init__": "join"},
     "treefold._ops.fold": {"Folder.fold_until_stopped": "fn"},
 }
 

@@ -1,4 +1,4 @@
-"""`treefold up --adapt`. It watches the cluster as any caller can, and carries out what `_core/adapting` decides."""
+"""`treefold up --adapt`: a caller that watches the cluster, and carries out what `_engine/core/adapting` decides."""
 
 import argparse
 import contextlib
@@ -9,20 +9,20 @@ from collections import Counter
 from collections.abc import Container
 from typing import Any, NoReturn
 
-from .._core.adapting import Adapting, BatchId, BatchJob, Changes, NodeUse, has_work
-from .._core.demand import Need, could_begin
-from .._core.timings import IDLE_NODE_S
-from .._errors import ClusterUnreachable
-from .._launch.commands import say, say_how_to_connect
-from .._launch.group import NodeGroup
-from .._launch.head import batch_node_command, head_launch
-from .._launch.key import find_or_create_key
-from .._launch.slurm_queue import SlurmQueue
-from .._launch.supervised import LOOPBACK, NodeOptions, without_key
-from .._report.words import count, first_few
-from .._wire.addresses import join_address, split_address
-from .._wire.protocol import VERSION, Drain
-from .cluster import Cluster
+from treefold._driver.cluster import Cluster
+from treefold._engine.core.adapting import Adapting, BatchId, BatchJob, Changes, NodeUse, has_work
+from treefold._engine.core.demand import Need, could_begin
+from treefold._engine.core.timings import IDLE_NODE_S
+from treefold._engine.wire.addresses import join_address, split_address
+from treefold._engine.wire.protocol import VERSION, Drain
+from treefold._errors import ClusterUnreachable
+from treefold._launch.commands import say, say_how_to_connect
+from treefold._launch.group import NodeGroup
+from treefold._launch.head import batch_node_command, head_launch
+from treefold._launch.key import find_or_create_key
+from treefold._launch.slurm_queue import SlurmQueue
+from treefold._launch.supervised import LOOPBACK, NodeOptions, without_key
+from treefold._report.words import count, first_few
 
 LOOK_S = 1.0
 SQUEUE_S = 10.0  # or when a node comes or goes. Slurm's manual asks programs to call it sparingly.

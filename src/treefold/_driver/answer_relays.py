@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 
-from .._core.job.member import Member
-from .._core.messages import NodeId, Peer
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.messages import NodeId, Peer
 
 LEAST_RELAYED_BYTES = 1 << 20
 

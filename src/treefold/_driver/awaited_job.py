@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from .job import Job
+from treefold._driver.job import Job
 
 
 class AwaitedJob(Job[Any]):

@@ -12,13 +12,13 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
-from .._checkpoint.script import script
-from .._system.signal_actions import Action
-from .._system.under_run import REPORT_FILE, is_under_run, next_call_number
-from .._system.waiting import Latch
-from .._wire.pool import in_background
-from .job import Reporter
-from .session import Session
+from treefold._driver.job import Reporter
+from treefold._driver.session import Session
+from treefold._engine.wire.pool import in_background
+from treefold._stores.checkpoint.script import script
+from treefold._system.signal_actions import Action
+from treefold._system.under_run import REPORT_FILE, is_under_run, next_call_number
+from treefold._system.waiting import Latch
 
 SAVE_S: dict[int, float] = {signal.SIGUSR1: 90.0, signal.SIGUSR2: 90.0, signal.SIGTERM: 25.0}
 """How long each signal waits. Slurm sends SIGKILL 30 s after SIGTERM, and the manual asks for a warning of 120 s."""

@@ -10,15 +10,15 @@ from collections.abc import Iterator
 from itertools import groupby
 from operator import attrgetter
 
-from .._core.messages import NodeId
-from .._core.timings import HANDSHAKE_S, NO_NODES_S, QUESTION_S
-from .._pack.packages import differences
-from .._system.accounts import owners_of
-from .._system.interpreter import Interpreter, installation, this_interpreter
-from .._system.machine import are_same_builds, core_versions
-from .._system.waiting import seconds_until
-from .._wire.protocol import AskVersions, Versions, Welcome, checksum_of
-from .links import Link
+from treefold._driver.links import Link
+from treefold._engine.core.messages import NodeId
+from treefold._engine.core.timings import HANDSHAKE_S, NO_NODES_S, QUESTION_S
+from treefold._engine.wire.protocol import AskVersions, Versions, Welcome, checksum_of
+from treefold._shipping.pack.packages import differences
+from treefold._system.accounts import owners_of
+from treefold._system.interpreter import Interpreter, installation, this_interpreter
+from treefold._system.machine import are_same_builds, core_versions
+from treefold._system.waiting import seconds_until
 
 _owners_of = functools.lru_cache(maxsize=1)(owners_of)  # Every call asks every node.
 

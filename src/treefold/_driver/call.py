@@ -8,20 +8,20 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-from .. import _worker
-from .._ops.initial import NO_INITIAL
-from .._options import CallOptions
-from .._pack.moment import InThread
-from .._python.collector import resuming_collections
-from .._python.frames import without_our_frames
-from .._report.report import Report
-from .._storage.out import Out
-from .._system.waiting import Readers
-from .awaited_job import AwaitedJob
-from .batch import next_report_file, save_report
-from .collector import memory_bytes
-from .job import Job, Reporter, describe_error
-from .reporting import Tally, empty_report
+from treefold import _worker
+from treefold._driver.awaited_job import AwaitedJob
+from treefold._driver.batch import next_report_file, save_report
+from treefold._driver.collector import memory_bytes
+from treefold._driver.job import Job, Reporter, describe_error
+from treefold._driver.reporting import Tally, empty_report
+from treefold._ops.initial import NO_INITIAL
+from treefold._options import CallOptions
+from treefold._python.collector import resuming_collections
+from treefold._python.frames import without_our_frames
+from treefold._report.report import Report
+from treefold._shipping.pack.moment import InThread
+from treefold._stores.out.out import Out
+from treefold._system.waiting import Readers
 
 Result = TypeVar("Result")
 

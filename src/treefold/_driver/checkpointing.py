@@ -8,20 +8,20 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
-from .._checkpoint.call import CheckpointedJob
-from .._checkpoint.folder import CheckpointFolder
-from .._checkpoint.warm_workers import WarmWorkers
-from .._core.job.sections import SAVES
-from .._options import CallOptions
-from .._report.progress import progress_sink
-from .batch import save_before_signals
-from .call import Call
-from .links import Link
-from .persisted import Connection
-from .preflight import Preflight
-from .purpose import Launch, Purpose
-from .saver import Saver
-from .steering import stop_jobs, with_live_callers
+from treefold._driver.batch import save_before_signals
+from treefold._driver.call import Call
+from treefold._driver.links import Link
+from treefold._driver.persisted import Connection
+from treefold._driver.preflight import Preflight
+from treefold._driver.purpose import Launch, Purpose
+from treefold._driver.saver import Saver
+from treefold._driver.steering import stop_jobs, with_live_callers
+from treefold._engine.core.job.sections import SAVES
+from treefold._options import CallOptions
+from treefold._report.progress import progress_sink
+from treefold._stores.checkpoint.call import CheckpointedJob
+from treefold._stores.checkpoint.folder import CheckpointFolder
+from treefold._stores.checkpoint.warm_workers import WarmWorkers
 
 
 class Checkpointing(Purpose):

@@ -7,8 +7,8 @@ import weakref
 from collections.abc import Callable
 from typing import ParamSpec
 
-from .._wire.handshake import Connection, NotForwarded, dial
-from .._wire.protocol import Welcome
+from treefold._engine.wire.handshake import Connection, NotForwarded, dial
+from treefold._engine.wire.protocol import Welcome
 
 _Arguments = ParamSpec("_Arguments")
 _Dialled = tuple[Connection, Welcome]

@@ -1,12 +1,12 @@
 """The thread that takes what a repair delivers: the digests of the values that it has made again."""
 
-from .._call.recipes import RepeatedJob
-from .._core import ranges
-from .._core.blocks import DIGEST_BYTES
-from .._core.holdings import Repair
-from .._core.job.goals import Agenda
-from .._errors import InputChanged
-from .merger import Delivered, RunningJob, Taker
+from treefold._driver.merger import Delivered, RunningJob, Taker
+from treefold._engine.core import ranges
+from treefold._engine.core.blocks import DIGEST_BYTES
+from treefold._engine.core.holdings import Repair
+from treefold._engine.core.job.goals import Agenda
+from treefold._errors import InputChanged
+from treefold._shipping.call.recipes import RepeatedJob
 
 
 class DigestCheck(Taker):

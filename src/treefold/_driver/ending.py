@@ -3,9 +3,9 @@
 import dataclasses
 import time
 
-from .._report.model import Progress
-from .._report.progress import Sink
-from .run import PROGRESS_S
+from treefold._driver.run import PROGRESS_S
+from treefold._report.model import Progress
+from treefold._report.progress import Sink
 
 
 class Ending:

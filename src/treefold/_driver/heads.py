@@ -6,15 +6,15 @@ import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from .._core.demand import Need
-from .._core.job.coordinator import Coordinator
-from .._core.node.gpus import slots_of
-from .._core.timings import DIAL_S, PING_S
-from .._errors import JobCancelled
-from .._launch.resources import available_memory
-from .._wire.protocol import CallsNeed, Demand, NodeSize, WasCancelled
-from .job import Job, fail
-from .links import Link, Links
+from treefold._driver.job import Job, fail
+from treefold._driver.links import Link, Links
+from treefold._engine.core.demand import Need
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.node.gpus import slots_of
+from treefold._engine.core.timings import DIAL_S, PING_S
+from treefold._engine.wire.protocol import CallsNeed, Demand, NodeSize, WasCancelled
+from treefold._errors import JobCancelled
+from treefold._launch.resources import available_memory
 
 MOST_CALLS_TOLD = 1000
 

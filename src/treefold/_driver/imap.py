@@ -8,21 +8,21 @@ from collections.abc import Callable, Generator, Iterable
 from dataclasses import replace
 from typing import Any, Protocol
 
-from .. import _worker
-from .._call.packed_job import PackedJob
-from .._options import CallOptions, for_imap
-from .._python.frames import without_our_frames
-from .._python.listing import in_a_list
-from .._python.notes import add_note
-from .._report.whole_lines import note_a_job, take_turns
-from .call import Call, LastReport, last_blocking
-from .job import Job
-from .links import Link
-from .persist import reading
-from .persisted import Connection
-from .purpose import Launch, Purpose
-from .updates import Updates
-from .yielder import Yielder, values_in_a_worker
+from treefold import _worker
+from treefold._driver.call import Call, LastReport, last_blocking
+from treefold._driver.job import Job
+from treefold._driver.links import Link
+from treefold._driver.persist import reading
+from treefold._driver.persisted import Connection
+from treefold._driver.purpose import Launch, Purpose
+from treefold._driver.updates import Updates
+from treefold._driver.yielder import Yielder, values_in_a_worker
+from treefold._options import CallOptions, for_imap
+from treefold._python.frames import without_our_frames
+from treefold._python.listing import in_a_list
+from treefold._python.notes import add_note
+from treefold._report.whole_lines import note_a_job, take_turns
+from treefold._shipping.call.packed_job import PackedJob
 
 
 class Starter(Connection, Protocol):

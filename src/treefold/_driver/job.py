@@ -10,18 +10,18 @@ from collections.abc import Callable
 from concurrent.futures import InvalidStateError
 from typing import Any, TypeVar
 
-from .._errors import JobError, JobTimeout, OutOfMemory
-from .._python.company import as_company
-from .._python.frames import callers
-from .._report.lines import describe
-from .._report.model import Progress
-from .._report.notebook import bar_html, text_html
-from .._report.report import Report
-from .._report.streams import Streams
-from .._report.whole_lines import note_a_job, note_a_poll, note_a_wait
-from .._storage.out import Out
-from .._system.waiting import Latch
-from .outcome import Outcome
+from treefold._driver.outcome import Outcome
+from treefold._errors import JobError, JobTimeout, OutOfMemory
+from treefold._python.company import as_company
+from treefold._python.frames import callers
+from treefold._report.lines import describe
+from treefold._report.model import Progress
+from treefold._report.notebook import bar_html, text_html
+from treefold._report.report import Report
+from treefold._report.streams import Streams
+from treefold._report.whole_lines import note_a_job, note_a_poll, note_a_wait
+from treefold._stores.out.out import Out
+from treefold._system.waiting import Latch
 
 Result = TypeVar("Result")
 LONGEST_POLL_S = 1.0

@@ -5,8 +5,8 @@ import itertools
 from collections.abc import Callable
 from typing import Any
 
-from .._core.messages import JobId
-from .job import Job, fail
+from treefold._driver.job import Job, fail
+from treefold._engine.core.messages import JobId
 
 ALWAYS_AT_ONCE = 2  # however many jobs other drivers have on the nodes
 USUALLY_AT_ONCE = 16

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from .._core.job.costs import ItemTimes
+from treefold._engine.core.job.costs import ItemTimes
 
 MOST_KEPT = 8  # kinds of call
 SAMPLED_ITEMS = 16

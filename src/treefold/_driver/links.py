@@ -19,9 +19,10 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from .._core.hope import Hope
-from .._core.messages import Beat, Goodbye, Message, NodeId, Status
-from .._core.timings import (
+from treefold._driver.dialling import dial_as_driver, find_way
+from treefold._engine.core.hope import Hope
+from treefold._engine.core.messages import Beat, Goodbye, Message, NodeId, Status
+from treefold._engine.core.timings import (
     ABSENCE_S,
     CLOSING_S,
     DIAL_S,
@@ -34,17 +35,16 @@ from .._core.timings import (
     SETTLE_S,
     patience_under,
 )
-from .._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, ImpureFunction, JobError
-from .._launch.key import key_source
-from .._libraries.arithmetic import for_a_job
-from .._system.under_run import note_caller
-from .._wire.addresses import join_address
-from .._wire.control import Control
-from .._wire.handshake import Connection, Credentials, OtherVersion
-from .._wire.lag import Lag
-from .._wire.pool import in_background
-from .._wire.protocol import AskMembers, Busy, Members, NodeSays, OpenFiles, Stopping, Supply, Welcome
-from .dialling import dial_as_driver, find_way
+from treefold._engine.wire.addresses import join_address
+from treefold._engine.wire.control import Control
+from treefold._engine.wire.handshake import Connection, Credentials, OtherVersion
+from treefold._engine.wire.lag import Lag
+from treefold._engine.wire.pool import in_background
+from treefold._engine.wire.protocol import AskMembers, Busy, Members, NodeSays, OpenFiles, Stopping, Supply, Welcome
+from treefold._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, ImpureFunction, JobError
+from treefold._launch.key import key_source
+from treefold._libraries.arithmetic import for_a_job
+from treefold._system.under_run import note_caller
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 SILENCE = "it does not answer"

@@ -6,9 +6,9 @@ import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from .._system.cores import use_own_cores
-from .._wire.pool import in_background
-from .outcome import Outcome
+from treefold._driver.outcome import Outcome
+from treefold._engine.wire.pool import in_background
+from treefold._system.cores import use_own_cores
 
 Result = TypeVar("Result")
 CLOSED = "this cluster has been closed"

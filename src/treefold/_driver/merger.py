@@ -7,13 +7,13 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, Protocol
 
-from .._call.packed_job import PackedJob
-from .._call.parts import Held, Merge, Parts
-from .._core.job.goals import Agenda, Destination
-from .._core.job.member import Member
-from .._core.messages import NodeId
-from .._core.ranges import Ranges
-from .._core.tree import Span
+from treefold._engine.core.job.goals import Agenda, Destination
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.messages import NodeId
+from treefold._engine.core.ranges import Ranges
+from treefold._engine.core.tree import Span
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._shipping.call.parts import Held, Merge, Parts
 
 
 class Delivered(NamedTuple):

@@ -2,8 +2,8 @@
 
 from collections.abc import Callable, Iterable
 
-from .._core.job.member import Member
-from .._core.messages import NodeId
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.messages import NodeId
 
 
 class NodeNews:

@@ -5,12 +5,12 @@ import itertools
 import os
 from collections.abc import Callable, Sequence
 
-from .._core.hope import Hope
-from .._core.timings import ABSENCE_S, NO_NODES_S, PING_S
-from .._errors import NoNodesLeft
-from .._wire.protocol import AskStates, States
-from .builds import python_to_ask_for
-from .links import Link, Links
+from treefold._driver.builds import python_to_ask_for
+from treefold._driver.links import Link, Links
+from treefold._engine.core.hope import Hope
+from treefold._engine.core.timings import ABSENCE_S, NO_NODES_S, PING_S
+from treefold._engine.wire.protocol import AskStates, States
+from treefold._errors import NoNodesLeft
 
 _USES_A_MESSAGE = 500
 

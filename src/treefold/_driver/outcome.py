@@ -5,7 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import CancelledError, Future
 from typing import Any, TypeVar
 
-from .._system.waiting import Latch
+from treefold._system.waiting import Latch
 
 Result = TypeVar("Result")
 

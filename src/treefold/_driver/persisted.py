@@ -8,27 +8,27 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, Generic, NoReturn, Protocol, Self, TypeVar, overload
 
-from .._call.iterators import as_sequence, in_blocks
-from .._core.messages import DRIVER, NodeId
-from .._core.parcels import Parcel, Source
-from .._core.series import Series
-from .._core.timings import HEIRS_PATIENCE_S, NO_PROGRESS_S
-from .._core.tree import Span
-from .._errors import NoProgress, NotSerializable
-from .._pack.earlier_states import EarlierStates
-from .._pack.identity import Originals
-from .._pack.packet import new_memory
-from .._pack.persistence import Columns, ValueCodec
-from .._partials.parcels import tiling, unpack
-from .._report.words import count
-from .._sizes import format_size
-from .._system.freeing import when_freed
-from .._wire.pool import Scope, in_background
-from .._wire.protocol import PullParcel
-from .._wire.streams import pull_value
-from .loop import LoopThread
-from .outcome import Outcome
-from .session import Session
+from treefold._driver.loop import LoopThread
+from treefold._driver.outcome import Outcome
+from treefold._driver.session import Session
+from treefold._engine.core.messages import DRIVER, NodeId
+from treefold._engine.core.parcels import Parcel, Source
+from treefold._engine.core.series import Series
+from treefold._engine.core.timings import HEIRS_PATIENCE_S, NO_PROGRESS_S
+from treefold._engine.core.tree import Span
+from treefold._engine.partials.parcels import tiling, unpack
+from treefold._engine.wire.pool import Scope, in_background
+from treefold._engine.wire.protocol import PullParcel
+from treefold._engine.wire.streams import pull_value
+from treefold._errors import NoProgress, NotSerializable
+from treefold._report.words import count
+from treefold._shipping.call.iterators import as_sequence, in_blocks
+from treefold._shipping.pack.earlier_states import EarlierStates
+from treefold._shipping.pack.identity import Originals
+from treefold._shipping.pack.packet import new_memory
+from treefold._shipping.pack.persistence import Columns, ValueCodec
+from treefold._sizes import format_size
+from treefold._system.freeing import when_freed
 
 FETCHED_BYTES, MOST_FETCHED = 8 << 20, 8192
 """A loop fetches so much at a time."""

@@ -6,13 +6,13 @@ import time
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
-from .._errors import JobTimeout
-from .._report.model import Progress
-from .._report.progress import Sink
-from .._wire.pool import in_background
-from .call import Call
-from .outcome import Outcome
-from .run import PROGRESS_S
+from treefold._driver.call import Call
+from treefold._driver.outcome import Outcome
+from treefold._driver.run import PROGRESS_S
+from treefold._engine.wire.pool import in_background
+from treefold._errors import JobTimeout
+from treefold._report.model import Progress
+from treefold._report.progress import Sink
 
 Result = TypeVar("Result")
 _QUIET_S = 0.5  # nodes nearly always answer sooner

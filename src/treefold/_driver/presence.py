@@ -3,10 +3,10 @@
 import asyncio
 import time
 
-from .._core.hope import Hope
-from .._core.timings import NO_NODES_S, PING_S
-from .._errors import NoNodesLeft
-from .links import Link, Links
+from treefold._driver.links import Link, Links
+from treefold._engine.core.hope import Hope
+from treefold._engine.core.timings import NO_NODES_S, PING_S
+from treefold._errors import NoNodesLeft
 
 _POLL_S = 0.05
 

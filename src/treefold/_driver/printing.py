@@ -14,15 +14,15 @@ import traceback
 from collections import deque
 from collections.abc import Callable
 
-from .._errors import JobError, JobTimeout
-from .._report import whole_lines
-from .._report.output import ANY_JOB, OutputPrinter
-from .._report.streams import Streams
-from .._report.transcript import Line, Transcript
-from .._report.whole_lines import STUCK_S, has_a_slow_reader
-from .._system.waiting import Latch, seconds_until
-from .._wire.pool import in_background
-from .._wire.protocol import Logged, Output, size_of
+from treefold._engine.wire.pool import in_background
+from treefold._engine.wire.protocol import Logged, Output, size_of
+from treefold._errors import JobError, JobTimeout
+from treefold._report import whole_lines
+from treefold._report.output import ANY_JOB, OutputPrinter
+from treefold._report.streams import Streams
+from treefold._report.transcript import Line, Transcript
+from treefold._report.whole_lines import STUCK_S, has_a_slow_reader
+from treefold._system.waiting import Latch, seconds_until
 
 BRIEF_S, DEADLOCK_S = 1.0, 120.0
 LONGEST_UNSAVED_S = 100.0

@@ -3,13 +3,13 @@
 from dataclasses import dataclass
 from typing import Any
 
-from .._call.packed_job import PackedJob
-from .._core.job.policy import Policy
-from .._core.messages import Admit
-from .._ops.initial import empty_result
-from .._options import CallOptions
-from .links import Link
-from .merger import Taker
+from treefold._driver.links import Link
+from treefold._driver.merger import Taker
+from treefold._engine.core.job.policy import Policy
+from treefold._engine.core.messages import Admit
+from treefold._ops.initial import empty_result
+from treefold._options import CallOptions
+from treefold._shipping.call.packed_job import PackedJob
 
 
 @dataclass

@@ -12,23 +12,23 @@ from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
-from .._call.packed_job import PackedJob
-from .._call.parts import Held
-from .._core import ranges
-from .._core.job.coordinator import TICK_S, Coordinator
-from .._core.job.goals import Agenda
-from .._core.job.remote_merge import CollectMerge
-from .._core.stand_ins import Makers
-from .._core.timings import DRIVER_PATIENCE_S
-from .._core.tree import Span
-from .._wire.channel import Channel
-from .._wire.pool import Cancelled, Pool, Scope, in_background
-from .._wire.protocol import PullPiece
-from .._wire.streams import pull_value, saying_later, send_value
-from .collector import new_root
-from .merger import Delivered, OtherKind, Taker
-from .reporting import Tally
-from .saver import Saver
+from treefold._driver.collector import new_root
+from treefold._driver.merger import Delivered, OtherKind, Taker
+from treefold._driver.reporting import Tally
+from treefold._driver.saver import Saver
+from treefold._engine.core import ranges
+from treefold._engine.core.job.coordinator import TICK_S, Coordinator
+from treefold._engine.core.job.goals import Agenda
+from treefold._engine.core.job.remote_merge import CollectMerge
+from treefold._engine.core.stand_ins import Makers
+from treefold._engine.core.timings import DRIVER_PATIENCE_S
+from treefold._engine.core.tree import Span
+from treefold._engine.wire.channel import Channel
+from treefold._engine.wire.pool import Cancelled, Pool, Scope, in_background
+from treefold._engine.wire.protocol import PullPiece
+from treefold._engine.wire.streams import pull_value, saying_later, send_value
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._shipping.call.parts import Held
 
 LAST_SAVE_S = 2.0  # a failed job's error waits so long for the sections that had come
 MOST_WAITING_BYTES = 256 << 20  # if two or more sections that take so much wait for the thread, no round begins

@@ -6,24 +6,24 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, Protocol
 
-from .._call.dense_sections import hold
-from .._call.packed_job import PackedJob
-from .._call.parts import Parts
-from .._core.job.coordinator import Coordinator
-from .._core.job.direct_runs import PullRun
-from .._core.job.reduction import CollectRoot
-from .._core.job.remote_merge import CollectMerge
-from .._core.messages import NodeId
-from .._core.stand_ins import Makers
-from .._core.tree import Span
-from .._wire.pool import Pool, Scope, in_background_for
-from .collector import Collector
-from .job import Job
-from .merger import Merger, Taker
-from .receiver import Receiver
-from .reporting import Tally
-from .run_puller import RunPuller
-from .storer import Storer
+from treefold._driver.collector import Collector
+from treefold._driver.job import Job
+from treefold._driver.merger import Merger, Taker
+from treefold._driver.receiver import Receiver
+from treefold._driver.reporting import Tally
+from treefold._driver.run_puller import RunPuller
+from treefold._driver.storer import Storer
+from treefold._engine.core.job.coordinator import Coordinator
+from treefold._engine.core.job.direct_runs import PullRun
+from treefold._engine.core.job.reduction import CollectRoot
+from treefold._engine.core.job.remote_merge import CollectMerge
+from treefold._engine.core.messages import NodeId
+from treefold._engine.core.stand_ins import Makers
+from treefold._engine.core.tree import Span
+from treefold._engine.wire.pool import Pool, Scope, in_background_for
+from treefold._shipping.call.dense_sections import hold
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._shipping.call.parts import Parts
 
 
 class Owner(Protocol):

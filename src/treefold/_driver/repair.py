@@ -8,21 +8,21 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from .._call.recipes import Recipe, RepeatedJob
-from .._core import ranges
-from .._core.holdings import Repair
-from .._core.job.costs import ItemTimes
-from .._core.job.policy import Policy
-from .._core.messages import Admit, NodeId
-from .._core.ranges import Ranges
-from .._wire.pool import in_background_for
-from .._wire.protocol import CallsNeed
-from .call import Call
-from .digest_check import DigestCheck
-from .job import Job, fail
-from .outcome import Outcome
-from .purpose import Launch
-from .session import Session
+from treefold._driver.call import Call
+from treefold._driver.digest_check import DigestCheck
+from treefold._driver.job import Job, fail
+from treefold._driver.outcome import Outcome
+from treefold._driver.purpose import Launch
+from treefold._driver.session import Session
+from treefold._engine.core import ranges
+from treefold._engine.core.holdings import Repair
+from treefold._engine.core.job.costs import ItemTimes
+from treefold._engine.core.job.policy import Policy
+from treefold._engine.core.messages import Admit, NodeId
+from treefold._engine.core.ranges import Ranges
+from treefold._engine.wire.pool import in_background_for
+from treefold._engine.wire.protocol import CallsNeed
+from treefold._shipping.call.recipes import Recipe, RepeatedJob
 
 
 class FirstRun(NamedTuple):

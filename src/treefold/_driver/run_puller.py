@@ -1,4 +1,4 @@
-"""Pulls the runs of `imap` that need no round. `_core/job/direct_runs` decides."""
+"""Pulls the runs of `imap` that need no round. `_engine/core/job/direct_runs` decides."""
 
 import functools
 import threading
@@ -7,18 +7,18 @@ from collections.abc import Callable
 
 import numpy as np
 
-from .._core.job.direct_runs import OVERDUE_S, PullRun
-from .._core.joining import HEAD_BYTES, padded
-from .._core.messages import JobId
-from .._core.stand_ins import Makers, in_a_row
-from .._core.tree import Span
-from .._partials.joined import lay_out
-from .._system.freeing import when_freed
-from .._system.threads import Threads
-from .._wire.pool import Pool, Scope
-from .._wire.protocol import PullPiece
-from .._wire.streams import pull_value
-from .collector import into, new_root
+from treefold._driver.collector import into, new_root
+from treefold._engine.core.job.direct_runs import OVERDUE_S, PullRun
+from treefold._engine.core.joining import HEAD_BYTES, padded
+from treefold._engine.core.messages import JobId
+from treefold._engine.core.stand_ins import Makers, in_a_row
+from treefold._engine.core.tree import Span
+from treefold._engine.partials.joined import lay_out
+from treefold._engine.wire.pool import Pool, Scope
+from treefold._engine.wire.protocol import PullPiece
+from treefold._engine.wire.streams import pull_value
+from treefold._system.freeing import when_freed
+from treefold._system.threads import Threads
 
 MOST_THREADS = 4
 KEPT_BUFFERS, MOST_OVERSIZE = 2, 1.25

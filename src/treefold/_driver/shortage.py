@@ -1,9 +1,9 @@
 """What a launcher in the caller's own process needs to know, to add nodes and replace them. It has its own thread."""
 
-from .._core.demand import cores_wanted
-from .links import Link
-from .loop import LoopThread
-from .session import Session
+from treefold._driver.links import Link
+from treefold._driver.loop import LoopThread
+from treefold._driver.session import Session
+from treefold._engine.core.demand import cores_wanted
 
 
 class Shortage:

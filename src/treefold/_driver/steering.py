@@ -4,11 +4,11 @@ import asyncio
 import time
 from typing import Any
 
-from .._core.timings import BLOCKED_S, HANDSHAKE_S, PATIENCE_S, RECONNECT_S, REDIAL_S
-from .._errors import ClusterUnreachable
-from .._wire.protocol import Cancel, Drain
-from .links import SILENCE, Link, Links
-from .session import Session
+from treefold._driver.links import SILENCE, Link, Links
+from treefold._driver.session import Session
+from treefold._engine.core.timings import BLOCKED_S, HANDSHAKE_S, PATIENCE_S, RECONNECT_S, REDIAL_S
+from treefold._engine.wire.protocol import Cancel, Drain
+from treefold._errors import ClusterUnreachable
 
 POLL_S = 0.05
 

@@ -10,25 +10,25 @@ from typing import Any, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from .._call.packed_job import PackedJob
-from .._core.grid import Box, Grid, Stage
-from .._core.job.reduction import CollectRoot, Reduction
-from .._core.job.storing import BoxId, Storing, StoringPlan, Writers, lane_bytes
-from .._core.messages import DRIVER, JobId, NodeId
-from .._core.tree import Span, children
-from .._errors import OutOfMemory
-from .._partials.layout import Layout, add_flags, combine_headers
-from .._sizes import format_size
-from .._storage.out import Out
-from .._storage.remainder import Remainder
-from .._storage.zarr_folder import ZarrFolder
-from .._values.arrays import aligned
-from .._wire.box_frames import exchange, receive_bytes
-from .._wire.channel import Channel
-from .._wire.frames import BadFrame
-from .._wire.pool import Cancelled, Pool, Scope
-from .._wire.protocol import Later, SumBox, Summed, Survey, Surveyed, Working
-from .collector import check_room_for, new_root, share_out
+from treefold._driver.collector import check_room_for, new_root, share_out
+from treefold._engine.core.grid import Box, Grid, Stage
+from treefold._engine.core.job.reduction import CollectRoot, Reduction
+from treefold._engine.core.job.storing import BoxId, Storing, StoringPlan, Writers, lane_bytes
+from treefold._engine.core.messages import DRIVER, JobId, NodeId
+from treefold._engine.core.tree import Span, children
+from treefold._engine.partials.layout import Layout, add_flags, combine_headers
+from treefold._engine.wire.box_frames import exchange, receive_bytes
+from treefold._engine.wire.channel import Channel
+from treefold._engine.wire.frames import BadFrame
+from treefold._engine.wire.pool import Cancelled, Pool, Scope
+from treefold._engine.wire.protocol import Later, SumBox, Summed, Survey, Surveyed, Working
+from treefold._errors import OutOfMemory
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._sizes import format_size
+from treefold._stores.out.out import Out
+from treefold._stores.out.remainder import Remainder
+from treefold._stores.out.zarr_folder import ZarrFolder
+from treefold._values.arrays import aligned
 
 SURVEYS_AT_ONCE = 64
 IN_FLIGHT_BYTES = 64 << 20  # of the boxes that the caller stages itself

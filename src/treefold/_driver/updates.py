@@ -4,13 +4,13 @@ import queue
 from collections.abc import Callable
 from typing import Any
 
-from .._errors import JobTimeout
-from .._python.company import as_company
-from .._report.model import Progress
-from .._report.progress import Sink
-from .._system.waiting import longest_nap_s
-from .job import Job
-from .outcome import Outcome
+from treefold._driver.job import Job
+from treefold._driver.outcome import Outcome
+from treefold._errors import JobTimeout
+from treefold._python.company import as_company
+from treefold._report.model import Progress
+from treefold._report.progress import Sink
+from treefold._system.waiting import longest_nap_s
 
 _LOOK_S = 0.05
 

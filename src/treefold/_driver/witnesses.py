@@ -9,10 +9,10 @@ import weakref
 from collections import deque
 from typing import Any
 
-from .._wire.protocol import CallsNeed, JobEnded, JobSoFar, Testimony
-from .awaited_job import AwaitedJob
-from .job import Job, outcome_of
-from .links import Links
+from treefold._driver.awaited_job import AwaitedJob
+from treefold._driver.job import Job, outcome_of
+from treefold._driver.links import Links
+from treefold._engine.wire.protocol import CallsNeed, JobEnded, JobSoFar, Testimony
 
 WITNESSES = 2
 MOST_TOLD = 1000

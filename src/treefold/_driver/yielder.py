@@ -5,17 +5,17 @@ import queue
 from collections.abc import Callable, Generator, Iterable
 from typing import Any
 
-from .._call.delivery import warn
-from .._call.packed_job import PackedJob
-from .._core.job.goals import Agenda
-from .._ops.bad_items import warning_for
-from .._options import CallOptions, run_serially
-from .._system.waiting import longest_nap_s
-from .._values.ownership import Ownership
-from .job import Job
-from .loop import CLOSED
-from .merger import Delivered, RunningJob, Taker
-from .reporting import Tally
+from treefold._driver.job import Job
+from treefold._driver.loop import CLOSED
+from treefold._driver.merger import Delivered, RunningJob, Taker
+from treefold._driver.reporting import Tally
+from treefold._engine.core.job.goals import Agenda
+from treefold._ops.bad_items import warning_for
+from treefold._options import CallOptions, run_serially
+from treefold._shipping.call.delivery import warn
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._system.waiting import longest_nap_s
+from treefold._values.ownership import Ownership
 
 LEAST_UNCOPIED_SHARE = 1 / 5
 """Of its run. A smaller array gets memory of its own, or a loop that kept it would keep all the others."""

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from distributed import Client, Status, get_worker
 from distributed.comm import get_address_host
 
-from treefold._core.timings import LAUNCH_S, QUESTION_S, STOP_S
+from treefold._engine.core.timings import LAUNCH_S, QUESTION_S, STOP_S
 from treefold._launch.hosted import STILL_BUSY, NodeRequest, StartOutcome
 from treefold._launch.supervised import LOOPBACK
 from treefold._system.cores import own_cores

@@ -11,7 +11,7 @@ from typing import Any
 
 from distributed import Client
 
-from treefold._core.timings import STOP_S
+from treefold._engine.core.timings import STOP_S
 from treefold._launch.dask import DaskNodes, host_of
 from treefold._launch.hosted import NodeRequest, StartOutcome, started_addresses
 

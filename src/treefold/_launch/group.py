@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from subprocess import DEVNULL
 
-from treefold._core.timings import LAUNCH_S, STOP_S
+from treefold._engine.core.timings import LAUNCH_S, STOP_S
 from treefold._launch import supervised
 from treefold._launch.launch import Launch
 from treefold._launch.process import LaunchProcess

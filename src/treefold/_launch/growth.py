@@ -6,9 +6,9 @@ import threading
 from collections.abc import Callable, Container, Iterator
 from typing import Protocol
 
-from treefold._core.timings import FIRST_RESUBMIT_S
+from treefold._engine.core.timings import FIRST_RESUBMIT_S
+from treefold._engine.wire.pool import in_background
 from treefold._launch.hosted import StartOutcome
-from treefold._wire.pool import in_background
 
 _LOOK_S = 1.0
 _log = logging.getLogger("treefold")

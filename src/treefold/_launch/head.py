@@ -5,10 +5,10 @@ import os
 import socket
 import sys
 
+from treefold._engine.wire.addresses import split_address
 from treefold._launch.launch import Launch
 from treefold._launch.slurm import sums_resident_sizes
 from treefold._launch.supervised import NodeOptions
-from treefold._wire.addresses import split_address
 
 
 class _Head(Launch):

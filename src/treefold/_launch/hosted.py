@@ -6,13 +6,13 @@ import sys
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from treefold._engine.wire.addresses import port_range
 from treefold._errors import ClusterUnreachable
 from treefold._launch.group import NodeGroup
 from treefold._launch.launch import Launch
 from treefold._launch.local import memory_in_bytes, positive
 from treefold._launch.resources import available_memory
 from treefold._launch.supervised import NodeOptions
-from treefold._wire.addresses import port_range
 
 _log = logging.getLogger("treefold")
 

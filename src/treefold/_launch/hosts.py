@@ -9,11 +9,11 @@ import socket
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from treefold._engine.wire.addresses import is_loopback, own_address_towards
 from treefold._launch.hostfile import Host, Hosts, add_slots
 from treefold._launch.launch import Launch
 from treefold._launch.ssh import Route, look_up, ssh_launch
 from treefold._launch.supervised import LOOPBACK, SINGLE_THREADED, NodeOptions, shielded, under_env
-from treefold._wire.addresses import is_loopback, own_address_towards
 
 _COMMANDS: dict[str, Callable[[str, list[str]], list[str]]] = {
     # Each would bind a lone rank to one core. Intel's takes that from a variable.

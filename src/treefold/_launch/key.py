@@ -9,8 +9,8 @@ import shlex
 import tempfile
 from pathlib import Path
 
+from treefold._engine.wire.keys import bare_key
 from treefold._errors import AuthenticationFailed
-from treefold._wire.keys import bare_key
 
 MIN_KEY_CHARACTERS = 32
 

@@ -10,7 +10,7 @@ import ray
 from ray.exceptions import RayError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from treefold._core.timings import QUESTION_S, STOP_S
+from treefold._engine.core.timings import QUESTION_S, STOP_S
 from treefold._launch.hosted import STILL_BUSY, NodeRequest, StartOutcome, started_addresses
 from treefold._system.gpus import VISIBLE_GPUS
 

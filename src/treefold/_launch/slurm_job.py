@@ -10,7 +10,7 @@ import re
 import subprocess
 from typing import NamedTuple
 
-from treefold._core.timings import STOP_S
+from treefold._engine.core.timings import STOP_S
 from treefold._launch.host_ranges import expand_hosts, expand_numbers
 from treefold._launch.tools import tool_output
 

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from math import inf
 from pathlib import Path
 
-from treefold._core.adapting import BatchId, BatchJob
+from treefold._engine.core.adapting import BatchId, BatchJob
 from treefold._launch.tools import tool_output
 
 # Those of a job that this process is in would pass for the node's, and the others would hide jobs or ask questions.

@@ -11,7 +11,7 @@ import struct
 import threading
 import time
 
-from treefold._core.timings import REDIAL_S, STOP_S
+from treefold._engine.core.timings import REDIAL_S, STOP_S
 
 LOGIN = "TREEFOLD_LOGIN"
 

@@ -1,4 +1,4 @@
-/* Lossless compression of arrays of numbers, at several GB/s. `_wire/codec.py` uses it.
+/* Lossless compression of arrays of numbers, at several GB/s. `_engine/wire/codec.py` uses it.
 
    The bytes are taken as integers of 4 or 8 bytes, since near floats have near bit patterns. Each is replaced by its
    residual: a difference of some order across rows, and then of some order along the row. Eight residuals make a

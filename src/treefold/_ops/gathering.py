@@ -7,9 +7,9 @@ from zlib import crc32
 
 import numpy as np
 
-from treefold._core.form import Joinable
-from treefold._core.joining import LEAST_BYTES, MOST_WASTE, SAMPLE_LEAVES
-from treefold._partials.plain_data import PlainData
+from treefold._engine.core.form import Joinable
+from treefold._engine.core.joining import LEAST_BYTES, MOST_WASTE, SAMPLE_LEAVES
+from treefold._engine.partials.plain_data import PlainData
 from treefold._python.containers import summed_kind, take_apart
 from treefold._python.objects import ATOMS, TEXTS, is_immutable, reachable, shows_all_its_state, sizes
 from treefold._values.collect import Collect

@@ -10,13 +10,13 @@ from typing import Any
 
 import numpy as np
 
-from treefold._core.tree import Span, children, cover
+from treefold._engine.core.tree import Span, children, cover
+from treefold._engine.partials.encoding import decode
+from treefold._engine.partials.joined import operands_of
+from treefold._engine.partials.pickled import Codec
+from treefold._engine.partials.sides import read_sides, stored_sides
+from treefold._engine.partials.splitting import replaced
 from treefold._ops.plan import OpPlan
-from treefold._partials.encoding import decode
-from treefold._partials.joined import operands_of
-from treefold._partials.pickled import Codec
-from treefold._partials.sides import read_sides, stored_sides
-from treefold._partials.splitting import replaced
 from treefold._python.collector import no_collections
 from treefold._python.notes import merge_place, note_place
 from treefold._values.add import add

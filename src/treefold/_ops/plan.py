@@ -11,11 +11,11 @@ from typing import Any
 
 import numpy as np
 
+from treefold._engine.partials.axis_orders import AxisOrders
+from treefold._engine.partials.flat import Flattened, NotFlat
+from treefold._engine.partials.operations import Operation
 from treefold._ops.known_ops import recognise
 from treefold._ops.proof.prove import Prover
-from treefold._partials.axis_orders import AxisOrders
-from treefold._partials.flat import Flattened, NotFlat
-from treefold._partials.operations import Operation
 from treefold._python.closed_code import Unproved
 from treefold._python.containers import Skeleton, container_kind, summed_kind
 from treefold._values.add import ADD, add, combine

@@ -5,12 +5,12 @@ import warnings
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from treefold._guards.tracing import write_guard
 from treefold._ops.bad_items import BadItems, OnError, warning_for
 from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL, empty_result
 from treefold._ops.thread_pools import in_one_thread
 from treefold._python.notes import show_place
-from treefold._tracing import write_guard
 from treefold._values.float_state import default_float_state
 
 

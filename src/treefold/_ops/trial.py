@@ -8,14 +8,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from treefold._core.tree import Span, children, floor_power_of_two
+from treefold._engine.core.tree import Span, children, floor_power_of_two
 from treefold._errors import NotAssociative
+from treefold._guards.tracing.write_guard import Unguarded, without_writes
 from treefold._libraries.torch import is_tensor
 from treefold._ops.initial import NO_INITIAL, columns_and_leaves, number_type, numeric_parts
 from treefold._ops.known_ops import runs_no_users_code
 from treefold._ops.variants import at_their_limit, counting, is_narrow, nudged, widened
 from treefold._python.objects import is_larger
-from treefold._tracing.write_guard import Unguarded, without_writes
 from treefold._values.compare import clear_differences, differences, distances, last_place, summarize
 from treefold._values.ownership import Ownership
 

@@ -1,4 +1,4 @@
-"""Tells the user's code from a library's, by its file. `_pack/packages` decides which modules travel."""
+"""Tells the user's code from a library's, by its file. `_shipping/pack/packages` decides which modules travel."""
 
 import sys
 import sysconfig

@@ -7,8 +7,8 @@ import types
 from contextvars import Context, ContextVar, copy_context
 from typing import Any
 
-from treefold._pack.identity import globals_of
 from treefold._report.log_records import dumped, loaded
+from treefold._shipping.pack.identity import globals_of
 
 Captured = list[tuple[str, str, bytes]]
 

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-from treefold._pack.packages import is_library_module, top_of
+from treefold._shipping.pack.packages import is_library_module, top_of
 
 
 def loggers_from(logger: logging.Logger, last: str = "") -> Iterator[logging.Logger]:

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from treefold._core.messages import LOST_ITS_CALLER
+from treefold._engine.core.messages import LOST_ITS_CALLER
 from treefold._report.words import count, duration, natural_order
 from treefold._sizes import format_size
 

@@ -5,7 +5,7 @@ import secrets
 from collections import deque
 from typing import Any, NamedTuple
 
-from treefold._core.tree import Span
+from treefold._engine.core.tree import Span
 from treefold._report.log_handlers import is_the_processes_own
 from treefold._report.written_files import before_writing, ends_in_a_file
 

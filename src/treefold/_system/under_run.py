@@ -9,7 +9,7 @@ import struct
 import threading
 from collections.abc import Callable
 
-from treefold._core.timings import HANDSHAKE_S
+from treefold._engine.core.timings import HANDSHAKE_S
 
 UNDER_RUN = "TREEFOLD_RUN"
 """The socket's abstract name."""

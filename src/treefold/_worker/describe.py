@@ -3,12 +3,12 @@
 import json
 import sys
 
-from .._libraries.arithmetic import processor
-from .._partials.fingerprints import fingerprints
-from .._system.interpreter import prefixes
-from .._system.machine import core_versions
-from .._wire.protocol import VERSION
-from . import zygote  # noqa: F401  # It has to load there, and the node measures this process to learn its size.
+from treefold._engine.partials.fingerprints import fingerprints
+from treefold._engine.wire.protocol import VERSION
+from treefold._libraries.arithmetic import processor
+from treefold._system.interpreter import prefixes
+from treefold._system.machine import core_versions
+from treefold._worker import zygote  # noqa: F401  # It has to load there, and the node measures this process to learn its size.
 
 if __name__ == "__main__":
     facts = {"path": sys.path, "builds": core_versions(), "processor": processor(), "merges": fingerprints()}

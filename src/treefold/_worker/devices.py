@@ -6,10 +6,10 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
+from treefold._guards.open_files import files
 from treefold._libraries import gpu_arrays
 from treefold._libraries.cupy import try_cupys_device
 from treefold._python.last_use import FOLDS
-from treefold._worker.open_files import files
 
 
 def watching(fn: Callable[[Any], Any]) -> Callable[[Any], Any]:

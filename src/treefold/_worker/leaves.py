@@ -10,11 +10,11 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from treefold._core.tree import Span, cover
-from treefold._partials.encoding import Encoded
-from treefold._partials.flat import FlatValue
-from treefold._partials.fused import FusedValue
-from treefold._partials.runs import LEAST_HELD_WINDOW_BYTES
+from treefold._engine.core.tree import Span, cover
+from treefold._engine.partials.encoding import Encoded
+from treefold._engine.partials.flat import FlatValue
+from treefold._engine.partials.fused import FusedValue
+from treefold._engine.partials.runs import LEAST_HELD_WINDOW_BYTES
 from treefold._python.containers import children_of
 from treefold._system.machine import limit
 from treefold._values.window import Window

@@ -3,11 +3,11 @@
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from treefold._core.parcels import Parcel
-from treefold._pack.persistence import ValueCodec
-from treefold._partials.parcels import Encoded, encode_value, pack
+from treefold._engine.core.parcels import Parcel
+from treefold._engine.partials.parcels import Encoded, encode_value, pack
 from treefold._python.contexts import around_users_code
-from treefold._worker.loading.loaded import LoadedJob
+from treefold._shipping.loading.loaded import LoadedJob
+from treefold._shipping.pack.persistence import ValueCodec
 
 PARCEL_BYTES, LARGE_VALUE_BYTES = 1 << 20, 256 << 10
 """A large value is a parcel by itself, which spares it a copy."""

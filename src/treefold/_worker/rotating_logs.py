@@ -13,7 +13,7 @@ import time
 import weakref
 from typing import Any
 
-from treefold._worker.checks.looks import Looks
+from treefold._guards.checks.looks import Looks
 
 _LONGEST_WAIT_S, _SHORT_WAIT_S = 10.0, 0.05
 _gave_up: weakref.WeakSet[logging.Handler] = weakref.WeakSet()

@@ -5,7 +5,7 @@ import resource
 import sys
 from collections.abc import Callable
 
-from treefold._supervision.protocol import Extent, Store
+from treefold._engine.supervision.protocol import Extent, Store
 from treefold._system.libc import map_file, populate, prefault
 from treefold._system.machine import limit
 

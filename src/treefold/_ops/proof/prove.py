@@ -8,9 +8,9 @@ from typing import Any
 
 import numpy as np
 
+from treefold._engine.partials.operations import Operation
 from treefold._ops.proof.sandbox import Sandbox
 from treefold._ops.proof.tracers import LEFT, RIGHT, LeafTracer, refuse
-from treefold._partials.operations import Operation
 from treefold._python.closed_code import Unproved
 from treefold._python.containers import STANDARD_CONTAINERS, Kind, Skeleton, flatten, unflatten
 

@@ -8,9 +8,9 @@ import operator
 from types import CellType, FunctionType, MemberDescriptorType, ModuleType, SimpleNamespace
 from typing import Any
 
+from treefold._engine.partials.operations import UFUNCS
 from treefold._ops.proof import tracers
 from treefold._ops.proof.tracers import LeafTracer, Tracer, refuse
-from treefold._partials.operations import UFUNCS
 from treefold._python.closed_code import Unproved, closed, is_open_attribute
 from treefold._python.containers import BUILTIN_ATOMS, STANDARD_CONTAINERS, container_kind
 from treefold._values.add import add

@@ -5,7 +5,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from treefold._partials.operations import UFUNCS, Operation, is_allowed
+from treefold._engine.partials.operations import UFUNCS, Operation, is_allowed
 from treefold._python.closed_code import Unproved
 from treefold._values.window import Window
 

@@ -1,0 +1,81 @@
+"""What the decisions know of a partial result."""
+
+from collections.abc import Iterable
+from functools import reduce
+from operator import xor
+
+from msgspec import Struct
+
+from treefold._engine.core import ranges
+from treefold._engine.core.stand_ins import Makers
+from treefold._engine.core.tree import Span, tile
+
+SAMPLE_BYTES = 1 << 20
+
+
+class Joinable(Struct, frozen=True, array_like=True):
+    """What tells whether merging two partials would save bytes."""
+
+    waste: int = 0
+    """About how many of its bytes the merges that are undone, or the next one, would save."""
+    sample: tuple[tuple[int, int], ...] = ()
+    """Some of the leaves that `op` would combine with another partial's: a hash of each one's keys, and its size."""
+
+
+class Form(Struct, frozen=True, array_like=True):
+    nbytes: int
+    """Its size as it is stored."""
+    signature: bytes = b""
+    """Partials with the same non-empty signature can be combined stripe by stripe, without user code."""
+    dense_bytes: int = 0
+    """The size of such a combination. Where zeros are left out, it is not `nbytes`."""
+    sparse: bool = False
+    why_whole: str = ""
+    """Why there is no signature, in the user's terms."""
+    leaf_bytes: int = 0
+    """What one of its leaves took in the worker, if they were kept apart and folded in one pass."""
+    made_in_place: bool = False
+    """Whether `fn` made its largest array where it is stored."""
+    joinable: Joinable | None = None
+    """None if its merge cannot be left to the caller."""
+    is_absent: bool = False
+    """It is None under `treefold.add`, so a merge with it is the other operand, unchanged."""
+    side_bytes: int = 0
+    """What rides behind its arrays, for a worker or the caller to combine. It is part of `nbytes`."""
+    blank: tuple[tuple[int, int], ...] = ()
+    """Ranges of the bytes of its dense form that are known to be zero, in order."""
+    is_a_number: bool = False
+    """A small one, under an op that runs no user code. One task merges many of those."""
+    makers: Makers = ()
+    making: int = 0
+    """The XOR of a random number for each worker's task that it is the sum of. Two attempts at an item differ in it."""
+    sample: frozenset[int] = frozenset()
+    """Each `SAMPLE_BYTES` of the dense form have one fixed place. These are those that it covers. See `node/apart`."""
+
+
+def making_of(forms: Iterable[Form]) -> int:
+    return reduce(xor, (form.making for form in forms), 0)
+
+
+def remade(old: dict[Span, Form], new: dict[Span, Form]) -> tuple[list[Span], list[Span]]:
+    """Of two sets of pieces that tile one span, those where items have been mapped again. A copy is not among them."""
+    tilings, found = [(sorted(forms), forms) for forms in (old, new)], (list[Span](), list[Span]())
+    for span in tile([*old, *new], max(new)[1], min(new)[0]) or ():
+        before, after = ({each: forms[each] for each in ranges.touching(spans, span)} for spans, forms in tilings)
+        if making_of(before.values()) != making_of(after.values()):
+            found[0].extend(before)
+            found[1].extend(after)
+    return found
+
+
+class Checking(Struct, frozen=True, array_like=True):
+    """What the check of `fn` took of a task's time. That says nothing of what its items cost."""
+
+    seconds: float = 0.0
+    look_s: float = 0.0
+    """The part that every further task will take too."""
+    has_written: bool = False
+    """What it found: the task has emptied a file, or run a program that may have."""
+
+
+NOT_CHECKED = Checking()

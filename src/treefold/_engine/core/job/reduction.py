@@ -1,0 +1,314 @@
+"""When a round starts, and when it has to be planned again.
+
+A job has one round at a time, since each fills the driver's link. It is for the oldest goal whose pieces are all there.
+"""
+
+import functools
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from treefold._engine.core import ranges
+from treefold._engine.core.form import Form, remade
+from treefold._engine.core.job.assignment import OVERDUE_TIMES
+from treefold._engine.core.job.goals import Goal
+from treefold._engine.core.job.member import Member
+from treefold._engine.core.job.pieces import Pieces
+from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.job.rounds import (
+    LEAST_CHUNKS,
+    buffer_bytes,
+    plan_gathering,
+    plan_round,
+    scale,
+    stripe_bytes,
+    stripe_period,
+    why_whole,
+)
+from treefold._engine.core.job.standing import Cause
+from treefold._engine.core.job.storing import PART_BYTES, StoringPlan, is_too_small, lane_bytes, lanes_of
+from treefold._engine.core.joining import join_pieces
+from treefold._engine.core.messages import DRIVER, Admit, Arrivals, Flow, NodeId, Peer, Round
+from treefold._engine.core.ranges import Ranges
+from treefold._engine.core.stand_ins import Makers, in_a_row
+from treefold._engine.core.timings import BLIND_OVERDUE_S, MOST_PATIENCE_S, PATIENCE_S, PROOF_OF_CUTS_S, STILL_S
+from treefold._engine.core.tree import Span
+
+GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
+MOST_RELAYED_ON_TRUST = 96  # flows
+
+
+@dataclass(frozen=True)
+class CollectRoot:
+    """Stop any earlier collection, and pull a goal's value as `part.inbound` says."""
+
+    goal: Goal
+    part: Round
+    form: Form
+    sizes: dict[Span, int]
+    """Those of the pieces, if the driver is to join them. Otherwise empty."""
+    sides: list[tuple[Flow, int]]
+    """In a striped round, the pieces whose sides it pulls as well, in order, and their sizes."""
+    makers: Makers = ()
+    """Those of the pieces. A root that nodes merge whole may hold other makings, so it comes with its own."""
+    arrivals: Arrivals = field(default_factory=dict)
+    """To be kept up to date."""
+    storing: StoringPlan | None = None
+    """If the value goes to storage, and is not pulled."""
+
+
+class Reduction:
+    def __init__(self, admit: Admit, roster: Roster, pieces: Pieces) -> None:
+        self._goals, self._roster, self._members = roster.goals, roster, roster.members
+        self._pieces, self._is_in_order = pieces, admit.in_order
+        self._reads_persisted = bool(admit.reads)
+        self.stores, self._box_bytes = admit.stores, admit.box_bytes
+        self.goal: Span | None = None
+        """That of the last round, until it is delivered."""
+        self.rounds = 0
+        self.restarts = 0
+        """How often the current goal has had a further round."""
+        self.current: int | None = None
+        """The last round's number, unless that has been called off."""
+        self.reducing_since: float | None = None
+        """When the last goal's first round began."""
+        self.holders: dict[Span, NodeId] = {}
+        """The pieces of the current round."""
+        self.forms: dict[Span, Form] = {}
+        self.arrivals: Arrivals = {}
+        """At the driver."""
+        self.why_whole = ""
+        self.is_gathering = False
+        self.is_tiled = False
+        self._lacks_a_measure = False
+        self._passed_over: set[NodeId] = set()
+        self._merge_patience_s = BLIND_OVERDUE_S
+        self._round_broken_at: float | None = None
+        # On a large cluster a round opens thousands of connections at once. Heartbeats find a dead node sooner.
+        self._flow_patience_s = max(PATIENCE_S, 15 * admit.beat_s - 1)
+        self._collected: list[Span] = []
+        """The bytes of each chunk that the last round has brought."""
+        self.progress_at = self._moved_at = 0.0
+        """When more of the root, or a new piece, last came of it."""
+        self.fruitless_rounds = 0
+        self._collection: tuple[Round, float] | None = None
+        self.link_rate: float | None = None
+        """As a broadcast has measured it."""
+        self.root_rate = 0.0
+        """The most bytes a second at which a round has brought the root, or 0. A link carries at least that."""
+
+    @property
+    def is_final(self) -> bool:
+        """All that is left of the job is the current round."""
+        return self.is_tiled and self._goals.are_all_known and len(self._goals.open) == 1
+
+    @property
+    def root_bytes(self) -> int:
+        """About how much of the current goal's value has come."""
+        part = self._collection[0] if self._collection and self.goal else None
+        each = part and (self._box_bytes if part.stores else part.chunk_bytes)
+        return ranges.size(part.kept) + len(self._collected) * each if part and each else 0
+
+    def has_news(self, *, have_nodes_changed: bool) -> bool:
+        """Other goals' pieces are none while a round runs."""
+        goals = self._pieces.retile(have_nodes_changed=have_nodes_changed)
+        return have_nodes_changed or (self.goal in goals if self.is_tiled else bool(goals) or not self.goal)
+
+    def close(self, goal: Span) -> None:
+        """Its value has come."""
+        if goal == self.goal:
+            self.goal, self.current, self.is_tiled, self._round_broken_at = None, None, False, None
+            self._hand_out({})
+
+    def collected(self, round_id: int, chunks: Sequence[Span], now: float) -> None:
+        """The bytes of each chunk that a round has brought to the driver so far."""
+        if self._collection and round_id == self.rounds and (new := chunks[len(self._collected) :]):
+            part, began = self._collection
+            self._collected += new
+            if not part.kept or any(start for start, _ in new):  # the header comes again in every round
+                self.advanced(now)
+            if now > began and len(self._collected) >= LEAST_CHUNKS:  # fewer show only how long it took to start
+                self.root_rate = max(self.root_rate, len(self._collected) * part.chunk_bytes / (now - began))
+
+    def advanced(self, now: float) -> None:
+        self.progress_at, self._moved_at, self.fruitless_rounds = now, now, 0
+
+    def moved(self, now: float) -> None:
+        """A node has moved bytes of the round, or is at a merge."""
+        self._moved_at = now
+
+    def stands_still(self, now: float) -> bool:
+        return self.is_tiled and self._round_broken_at is None and self._is_still(now)
+
+    def _is_still(self, now: float) -> bool:
+        return now - self._moved_at > STILL_S + self._flow_patience_s
+
+    def collection_broke(self, round_id: int, now: float) -> None:
+        if self.goal and round_id == self.rounds and self._round_broken_at is None:
+            self._round_broken_at = now
+
+    def plan(self, live: list[Member], now: float, *, changed: bool) -> CollectRoot | None:
+        """`live` includes leaving nodes. `changed` is what `has_news` has said."""
+        broken = self._round_broken_at is not None and now >= self._round_broken_at + GATHER_S
+        merges_move = self.is_tiled and bool(self.why_whole) and self._pass_over_the_stuck(live, now)
+        collect = None
+        if changed or broken or merges_move:
+            collect = self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
+        if self.current and not self.is_tiled and self._is_in_the_way(now, broken=broken):
+            self._call_off(now)
+        return collect
+
+    def _is_in_the_way(self, now: float, *, broken: bool) -> bool:
+        """Of a round that has lost a piece. A striped one pins memory, which nodes may need to map the lost items.
+
+        A whole one goes on with its other merges. But it keeps the job's place on its nodes, and persisted items that
+        were lost too are made again by another job.
+        """
+        if self.why_whole:
+            return self._reads_persisted and self._is_still(now)
+        return broken or self._is_still(now)
+
+    def _turn_to(self, goal: Span) -> None:
+        """Nothing is kept of another goal's round."""
+        self.goal, self.holders, self.fruitless_rounds = goal, {}, 0
+        self._collection, self._passed_over = None, set()
+
+    def _call_off(self, now: float) -> None:
+        self.collection_broke(self.rounds, now)
+        self.current = None
+        self._hand_out({})
+
+    def _hand_out(self, parts: dict[NodeId, Round]) -> None:
+        for member in self._members.values():
+            if member.ordered.round or member.id in parts:
+                member.ordered.round = parts.get(member.id)
+                self._roster.touched.add(member.id)
+
+    def _pass_over_the_stuck(self, live: list[Member], now: float) -> bool:
+        """Keep merges away from nodes with a task that may never end. True if the round should be planned again."""
+        sick = [m for m in self._roster.set_aside() if m.cause is Cause.SICK and not m.recalls]
+        # The last node's own times do not show whether it is slow.
+        self._lacks_a_measure |= bool(sick) and len(live) == 1
+        usual_s = 0.0 if self._lacks_a_measure else max(member.heard.longest_task_s for member in live)
+        overdue_s = max(self._merge_patience_s, OVERDUE_TIMES * usual_s)
+        stuck = {
+            member.id
+            for member in live
+            if member.heard.longest_running_s >= overdue_s
+            and member.ordered.round
+            and self._roster.is_up_to_date(member)
+            and not member.heard.pieces.keys() >= set(member.ordered.round.merges)
+        }
+        others = {member.id for member in live if member.live and member.heard.may_map} - stuck
+        if stuck and not others:  # a sick node may have recovered, and to find out costs only a failed merge
+            self._roster.recall(sick, now)
+        if not (stuck and others):
+            return False
+        self._lacks_a_measure = False
+        # Once all have been passed over, those that were so earlier get another turn.
+        self._passed_over = self._passed_over | stuck if others - self._passed_over else stuck
+        self._merge_patience_s = min(2 * self._merge_patience_s, MOST_PATIENCE_S)  # the op may be merely slow
+        return True
+
+    def _reduce_if_tiled(
+        self, live: list[Member], now: float, *, broken: bool, merges_move: bool
+    ) -> CollectRoot | None:
+        goal = self.goal if self.goal and self._pieces.tiling(self.goal) else self._pieces.oldest_tiled()
+        if goal and goal != self.goal:
+            self._turn_to(goal)
+            broken = False
+        self.is_tiled = goal is not None
+        if not goal:
+            return None
+        needed = set() if self.current else set(self.holders.values())
+        intact = all(
+            member.holds for member in self._members.values() if member.ordered.round or member.id in needed
+        ) and all(span in self._members[node].heard.pieces for span, node in self.holders.items())
+        if broken and intact:
+            self.fruitless_rounds += 1
+            self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
+        if broken and intact and self.holders and not self.why_whole:  # other pieces would void the chunks so far
+            return self._start_round(goal, self.holders, live, now)
+        if broken or merges_move or not intact or not self.holders:
+            holders = self._pieces.best_holders(self._pieces.tiling(goal))
+            return self._start_round(goal, {span: member.id for span, member in holders.items()}, live, now)
+        return None
+
+    def _start_round(self, goal: Span, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:
+        self.restarts = self.restarts + 1 if self.holders else 0
+        self.holders, self._round_broken_at, self._moved_at = holders, None, now
+        self.reducing_since = now if self.reducing_since is None and self.is_final else self.reducing_since
+        pieces = made_of = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}
+        present = {span: form for span, form in pieces.items() if not form.is_absent}
+        pieces = present if present and not why_whole(present.values()) else pieces
+        joined = join_pieces(pieces, goal, however_small=self._is_in_order) if why_whole(pieces.values()) else None
+        forms = [joined] if joined else list(pieces.values())
+        form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
+        stores = self.stores and not (self.why_whole or self._goals.has_sections)
+        chunk_bytes, period, kept = 0, 1, [] if stores else self._still_right(made_of)
+        if not (self.why_whole or stores):
+            least_memory = min(self._members[node].memory for node in set(holders.values()))
+            nbytes = int(form.dense_bytes * scale(forms))
+            chunk_bytes = stripe_bytes(nbytes, len(holders), least_memory, self.link_rate or self.root_rate)
+            period = stripe_period(len(holders), (form.dense_bytes - ranges.size(kept)) // chunk_bytes + 1)
+        isolated = {
+            member.id for member in self._members.values() if sum(self._members[n].live for n in member.cut_from) > 2
+        }
+
+        def reach(node: NodeId, source: NodeId) -> Peer:
+            cut = node != DRIVER and (node in self._members[source].cut_from or node in isolated or source in isolated)
+            return Peer(source, self._members[source].address, cut)
+
+        able = (
+            member.id for member in self._roster.live if member.heard.may_map and member.id not in self._passed_over
+        )
+        stand_in = next(able, None) if self.why_whole else None
+        new_part = functools.partial(Round, self.rounds + 1, chunk_bytes, period, kept, self._flow_patience_s)
+        if joined or stores:
+            parts = plan_gathering({span: holders[span] for span in pieces} if stores else holders, new_part, reach)
+        else:
+            stand_ins = dict.fromkeys(self._passed_over, stand_in) if stand_in else {}
+            parts = plan_round(goal, holders, new_part, reach, stand_ins, pieces)
+        relayed = sum(flow.peer.via_driver for part in parts.values() for flow in part.inbound)
+        if relayed > MOST_RELAYED_ON_TRUST and self._flow_patience_s < PROOF_OF_CUTS_S:
+            # So many time-outs at once are likelier a stall than cut links, and relaying them would swamp the driver.
+            for member in self._members.values():
+                member.cut_from.clear()
+            self._flow_patience_s *= 2
+            return self._start_round(goal, holders, live, now)
+        self.current = self.rounds = self.rounds + 1
+        small = (node for node in holders.values() if is_too_small(self._members[node].memory, self._box_bytes))
+        storing = StoringPlan(holders, made_of, {}, reach, frozenset(small)) if stores else None
+        for node, part in parts.items():
+            part.participant, part.goal, part.stores = node, None if self._goals.is_plain else goal, stores
+            if storing and node != DRIVER:
+                storing.lanes[node] = lanes_of(self._members[node].memory, self._box_bytes, len(parts))
+                in_hand = PART_BYTES if node in storing.small else self._box_bytes
+                part.buffer_bytes = storing.lanes[node] * lane_bytes(in_hand)
+            if chunk_bytes and node != DRIVER:
+                part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
+        self._hand_out(parts)
+        self._collection, self.forms, self._collected, self.arrivals = (parts[DRIVER], now), made_of, [], {}
+        with_sides = [span for span, each in pieces.items() if not self.why_whole and each.side_bytes]
+        sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
+        sizes = {span: each.nbytes for span, each in pieces.items() if joined}
+        makers = in_a_row(each.makers for each in made_of.values())
+        return CollectRoot(self._goals.open[goal], parts[DRIVER], form, sizes, sides, makers, self.arrivals, storing)
+
+    def _still_right(self, made_of: dict[Span, Form]) -> Ranges:
+        """What the driver has of the root that these pieces would make too.
+
+        An fn that draws unseeded numbers gives other bits each time, and no cell may have another attempt's. So where
+        items have been mapped again, both the old and the new pieces have to be blank. A copy is as good as its source.
+        """
+        if not self._collection or self._collection[0].stores or _root_layout(made_of) != _root_layout(self.forms):
+            return []
+        kept = ranges.union(self._collection[0].kept, self._collected)
+        old, new = remade(self.forms, made_of)
+        for form in (*map(self.forms.__getitem__, old), *map(made_of.__getitem__, new)):
+            kept = kept and ranges.intersect(kept, ranges.union(form.blank))
+        return kept
+
+
+def _root_layout(made_of: dict[Span, Form]) -> tuple[set[bytes], int]:
+    forms = [form for form in made_of.values() if not form.is_absent]
+    return {form.signature for form in forms}, sum(form.side_bytes for form in forms)

@@ -1,0 +1,74 @@
+"""Sees to it that finished work outlives its node, once a job has begun to lose nodes. See `journal/churn.md`.
+
+`spares` copies it to other nodes. Where nodes hardly outlive the transfers that this takes, or losses keep a goal from
+being complete, `early_delivery` sends finished subtrees to the driver.
+"""
+
+from math import inf
+
+from treefold._engine.core.job.early_delivery import EarlyDelivery
+from treefold._engine.core.job.losses import LEAST_TRANSFERS, Losses
+from treefold._engine.core.job.pieces import Pieces
+from treefold._engine.core.job.reduction import Reduction
+from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.job.sections import Sections
+from treefold._engine.core.job.spares import Spares
+from treefold._engine.core.timings import MOST_AT_RISK_S
+from treefold._engine.core.tree import floor_power_of_two
+
+LEAST_LOOK_S, LOOK_S_PER_NODE = 0.25, 2e-3
+GRAIN_TRANSFERS = 4  # a span is not cut below so many transfers' worth of one node's work
+SHORT_LIFE, SHORTEST_LIFE = 200, 40
+"""In transfers of a partial. Below the first, subtrees go to the driver early. Below the second, none is copied."""
+MOST_PARTS, MOST_PARTS_OF_A_SECTION = 32, 4
+DRIVERS_SHARE = 1 / 4  # of its memory, for values that it cannot merge yet
+
+
+class Safekeeping:
+    def __init__(
+        self, roster: Roster, losses: Losses, pieces: Pieces, sections: Sections, reduction: Reduction
+    ) -> None:
+        self._roster, self._goals, self._losses = roster, roster.goals, losses
+        self._pieces, self._sections, self._reduction = pieces, sections, reduction
+        self._spares, self._early = Spares(roster, pieces), EarlyDelivery(roster, sections)
+        self._has_one_result = not roster.goals.has_sections
+        self._look_at = -inf
+        self.drivers_memory: float = inf
+        self.is_on = False
+
+    def plan(self, link_rate: float, now: float) -> None:
+        losses, reduction, members = self._losses, self._reduction, self._roster.members.values()
+        if losses.life_s == inf or now < self._look_at or not (busy_s := sum(m.heard.work.busy_s for m in members)):
+            return
+        self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
+        item_s = busy_s / max(sum(member.heard.work.items for member in members), 1)
+        nbytes = max(member.heard.work.partial_bytes for member in members)
+        transfer_s = self._pieces.copy_s() or nbytes / link_rate
+        period_s = losses.period_s(transfer_s)
+        self.is_on |= bool(self._sections.cadence)  # its next save must not wait for a second loss
+        if not self.is_on:  # after a lone loss, a short job has nothing to gain
+            worked_s = max(member.heard.work.busy_s / member.slots for member in members)
+            self.is_on = losses.recur or worked_s > 2 * max(period_s, MOST_AT_RISK_S)
+            return
+        cores = min(member.cores for member in self._roster.live)
+        self._sections.least_items = floor_power_of_two(GRAIN_TRANSFERS * transfer_s * cores / item_s)
+        if not reduction.is_tiled:
+            self._deliver_early(max(nbytes, *(m.heard.work.dense_bytes for m in members)), transfer_s)
+        in_round = {*reduction.holders} if reduction.current else set()
+        # Even where none is copied, since only pieces can be delivered early.
+        self._spares.keep_in_pieces(inf if self._sections.cadence else period_s, in_round)
+        is_dear = LEAST_TRANSFERS * transfer_s > MOST_AT_RISK_S
+        if losses.life_s < (SHORT_LIFE if is_dear and losses.have_all_had_notice else SHORTEST_LIFE) * transfer_s:
+            period_s = inf
+        if not (reduction.is_final and not reduction.restarts):  # one try at the last round has the links to itself
+            self._spares.copy(period_s / 3 / item_s, in_round if not reduction.restarts else set())
+
+    def _deliver_early(self, result_bytes: int, transfer_s: float) -> None:
+        goals, is_short_lived = self._goals, self._losses.recur and self._losses.life_s < SHORT_LIFE * transfer_s
+        stores = self._reduction.stores  # its rounds keep what they have staged, and the driver is to hold nothing
+        if self._sections.cadence:
+            least_items = self._sections.length / MOST_PARTS_OF_A_SECTION
+            self._early.plan(goals.touching(self._losses.lost_items), least_items, inf)
+        elif self._has_one_result and (is_short_lived or (self._reduction.restarts > 1 and not stores)):
+            most_values = DRIVERS_SHARE * self.drivers_memory / max(result_bytes, 1)
+            self._early.plan([*goals.open], goals.count / MOST_PARTS, most_values)

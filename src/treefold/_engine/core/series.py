@@ -1,0 +1,142 @@
+"""One `persist` call's values as its driver knows them: their digests, where they are, and what they came from."""
+
+from collections import defaultdict
+from collections.abc import Container, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import Any, NamedTuple
+
+from treefold._engine.core import ranges
+from treefold._engine.core.blocks import DIGEST_BYTES, digest
+from treefold._engine.core.messages import NodeId
+from treefold._engine.core.parcels import Parcel, SeriesId
+from treefold._engine.core.ranges import Ranges
+from treefold._engine.core.tree import Span
+
+
+@dataclass(eq=False, repr=False)
+class Series:
+    id: SeriesId
+    count: int
+    name: str
+    parents: Sequence["Series"]
+    """Its value for an item comes from theirs for that item."""
+    users: set[object] = field(default_factory=set)
+    """The calls and loops that are making or reading it."""
+    has_handle: bool = False
+    digests: bytes | memoryview = b""
+    """Of each value that counted, once its call has succeeded."""
+    seconds: float = 0.0
+    """What that call took."""
+    nbytes: int = 0
+    recipe: Any = None
+    """What the driver's I/O needs to map its items again."""
+    holders: dict[Parcel, list[NodeId]] = field(default_factory=dict)
+    """The first to have had each comes first."""
+    crowded: dict[Parcel, None] = field(default_factory=dict)
+    """Those that have had more than two holders."""
+    stand_ins: Ranges = field(default_factory=list)
+    """The items whose values `on_error` gave."""
+    irreplaceable: Ranges = field(default_factory=list)
+    """Those that a repair might not bring back, and so need a second copy. Their children's are so too."""
+    has_had_irreplaceable: bool = False
+    """Whether a node has told of such a parcel, even one that is lost by now."""
+    is_settled: bool = False
+    """Whether its digests are final. Until then nobody has seen a value, so a repair may put another in its place."""
+    wants_two: bool = False
+    has_had_two: bool = False
+    """Of every value. From then on repairs are taken to start here."""
+    _by_bucket: dict[tuple[int, int], dict[Parcel, None]] = field(default_factory=dict)
+
+    def __repr__(self) -> str:
+        return f"<series {self.id}, {self.name}>"
+
+    @property
+    def is_used(self) -> bool:
+        return self.has_handle or bool(self.users)
+
+    def counts(self, parcel: Parcel) -> bool:
+        return parcel.name == digest(memoryview(self.digests)[DIGEST_BYTES * parcel.start : DIGEST_BYTES * parcel.stop])
+
+    def add(self, parcel: Parcel, node: NodeId) -> None:
+        if node not in (holders := self.holders.setdefault(parcel, [])):
+            holders.append(node)
+        self.has_had_irreplaceable |= parcel.is_irreplaceable
+        if len(holders) > 2:
+            self.crowded[parcel] = None
+        level = (parcel.stop - parcel.start).bit_length()
+        self._by_bucket.setdefault((level, parcel.start >> level), {})[parcel] = None
+
+    def remove(self, parcel: Parcel, node: NodeId) -> None:
+        if node in (holders := self.holders.get(parcel, [])):
+            holders.remove(node)
+            if not holders:
+                level = (parcel.stop - parcel.start).bit_length()
+                bucket = self._by_bucket[key := (level, parcel.start >> level)]
+                del self.holders[parcel], bucket[parcel]
+                if not bucket:
+                    del self._by_bucket[key]
+
+    def touching(self, span: Span) -> Iterator[Parcel]:
+        """A parcel of under 2**level values is filed by its start: in the span's buckets, or the one before."""
+        for level in range(1, self.count.bit_length() + 1):
+            for number in range((span[0] >> level) - 1, (span[1] - 1 >> level) + 1):
+                bucket = self._by_bucket.get((level, number), ())
+                yield from (parcel for parcel in bucket if parcel.start < span[1] and span[0] < parcel.stop)
+
+    def missing(self, nodes: Container[NodeId] | None) -> Ranges:
+        """The items whose values none of those has, or with None, no node at all."""
+        held = (it.span for it, holders in self.holders.items() if nodes is None or any(n in nodes for n in holders))
+        return ranges.subtract([(0, self.count)], ranges.union(held))
+
+    def with_a_sound_item(self, items: Ranges) -> Ranges:
+        """A job in which `fn` returns for no item cannot tell bad items from bad nodes."""
+        if not items or ranges.subtract(items, self.stand_ins):
+            return items
+        return ranges.union(items, ((at, at + 1) for at, _ in ranges.subtract([(0, self.count)], self.stand_ins)[:1]))
+
+    def since_the_last_copies(self) -> dict["Series", int]:
+        """Itself and the ancestors that a repair would go through or start from, each with its longest way to here."""
+        steps, pending = {self: 0}, {self.id: self}
+        while pending:
+            series = pending.pop(max(pending))
+            for parent in () if series.has_had_two else series.parents:
+                steps[parent], pending[parent.id] = max(steps.get(parent, 0), steps[series] + 1), parent
+        return steps
+
+
+class _Claim(NamedTuple):
+    start: int
+    stop: int
+    node: NodeId
+    nbytes: int
+    made: SeriesId
+
+
+def homes(read: Iterable[Series], nodes: Container[NodeId], block: int = 1) -> dict[NodeId, Ranges]:
+    """Where each item would find the most of its values. An item takes `block` values of each series.
+
+    Of nodes that have as much, it is the one that made the newest, since that call has evened out the nodes.
+    """
+    claims: list[_Claim] = []
+    for series in read:
+        held, made = defaultdict[NodeId, list[Span]](list), defaultdict[NodeId, list[Span]](list)
+        for parcel, holders in series.holders.items():
+            for rank, node in enumerate(node for node in holders if node in nodes):
+                (held if rank else made)[node].append(parcel.span)
+        for node in sorted(held.keys() | made.keys()):
+            claims += (_Claim(*span, node, series.nbytes, 0) for span in ranges.union(held[node], made[node]))
+            claims += (_Claim(*span, node, 0, series.id) for span in ranges.union(made[node]))
+    claims.sort(reverse=True)
+    found, active = defaultdict[NodeId, list[Span]](list), list[_Claim]()
+    for start, stop in pairwise(sorted({edge for claim in claims for edge in claim[:2]})):
+        active = [claim for claim in active if claim.stop > start]
+        while claims and claims[-1].start == start:
+            active.append(claims.pop())
+        scores: dict[NodeId, tuple[int, SeriesId]] = {}
+        for claim in active:
+            nbytes, newest = scores.get(claim.node, (0, 0))
+            scores[claim.node] = nbytes + claim.nbytes, max(newest, claim.made)
+        if scores and (first := -(-start // block)) < (last := -(-stop // block)):
+            found[max(scores, key=scores.__getitem__)].append((first, last))
+    return {node: ranges.union(spans) for node, spans in found.items()}

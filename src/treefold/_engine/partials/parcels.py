@@ -1,0 +1,106 @@
+"""Persisted values as bytes, and back. Each is pickled by itself, so any parcel that has it gives the same.
+
+A parcel is a table with a row for each value, and then the values.
+"""
+
+import pickle
+from collections.abc import Callable, Iterable, Sequence
+from itertools import accumulate
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+from blake3 import blake3
+
+from treefold._engine.core.blocks import DIGEST_BYTES, digest
+from treefold._engine.core.parcels import Parcel, SeriesId
+from treefold._engine.core.tree import Span
+from treefold._engine.partials.encoding import decode
+from treefold._engine.partials.pickled import Codec, PickledValue
+from treefold._engine.partials.value_digests import digest_of_value, pickles_as_a_set
+from treefold._values.arrays import aligned
+
+_ROW_BYTES = 16
+_BARE = {int, bool, str, bytes, type(None), float, *(np.dtype(code).type for code in "?bhilqBHILQefdFD")}
+
+
+class DigestingCodec(Codec, Protocol):
+    def pickler(self) -> Any: ...
+
+    def pickles_alike(self, kind: type) -> bool:
+        """Whether two objects of it that were made alike are known to have the same pickle."""
+
+
+class Encoded(NamedTuple):
+    digest: bytes
+    """Equal, in any process, for values with the same bits."""
+    stored: bytes | PickledValue
+    """The second refers to the value's arrays."""
+    is_bare: bool
+    """Whether `pickle.loads` is enough for it."""
+    nbytes: int
+    is_irreplaceable: bool = False
+    """Whether it might have another digest if it were made again."""
+
+    def detached(self) -> "Encoded":
+        return self if isinstance(self.stored, bytes) else self._replace(stored=_as_bytes(self.stored))
+
+
+def encode_value(value: Any, codec: DigestingCodec, key: bytes) -> Encoded:
+    if type(value) in _BARE and value == value:
+        stored = pickle.dumps(value)
+        return Encoded(blake3(stored).digest(DIGEST_BYTES), stored, True, len(stored))
+    pickled, kinds = PickledValue(value, "", codec), set[type]()
+    try:
+        name = digest_of_value(value, key, codec.pickler, kinds)
+    except (RecursionError, ValueError):  # Without a memo, pickle cannot go as deep.
+        return Encoded(digest(memoryview(_as_bytes(pickled))), pickled, False, pickled.form.nbytes, True)
+    has_a_sets_order = any(issubclass(kind, set | frozenset) and not pickles_as_a_set(kind) for kind in kinds)
+    return Encoded(
+        name, pickled, False, pickled.form.nbytes, has_a_sets_order or not all(map(codec.pickles_alike, kinds))
+    )
+
+
+def _as_bytes(pickled: PickledValue) -> bytes:
+    pickled.write_into(memoryview(copy := bytearray(pickled.form.nbytes)))
+    return bytes(copy)
+
+
+def pack(series: SeriesId, start: int, values: Sequence[Encoded]) -> tuple[Parcel, Callable[[memoryview], None]]:
+    """The parcel, and what writes it."""
+    are_bare = all(value.is_bare for value in values)
+    sizes = [value.nbytes if are_bare else aligned(value.nbytes) for value in values]
+    *starts, nbytes = accumulate(sizes, initial=aligned(_ROW_BYTES * len(values)))
+    table = np.array([starts, [value.nbytes * (-1 if value.is_bare else 1) for value in values]], np.int64).T.tobytes()
+
+    def write(out: memoryview) -> None:
+        out[: len(table)] = table
+        for at, (_, stored, _, size, _) in zip(starts, values, strict=True):
+            if isinstance(stored, bytes):
+                out[at : at + size] = stored
+            else:
+                stored.write_into(out[at : at + size])
+
+    name = digest(memoryview(b"".join(value.digest for value in values)))
+    is_irreplaceable = any(value.is_irreplaceable for value in values)
+    return Parcel(series, start, start + len(values), name, nbytes, is_irreplaceable), write
+
+
+def unpack(parcel: Parcel, stored: memoryview, span: Span, codec: Codec) -> list[Any]:
+    """Those of its values. Their arrays lie over `stored`."""
+    table = np.frombuffer(stored, np.int64, 2 * (span[1] - span[0]), _ROW_BYTES * (span[0] - parcel.start))
+    return [
+        pickle.loads(stored[at : at - size]) if size < 0 else decode(stored[at : at + size], codec)
+        for at, size in table.reshape(-1, 2).tolist()
+    ]
+
+
+def tiling(parcels: Iterable[Parcel], span: Span) -> list[tuple[Parcel, Span]]:
+    """Which values to take from each, in order. They may have some in common."""
+    found, reached = [], span[0]
+    for parcel in sorted(parcels):
+        if parcel.start <= reached < (stop := min(parcel.stop, span[1])):
+            found.append((parcel, (reached, stop)))
+            reached = stop
+    if reached != span[1]:
+        raise LookupError(f"no parcel has value {reached}")
+    return found

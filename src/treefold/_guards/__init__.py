@@ -1,0 +1,1 @@
+"""What keeps users' code from getting another answer than the loop's, or from losing a file."""

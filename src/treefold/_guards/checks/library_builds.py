@@ -1,0 +1,65 @@
+"""The user's shared libraries in a worker. A process keeps the build that it has loaded, and a new one gets today's."""
+
+import contextlib
+import io
+import re
+import tempfile
+from collections.abc import Callable
+from typing import Any, ClassVar
+
+from treefold._guards.checks.looks import Looks
+from treefold._guards.checks.program_builds import ProgramBuilds
+from treefold._system.accounts import NameService
+from treefold._system.loaded_libraries import Loaded, users_libraries
+
+
+class _Process:
+    libraries: ClassVar[dict[str, Loaded]] = {}
+    """The first under each path."""
+    mapped_code: ClassVar[list[bytes]] = []
+    """Its size at the last look. That is far cheaper to read than the memory maps."""
+
+
+def are_outdated() -> bool:
+    with NameService.unwatched():
+        return any(each.is_outdated() for each in _shared())
+
+
+class LibraryBuilds:
+    """One job's."""
+
+    def __init__(self, ask: Callable[..., tuple[Any, Any]], programs: ProgramBuilds) -> None:
+        self._ask, self._agreed, self._inherited, self._programs = ask, 0, _shared(), programs
+
+    def difference(self, *, is_replaceable: bool) -> str:
+        with NameService.unwatched(), Looks.unnoticed():
+            with contextlib.suppress(OSError):  # `fn` may have left no descriptor.
+                _look()
+            if self._agreed == len(_Process.libraries):
+                return ""
+            inherited, self._inherited = self._inherited, []
+            if is_replaceable and any(each.is_outdated() for each in inherited):  # as by the job's `setup`
+                return "a shared library has been built again since an earlier call loaded it"
+        news, self._agreed = sorted(_shared(self._agreed)), len(_Process.libraries)
+        news = [each._replace(is_young=each not in inherited and self._is_young(each)) for each in news]
+        return self._ask("other_library", tuple(news))[0] if news else ""
+
+    def _is_young(self, library: Loaded) -> bool:
+        """A file that has been replaced has no times left."""
+        if times := library.build.times:
+            return int(times.split()[-1]) / 1e9 >= self._programs.began_at
+        return self._programs.has_run_any
+
+
+def _shared(start: int = 0) -> list[Loaded]:
+    """No other worker has those in the temporary folder."""
+    libraries = [*_Process.libraries.values()][start:]
+    return [each for each in libraries if not each.path.startswith(f"{tempfile.gettempdir()}/")]
+
+
+def _look() -> None:
+    with io.FileIO("/proc/self/status") as status:
+        mapped_code = re.findall(rb"VmLib:.*", status.read(1 << 16))
+    if mapped_code != _Process.mapped_code:
+        _Process.libraries |= {it.path: it for it in users_libraries(lambda path: path not in _Process.libraries)}
+        _Process.mapped_code = mapped_code

@@ -1,0 +1,190 @@
+"""A worker runs no exit handler of the user's, since that may clear away files which the caller has yet to read."""
+
+import atexit
+import contextlib
+import fcntl
+import functools
+import itertools
+import os
+import signal
+import stat
+import sys
+import types
+import warnings
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from treefold._errors import JobError
+from treefold._guards.checks import import_guard
+from treefold._guards.open_files import files
+from treefold._guards.open_files.descriptors import Descriptors
+from treefold._guards.open_files.exit_trial import output_of
+from treefold._guards.tracing.system_calls import forbid_removals
+from treefold._libraries.writers import SAVERS, TO_OPEN_FILES
+from treefold._python import collector
+from treefold._python.finalizers import has_users_finalizer, is_finalized
+from treefold._python.frames import callers
+from treefold._python.mentions import names_in
+from treefold._python.reached import reach_of
+from treefold._shipping.loading import leftovers
+from treefold._shipping.pack import caches
+from treefold._shipping.pack.ignored_files import IgnoredFiles
+from treefold._shipping.pack.packages import is_library_module
+from treefold._system.libc import exit_as_c_does
+
+_EXIT_S = 10
+_TRIED_AFTER = {8**power for power in range(8)}
+closers: list[Callable[[], object]] = []
+"""Libraries' `close` methods that tasks have left to `atexit`. These are run if a file is still open."""
+in_doubt: dict[str, set[str]] = {}
+"""The user's handlers that may write to what is open, each with the names in its code."""
+of_the_task: list[Callable[..., object]] = []
+"""All the user's handlers since the last task ended."""
+_writers: list[str] = []
+_to_try: dict[tuple[str, frozenset[str]], tuple[Callable[[], object], Iterator[int]]] = {}
+"""The job's latest handler with each name and code, and a count of the tasks since its first."""
+
+
+def install() -> None:
+    register, unregister = atexit.register, atexit.unregister
+
+    def note_and_register(function: Any, /, *arguments: Any, **options: Any) -> Any:
+        guard, name = import_guard.of_this_thread(), getattr(function, "__name__", "")
+        if name == "close" and has_a_librarys_close(getattr(function, "__self__", sys)):
+            closers.extend([] if arguments or options or guard else [function])
+        elif not (guard and guard.is_callers) and is_the_users(next(callers())[0]):
+            # Those of a module that the caller has imported are for the caller's own data.
+            names, _ = reach_of(function, *arguments, *options.values())
+            of_the_task.append(function)
+            _try_later(functools.partial(function, *arguments, **options), names)
+            if _opens_a_file_to_write(names):
+                _writers.append(_name_of(function))
+            elif names & {*TO_OPEN_FILES, "commit"}:
+                in_doubt.setdefault(_name_of(function), set()).update(names)
+        elif not (guard and guard.is_callers and is_the_users(next(callers())[0])) and (
+            names := _writing_names_of(function)
+        ):
+            _try_later(functools.partial(function, *arguments, **options), names)
+        return register(function, *arguments, **options)
+
+    def forget_and_unregister(function: Any, /) -> None:
+        for key in [key for key, (handler, _) in _to_try.items() if getattr(handler, "func", None) == function]:
+            del _to_try[key]
+        unregister(function)
+
+    vars(atexit)["unregister"] = functools.update_wrapper(forget_and_unregister, unregister)
+    vars(atexit)["register"] = functools.update_wrapper(note_and_register, register)
+    caches.fill_listeners.append(_note_cached)
+
+
+def _try_later(handler: functools.partial[object], names: set[str]) -> None:
+    _, tasks = _to_try.get(key := (_name_of(handler), frozenset(names)), (None, itertools.count(1)))
+    _to_try[key] = handler, tasks
+
+
+def _writing_names_of(function: Any) -> set[str]:
+    """Those in the class of a library's method. Its object may hold rows until exit. Most only end threads."""
+    kinds = type(function.__self__).__mro__ if isinstance(function, types.MethodType) else ()
+    methods = [each for kind in kinds for each in vars(kind).values() if isinstance(each, types.FunctionType)]
+    methods += [function] * isinstance(function, types.FunctionType)
+    return {name for each in methods for name in names_in(each.__code__)} & {*SAVERS, "open", "File"}
+
+
+def _note_cached(_: Any, value: Any) -> None:
+    """A `__del__` that opens its file itself is an exit handler too, and nothing shows that it has yet to write."""
+    if (
+        has_users_finalizer(type(value))
+        and not is_finalized(value)
+        and _opens_a_file_to_write(reach_of(value.__del__)[0])
+    ):
+        _writers.append(f"{type(value).__name__}.__del__")
+
+
+def run_those_of_compiled_code() -> None:
+    """In a worker that is about to end. They close Fortran's units, C++'s streams and HDF5's files.
+
+    A fork does it, since they may crash or hang. It can remove no file.
+    """
+    files.flush_all()
+    with contextlib.suppress(OSError), warnings.catch_warnings(action="ignore"):
+        if not (child := os.fork()):
+            try:
+                signal.signal(signal.SIGALRM, signal.SIG_DFL)
+                signal.alarm(_EXIT_S)
+                with contextlib.suppress(OSError, KeyError):  # The output must be finished on any system.
+                    forbid_removals()
+                exit_as_c_does()
+            finally:
+                os._exit(1)
+        os.waitpid(child, 0)
+
+
+def forget() -> None:
+    """As a job ends."""
+    in_doubt.clear()
+    _to_try.clear()
+
+
+def refuse_writers(left_open: Descriptors, ignored: IgnoredFiles) -> None:
+    """After a task."""
+    _writers.extend(handler for handler, names in in_doubt.items() if _may_write_to(left_open, names))
+    _writers.extend([] if _writers else _those_that_write_when_tried(ignored))
+    if _writers:
+        leftovers.serve_no_other_job()
+        raise JobError(
+            f"fn has left `{_writers[0]}` to run at exit. It may write files, and workers run no exit handler of "
+            "yours, so that output would be lost. Drop the handler, and write in each item or return the values."
+        )
+
+
+def _those_that_write_when_tried(ignored: IgnoredFiles) -> Iterator[str]:
+    """One may have nothing to write at first, so it is tried again at ever longer intervals."""
+    for key, (handler, tasks) in [*_to_try.items()]:
+        if next(tasks) in _TRIED_AFTER:
+            if (path := output_of(handler, ignored.matches)) is None:
+                _to_try[key] = handler, itertools.repeat(0)
+            elif path and not ignored.matches(path):
+                yield key[0]
+
+
+def _opens_a_file_to_write(names: set[str]) -> bool:
+    return bool(names & SAVERS or (names & {"open", "File"} and names & {*TO_OPEN_FILES, "print"}))
+
+
+def _may_write_to(left_open: Descriptors, names: set[str]) -> bool:
+    """Which of the files a handler holds is not searched for, so any counts."""
+    if "commit" in names and databases(in_transaction=True):
+        return True
+    is_for_a_stream = not names.isdisjoint(("stdin", "stdout", "stderr"))
+    writes = names & TO_OPEN_FILES - ({"write"} if is_for_a_stream else set())
+    return bool(writes) and any(_is_an_output(*each) for each in left_open.items())
+
+
+def _is_an_output(fd: int, status: os.stat_result) -> bool:
+    with contextlib.suppress(OSError):
+        is_written = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE
+        return bool(fd > 2 and is_written and stat.S_ISREG(status.st_mode) and status.st_nlink)
+    return False
+
+
+def databases(*, in_transaction: bool) -> list[Any]:
+    """SQLite's open connections."""
+    kind, found = getattr(sys.modules.get("sqlite3"), "Connection", None), []
+    for each in collector.instances_of(kind) if kind else ():
+        with contextlib.suppress(Exception):  # It is closed.
+            found += [each] if each.in_transaction == in_transaction else []
+    return found
+
+
+def _name_of(function: Any) -> str:
+    inner = function.func if isinstance(function, functools.partial) else function
+    return getattr(inner, "__qualname__", type(inner).__qualname__)
+
+
+def has_a_librarys_close(obj: Any) -> bool:
+    owner = next((kind for kind in type(obj).__mro__ if "close" in vars(kind)), None)
+    return bool(owner and is_library_module(owner.__module__))
+
+
+def is_the_users(module: str) -> bool:
+    return not (module.startswith("treefold.") or is_library_module(module))

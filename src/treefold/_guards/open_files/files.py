@@ -1,0 +1,142 @@
+"""The files that user code opens in a worker are flushed after each task."""
+
+import builtins
+import contextlib
+import functools
+import io
+import logging
+import os
+import sys
+import tempfile
+import weakref
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from treefold._errors import JobError
+from treefold._guards.checks import files_read, import_guard, rival_writers
+from treefold._guards.open_files import write_backs
+from treefold._guards.open_files.descriptors import is_new
+from treefold._guards.open_files.fed_programs import watch_pipe
+from treefold._guards.tracing import write_guard
+from treefold._python.appended_files import drop_half_a_row, holding_back
+from treefold._python.contexts import around_users_code
+from treefold._python.frames import callers
+from treefold._python.references import total_references
+from treefold._system import spared_locks
+from treefold._system.libc import flush_c_streams
+
+_open = open
+_failures: list[tuple[str, OSError]] = []
+"""Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
+_written: weakref.WeakSet[Any] = weakref.WeakSet()
+_made_by_mkstemp: dict[int, os.stat_result] = {}
+
+
+class _TrackedOpen:
+    """An object, because a function would become a method if a class kept it."""
+
+    def __call__(self, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
+        if mode.strip("rbt") and (guard := import_guard.under_way()):
+            opened = import_guard.open_file(guard, _open, file, mode, *arguments, **options)
+        else:
+            if "w" in mode:
+                rival_writers.before_emptying(file)
+                write_backs.before_emptying(file)
+            if sorted(mode) == [*"+br"] and not (arguments or options):
+                opened: Any = io.BufferedRandom(write_backs.Updated(file, "r+"))
+            else:
+                opened = _open(file, mode, *arguments, **options)
+            write_backs.after_opening(file, opened.fileno(), only_reads=not opened.writable())
+            if "r" in mode and "+" in mode:
+                rival_writers.after_opening_to_update(file, opened.fileno())
+        given = dict(zip(("buffering", "encoding", "errors", "newline"), arguments, strict=False)) | options
+        if "a" in mode and given.get("buffering", -1) == -1:
+            opened = holding_back(opened, given.get("newline"))
+        if opened.writable():
+            _written.add(opened)
+            if type(file) is int and next(callers())[0] == "subprocess":
+                watch_pipe(opened)
+        else:
+            files_read.note(file, opened.fileno())
+        return opened
+
+
+def flush_from_now_on(opened: list[Any]) -> None:
+    """They may have been made without `open`."""
+    _written.update(opened)
+
+
+def count_holders() -> int:
+    """It changes when a task wraps one of them, as in a `GzipFile`."""
+    return total_references([*_written])
+
+
+def install() -> None:
+    builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
+    if "bz2" in sys.modules:  # It has kept the plain one.
+        vars(sys.modules["bz2"])["_builtin_open"] = _open_for_bz2
+    write_guard.flushers.append(flush_all)
+    spared_locks.close_only_when_told()
+    make = vars(tempfile)["_mkstemp_inner"]
+
+    def make_and_note(*arguments: Any) -> Any:
+        fd, path = make(*arguments)
+        _made_by_mkstemp[fd] = os.fstat(fd)
+        return fd, path
+
+    vars(tempfile)["_mkstemp_inner"] = make_and_note
+
+
+@functools.wraps(_open)
+def _open_for_bz2(file: Any, mode: str) -> Any:
+    return (builtins.open if "a" in mode else _open)(file, mode)
+
+
+def is_from_mkstemp(fd: int, status: os.stat_result) -> bool:
+    """Python has opened it, with no buffer. Many programs want only the name, and never close it."""
+    return not is_new(fd, status, _made_by_mkstemp)
+
+
+def flush_all() -> None:
+    """A worker may be killed at any time after its task, and then nothing flushes them."""
+    for file in filter(None, (*_buffered_logs(), sys.__stdout__, sys.__stderr__, *_written)):
+        try:
+            with contextlib.suppress(BrokenPipeError, ValueError):  # Its program has ended, or it is closed.
+                file.flush()
+        except OSError as error:
+            _failures.append((str(getattr(file, "name", file)), error))
+    try:
+        with contextlib.suppress(BrokenPipeError):
+            flush_c_streams()
+    except OSError as error:
+        _failures.append(("a file of compiled code's", error))
+
+
+@around_users_code
+def without_half_rows_if(is_retried: Callable[[BaseException], bool]) -> Iterator[None]:
+    try:
+        yield
+    except BaseException as error:
+        for file in [*_written] if is_retried(error) else ():
+            with contextlib.suppress(OSError, ValueError):
+                drop_half_a_row(file)
+        raise
+
+
+@around_users_code
+def flushing() -> Iterator[None]:
+    """A task counts only once what it has written is out."""
+    _failures.clear()
+    yield
+    flush_all()
+    spared_locks.close_the_harmless()
+    for name, error in _failures:
+        raise JobError(f"fn left {name} open, and what items wrote to it could not be flushed: {error}") from error
+
+
+def _buffered_logs() -> list[Any]:
+    """Those that `logging.shutdown` would write to a file."""
+    kind = getattr(sys.modules.get("logging.handlers"), "MemoryHandler", ())
+    handlers: list[Any] = [each() for each in vars(logging)["_handlerList"].copy()] if kind else []
+    buffers: list[Any] = [each for each in handlers if isinstance(each, kind)]
+    return [each for each in buffers if each.flushOnClose and isinstance(each.target, logging.FileHandler)]

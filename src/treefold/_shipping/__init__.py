@@ -1,0 +1,1 @@
+"""How users' code and inputs get from the caller into a worker."""

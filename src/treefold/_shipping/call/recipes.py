@@ -1,0 +1,168 @@
+"""What it takes to map a `persist` call's items again: all that the caller sent for it, on the caller's disk.
+
+Of the program's objects a recipe holds only those that its values name, so the program may change or drop them all.
+"""
+
+import mmap
+import operator
+import os
+import pickle
+import threading
+import weakref
+from collections.abc import Callable, Sequence
+from typing import IO, Any
+
+from treefold._engine.core.blocks import digest
+from treefold._errors import JobError
+from treefold._options import CallOptions, with_defaults
+from treefold._shipping.call.packed_job import PackedJob
+from treefold._shipping.pack.buffers import memory_of
+from treefold._shipping.pack.packet import to_message
+from treefold._shipping.pack.persistence import Named
+from treefold._system.disk_files import temporary_file
+from treefold._system.libc import map_file, punch_hole, whole_pages
+
+_ABOUT_THE_INPUTS = {"globals", "copy_for_an_import", "names", "variable", "other_variables", "map", "held_classes"}
+"""Answers to these are kept. To others, the files and the nodes of today matter."""
+_ABOUT_ALIASES = {"wrote", "changed", "named"}
+"""The first run has settled those."""
+
+
+class Saved:
+    """Bytes in the file, for as long as this object lasts."""
+
+    def __init__(self, file: IO[bytes], offset: int, nbytes: int, name: bytes) -> None:
+        self._file, self._offset, self._nbytes, self.name = file, offset, nbytes, name
+        weakref.finalize(self, _free, os.getpid(), file, offset, nbytes).atexit = False
+
+    def view(self) -> memoryview:
+        """It is valid while this object lasts."""
+        if self._nbytes < 16 * mmap.PAGESIZE:
+            return memoryview(os.pread(self._file.fileno(), self._nbytes, self._offset))
+        return map_file(self._file.fileno(), self._offset, self._nbytes, shared=False)
+
+
+def _free(pid: int, file: IO[bytes], offset: int, nbytes: int) -> None:
+    if pid == os.getpid() and not file.closed:
+        punch_hole(file.fileno(), offset, whole_pages(nbytes))
+
+
+class RecipeFile:
+    """It has no name, so it goes with the process. What recurs, such as a model that has not changed, is there once."""
+
+    def __init__(self) -> None:
+        self._file, self._end, self._lock = temporary_file("the caller"), 0, threading.Lock()
+        self._saved = weakref.WeakValueDictionary[bytes, Saved]()
+
+    def close(self) -> None:
+        self._file.close()
+
+    def save(self, parts: Sequence[memoryview]) -> Saved:
+        if saved := self._saved.get(name := digest(*parts)):
+            return saved
+        with self._lock:
+            at, self._end = self._end, self._end + whole_pages(nbytes := sum(map(len, parts)))
+        saved = Saved(self._file, at, nbytes, name)
+        try:
+            for part in parts:
+                while part:
+                    written = os.pwrite(self._file.fileno(), part, at)
+                    at, part = at + written, part[written:]
+        except OSError as error:
+            raise JobError(
+                f"persist cannot keep its inputs in the folder for temporary files ($TMPDIR): {error}"
+            ) from None
+        return self._saved.setdefault(name, saved)
+
+
+class RecordedJob(PackedJob):
+    """Its pages and answers are saved as they are sent. `save_blocks` and then `Recipe` do the rest."""
+
+    def __init__(self, file: RecipeFile, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self.file, self.saved_blocks = file, list[Saved]()
+        self.saved_pages: dict[int, Saved] = {}
+        self.saved_answers: dict[bytes, Saved] = {}
+        self.named = Named()
+
+    def save_blocks(self, is_over: Callable[[], bool]) -> None:
+        """While the job runs."""
+        with self.readers.reading():
+            self.saved_blocks = [self.file.save([memory_of(block)]) for block in self.blocks if not is_over()]
+
+    def page(self, number: int) -> list[memoryview]:
+        parts = super().page(number)
+        if number not in self.saved_pages:
+            self.saved_pages[number] = self.file.save(parts)
+        return parts
+
+    def answer(self, question: bytes) -> list[memoryview]:
+        if (asked := pickle.loads(question))[0] == "named":
+            self.named.add(asked[1], self.inputs.originals())
+            return to_message(lambda _: None)
+        parts = super().answer(question)
+        if asked[0] in _ABOUT_THE_INPUTS:
+            self.saved_answers[repr(asked).encode()] = self.file.save(parts)
+        return parts
+
+
+class Recipe:
+    def __init__(self, job: RecordedJob, digests: bytes) -> None:
+        """Once the job has succeeded, and has given its values' digests."""
+        self.digests = job.file.save([memoryview(digests)])
+        self.blocks, self.pages, self.answers = job.saved_blocks, job.saved_pages, job.saved_answers
+        self.named, self.files, self.builds = job.named, job.answers.files, job.inputs.calls_builds
+        self.part_count, self.requirements = job.answers.parts(0), job.requirements
+        later = range(len(job.inputs.manifest.parts), self.part_count)
+        self.parts = {number: job.file.save(job.answers.answer(("part", number))) for number in later}
+        self.imports, bad_items = job.answers.imports(), job.bad_items()
+        self.facts = {name: getattr(job, name) for name in ("count", "folder", "libraries", "processor", "page_items")}
+        self.verdicts = [each for each in job.answers.items.verdicts.items() if each[0] in bad_items]
+
+
+class RepeatedJob(PackedJob):
+    """The caller's side is that of a job with no inputs. All that goes to nodes comes from the recipe."""
+
+    def __init__(self, recipe: Recipe, *, is_compared: bool) -> None:
+        """If its values are compared with the first, they show whether a file with another stamp holds the same."""
+        self._recipe, self._is_compared = recipe, is_compared
+        options: CallOptions = with_defaults({"check_op": False})
+        super().__init__(bytes, operator.add, range(1), options, is_submitted=False, workers=1)
+        vars(self).update(recipe.facts)
+        self.blocks = [block.view() for block in recipe.blocks]
+        self.digests = b"".join(block.name for block in recipe.blocks)
+        self.answers.files, self.inputs.calls_builds = recipe.files, recipe.builds
+
+    @property
+    def requirements(self) -> dict[str, str]:
+        return self._recipe.requirements
+
+    def page(self, number: int) -> list[memoryview]:
+        return [self._recipe.pages[number].view()]
+
+    def answer(self, question: bytes) -> list[memoryview]:
+        """A question that is new gets what there was. The values' digests show whether that was enough."""
+        recipe = self._recipe
+        if saved := recipe.answers.get(repr(asked := pickle.loads(question)).encode()):
+            return [saved.view()]
+        answer: Any
+        match asked:
+            case ("part", number):
+                return [recipe.parts[number].view()]
+            case ("parts", _):
+                answer = recipe.part_count
+            case ("globals", _, name):
+                answer = recipe.part_count, [name] if name else []
+            case ("imports",):
+                answer = recipe.imports
+            case ("takes_any_stamp",):
+                answer = self._is_compared
+            case ("other_library", _) if self._is_compared:
+                answer = ""
+            case ("must_send_map", address, _):
+                answer = repr(("map", address)).encode() in recipe.answers
+            case (kind, *_) if kind in _ABOUT_ALIASES:
+                answer = None
+            case _:
+                return super().answer(question)
+        return to_message(lambda _: answer)

@@ -1,0 +1,1 @@
+"""What outlives a call: checkpoints, and the targets of `out=`."""
