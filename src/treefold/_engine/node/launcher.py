@@ -197,7 +197,8 @@ class Launcher:
             return
         folder = self._zygote_of.pop(worker).folder
         self._end_replaced_zygotes()
-        overwrites.settle(f"{folder}/{worker}", [process.item()] * process.may_undo)
+        item = process.item()
+        overwrites.settle(f"{folder}/{worker}", [item] if process.may_undo and item is not None else [])
         self._on_exit(process, process.close(code))
         # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
         self._chores.submit(sweep, f"{folder}/{worker}")

@@ -43,7 +43,7 @@ class _TrackedOpen:
                 rival_writers.before_emptying(file)
                 write_backs.before_emptying(file)
             if sorted(mode) == [*"+br"] and not (arguments or options):
-                opened: Any = io.BufferedRandom(write_backs.Updated(file, "r+"))
+                opened = io.BufferedRandom(write_backs.Updated(file, "r+"))
             else:
                 opened = _open(file, mode, *arguments, **options)
             write_backs.after_opening(file, opened.fileno(), only_reads=not opened.writable())

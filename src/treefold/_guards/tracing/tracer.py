@@ -10,6 +10,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import os
 import pickle
 import signal
@@ -530,7 +531,10 @@ class SystemCallTracer:
             put_bytes(thread, address := address - len(name := os.fsencode(path) + b"\0"), name)
             before, registers[at] = registers[at := self._machine.registers[1 + argument]], address
             if at != self._machine.result:
-                self._awaited.setdefault(thread, []).append(lambda _, at=at, it=before: registers.__setitem__(at, it))
+                self._awaited.setdefault(thread, []).append(functools.partial(self._restore, at, before))
+
+    def _restore(self, register: int, value: int, _: object) -> None:
+        self._registers[register] = value
 
     def _fail_the_call(self, thread: int) -> None:
         """No such descriptor or address exists. A container's filter might kill it for a call that does not."""

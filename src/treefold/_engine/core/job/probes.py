@@ -51,7 +51,7 @@ class Probes:
     def heard(self, member: Member) -> None:
         """Before its failures, since no probe follows one that is unacknowledged."""
         work = member.heard.work
-        if work.probes != self._returned[member] and self.is_mending(member, work.last_probe):
+        if work.probes != self._returned[member] and work.last_probe and self.is_mending(member, work.last_probe):
             self._spoilt.pop(work.last_probe, None)
         self._returned[member] = work.probes
 

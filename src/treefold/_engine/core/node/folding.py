@@ -355,7 +355,8 @@ class Folding:
             task = replace(task, replaced=tuple(replaced))
         if step.kind == "add" and self._apart.concerns(step.operands[0].form):
             task = replace(task, is_sampled=True)
-        if step.is_probe and not (self.is_mapped_again(step.span) or self.backlog.retry_plan.probe.until):
+        probe = self.backlog.retry_plan.probe
+        if step.is_probe and not (self.is_mapped_again(step.span) or (probe and probe.until)):
             task = replace(task, is_dry=True)
         if step.opinion:
             return replace(task, doubted=self.backlog.retry_plan.asked[step.opinion])
