@@ -182,7 +182,7 @@ def test_outputs_are_the_jobs_own_even_where_births_do_not_show_it(on_a_copy, co
 @pytest.mark.parametrize("only_in", ["the copy", "the caller's"])
 def test_a_programs_test_counts_whatever_then_becomes_of_the_file(on_a_copy, copy, monkeypatch, then, only_in):
     ((copy if only_in == "the copy" else Path()) / "mute").touch()
-    monkeypatch.setattr("treefold._shipping.call.answers._IMPORTED_AT", time.monotonic())  # The script begins now.
+    monkeypatch.setattr("treefold._shipping.call.live_answers._IMPORTED_AT", time.monotonic())  # The script begins now.
     with pytest.raises(treefold.EnvironmentMismatch, match="mute"):
         run(on_a_copy, f"test -e mute && echo 1 || echo 5; {then} || true")
 

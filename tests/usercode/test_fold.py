@@ -191,7 +191,6 @@ from treefold._system.libc import memfd_create
 from treefold._shipping.pack.identity import Originals
 from treefold._shipping.call.packed_job import PackedJob
 from treefold._options import with_defaults
-from treefold._shipping.pack.packet import from_message
 from treefold._engine.partials.encoding import decode
 from treefold._worker.runner import Runner
 
@@ -200,7 +199,7 @@ job = PackedJob(lambda item: item.pop(), operator.add, items, with_defaults({}),
 files = [memfd_create("input") for _ in job.inputs.buffers]
 runner = Runner(
     [[(fd, 0, os.write(fd, buffer))] for fd, buffer in zip(files, job.inputs.buffers)],
-    lambda *question: from_message(memoryview(b"".join(job.answer(pickle.dumps(question))))),
+    lambda question: question.read(memoryview(b"".join(job.answer(question)))),
 )
 runner.fold((8, 9), memoryview(b"".join(job.page(0))))  # a worker's first task is one item
 for span in [(0, 4), (4, 8), (0, 4), (4, 6)]:

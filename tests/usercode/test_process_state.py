@@ -13,7 +13,7 @@ import pytest
 from threadpoolctl import threadpool_info
 
 import treefold
-from treefold._shipping.call import answers
+from treefold._shipping.call import live_answers
 from treefold._shipping.pack import working_folder
 
 
@@ -102,7 +102,7 @@ def test_relative_paths_do_not_fall_back_on_the_nodes_folder(tmp_path, monkeypat
         assert not cluster.map_reduce(fn, max, range(1))
         monkeypatch.setattr(os, "getcwd", lambda: str(gone))  # as if only the caller's machine had the folder
         assert not cluster.map_reduce(fn, max, range(1))  # The caller finds no such file there either.
-        monkeypatch.setattr(answers, "find", lambda *_: working_folder.Found("a file", 0))
+        monkeypatch.setattr(live_answers, "find", lambda *_: working_folder.Found("a file", 0))
         with pytest.raises(treefold.EnvironmentMismatch, match="gone"):
             cluster.map_reduce(fn, max, range(1))
         monkeypatch.undo()

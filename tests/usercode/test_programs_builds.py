@@ -14,6 +14,7 @@ import treefold
 from tests.usercode.test_upgrades import install_files
 from tests.usercode.test_upgrades import start_node as start_node
 from treefold._guards.checks import program_builds
+from treefold._shipping.pack.questions import Age
 
 STARTS = {
     "by name": lambda: subprocess.call(["solver"]),
@@ -122,7 +123,7 @@ def told(monkeypatch):
 
     def builds():
         asked = []
-        program_builds.ProgramBuilds(lambda what, it: (3600,) if what == "age" else (asked.extend(it),)).difference()
+        program_builds.ProgramBuilds(lambda it: 3600 if isinstance(it, Age) else asked.extend(it.builds)).difference()
         return asked
 
     monkeypatch.setattr("tempfile.tempdir", "/var/tmp")

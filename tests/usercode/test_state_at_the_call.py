@@ -19,7 +19,7 @@ import pytest
 
 import treefold
 from treefold._ops import thread_pools
-from treefold._shipping.pack.packet import from_message
+from treefold._shipping.pack import questions
 
 NAME = "SURVEY_" + "GAIN"
 
@@ -305,11 +305,11 @@ def test_every_node_gets_one_text_of_a_module_that_is_edited(packed, write_modul
     write_module("solver.py", "import kernel")
     job = packed(abs, max, range(2))
 
-    def ask(*question):
-        return from_message(memoryview(b"".join(job.answer(pickle.dumps(question)))))[0]
+    def ask(question):
+        return question.read(memoryview(b"".join(job.answer(question))))
 
     def text(module):
-        bundles = [pickle.loads(ask("bundle", number)) for number in ask("file", module)]
+        bundles = [pickle.loads(ask(questions.Bundle(number))) for number in ask(questions.BundlesFor(module))]
         (file,) = [each["kernel"] for each in bundles if "kernel" in each]
         return file.content
 

@@ -8,6 +8,7 @@ from treefold._engine.partials.parcels import Encoded, encode_value, pack
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.loaded import LoadedJob
 from treefold._shipping.pack.persistence import ValueCodec
+from treefold._shipping.pack.questions import NamedByValues
 
 PARCEL_BYTES, LARGE_VALUE_BYTES = 1 << 20, 256 << 10
 """A large value is a parcel by itself, which spares it a copy."""
@@ -32,7 +33,7 @@ class Parcelling:
         yield
         self._flush()
         if self._codec and (names := self._codec.names()):
-            self._job.ask("named", names)
+            self._job.ask(NamedByValues(names))
         self._codec = None
 
     def _add(self, value: Any) -> bytes:

@@ -2,7 +2,7 @@
 
 import os
 import sys
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Collection, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from typing import Any
 
@@ -12,7 +12,9 @@ from treefold._guards.checks import child_imports, library_builds
 from treefold._guards.checks.looks import OtherFiles
 from treefold._guards.checks.program_builds import ProgramBuilds
 from treefold._python.contexts import around_users_code
+from treefold._shipping.pack import questions
 from treefold._shipping.pack.packages import OTHER_SOFTWARE, Builds, differences, installed, is_installed
+from treefold._shipping.pack.question import Ask
 from treefold._system.machine import ALWAYS_COMPARED, Installs, build_in, canonical, installs, is_same_build
 
 known_modules = set(sys.stdlib_module_names)
@@ -97,7 +99,7 @@ def has_outdated_builds() -> bool:
 class BuildCheck:
     """One job's. It covers what earlier jobs have loaded, since nothing shows whether this one uses that."""
 
-    def __init__(self, named: Builds, ask: Callable[..., tuple[Any, Any]]) -> None:
+    def __init__(self, named: Builds, ask: Ask) -> None:
         self._ask, self._pid, self._programs = ask, os.getpid(), ProgramBuilds(ask)
         self._libraries = library_builds.LibraryBuilds(ask, self._programs)
         self._agreed, self._named = dict(named), {*named}
@@ -146,7 +148,7 @@ class BuildCheck:
             self._counts = counts
             if news := self._news(done_without):
                 imported = [top for top in news if news[top] and top not in _checked]
-                self._difference = self._ask("builds", news, imported, has_failed, self.is_shared)[0]
+                self._difference = self._ask(questions.OtherBuild(news, imported, has_failed, self.is_shared))
                 self._agreed |= {top: builds for top, builds in news.items() if builds or not has_failed}
             _checked.update(self._agreed.keys() & sys.modules.keys())
         if self._difference:

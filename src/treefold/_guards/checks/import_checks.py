@@ -2,25 +2,27 @@
 
 import contextlib
 import types
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from blake3 import blake3
 
 from treefold._errors import InputChanged, JobError
 from treefold._python.contexts import around_users_code
+from treefold._shipping.pack import questions
 from treefold._shipping.pack.code import Shipment
 from treefold._shipping.pack.digests import Digester
+from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.variables import Variables, quoted
 
-_ask: Callable[..., Any] | None = None
+_ask: Ask | None = None
 _untold: dict[tuple[str, bytes, tuple[tuple[str, bytes], ...], tuple[str, ...]], None] = {}
 _compared: dict[int, Any] = {}
 _refusals: list[JobError] = []
 
 
 @around_users_code
-def during_a_task(ask: Callable[..., Any]) -> Iterator[None]:
+def during_a_task(ask: Ask) -> Iterator[None]:
     """The refusal of any import fails the task, even if `fn` has caught it and done without the module."""
     global _ask
     _ask = ask
@@ -74,8 +76,8 @@ def _digest(module: types.ModuleType, value: Any) -> bytes:
 def _tell() -> None:
     for entry in [*_untold]:
         assert _ask
-        module, *facts = entry
-        name = _ask("first_import", *facts)[0]
+        module, source, digests, replaced = entry
+        name = _ask(questions.FirstImport(source, digests, replaced))
         _untold.pop(entry, None)
         if name:
             raise InputChanged(

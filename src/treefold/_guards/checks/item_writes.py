@@ -9,6 +9,7 @@ from treefold._guards.checks.task import CheckedTask
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.items import LoadedPage
 from treefold._shipping.loading.loaded import LoadedJob, arrays_at
+from treefold._shipping.pack import questions
 from treefold._shipping.pack.arrays import extent_of
 from treefold._shipping.pack.contents import Containers, Contents
 from treefold._shipping.pack.lazy_fields import LazyFields
@@ -51,9 +52,9 @@ class ItemWrites:
             yield
             changed = contents.changes() + shared.changes()
         if changed:
-            job.ask("changed", task.span, changed)
+            job.ask(questions.Changed(task.span, changed))
         if task.page and self._writes and (places := self._writes.new(task.page)):
-            job.ask("wrote", task.span[0] // job.manifest.page_items, places)
+            job.ask(questions.Wrote(task.span[0] // job.manifest.page_items, places))
 
     def _changes_since_loading(self, page: LoadedPage, task: CheckedTask) -> list[int]:
         """For items that were not watched. A global that `fn` has fetched meanwhile may be the list of them."""

@@ -4,11 +4,12 @@ import contextlib
 import io
 import re
 import tempfile
-from collections.abc import Callable
-from typing import Any, ClassVar
+from typing import ClassVar
 
 from treefold._guards.checks.looks import Looks
 from treefold._guards.checks.program_builds import ProgramBuilds
+from treefold._shipping.pack import questions
+from treefold._shipping.pack.question import Ask
 from treefold._system.accounts import NameService
 from treefold._system.loaded_libraries import Loaded, users_libraries
 
@@ -28,7 +29,7 @@ def are_outdated() -> bool:
 class LibraryBuilds:
     """One job's."""
 
-    def __init__(self, ask: Callable[..., tuple[Any, Any]], programs: ProgramBuilds) -> None:
+    def __init__(self, ask: Ask, programs: ProgramBuilds) -> None:
         self._ask, self._agreed, self._inherited, self._programs = ask, 0, _shared(), programs
 
     def difference(self, *, is_replaceable: bool) -> str:
@@ -42,7 +43,7 @@ class LibraryBuilds:
                 return "a shared library has been built again since an earlier call loaded it"
         news, self._agreed = sorted(_shared(self._agreed)), len(_Process.libraries)
         news = [each._replace(is_young=each not in inherited and self._is_young(each)) for each in news]
-        return self._ask("other_library", tuple(news))[0] if news else ""
+        return self._ask(questions.OtherLibrary(tuple(news))) if news else ""
 
     def _is_young(self, library: Loaded) -> bool:
         """A file that has been replaced has no times left."""

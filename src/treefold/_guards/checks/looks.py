@@ -31,7 +31,9 @@ from treefold._guards.tracing.system_calls import stop_at_changes_of_modes
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, given_to_the_library, glob_under_way
 from treefold._python.wrapped_calls import WrappedCall
+from treefold._shipping.pack import questions
 from treefold._shipping.pack.packages import is_library_module, top_of
+from treefold._shipping.pack.question import Ask, new_token
 from treefold._shipping.pack.settings import NOWHERE, missing_folder, with_its_stranger
 from treefold._shipping.pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._system.accounts import account_name
@@ -52,7 +54,7 @@ class Looks:
     _in_force: ClassVar["Looks | None"] = None
     _inside = threading.local()
 
-    def __init__(self, callers_own: Standpoint, ask: Callable[..., tuple[Any, Any]]) -> None:
+    def __init__(self, callers_own: Standpoint, ask: Ask) -> None:
         own = standpoint(callers_own.folder)
         self._folder, self._ask, self._pid = callers_own.folder, ask, os.getpid()
         self._is_proved = bool(own.place) and own.place == callers_own.place
@@ -175,7 +177,7 @@ class Looks:
         if (
             first
             and server_of(os.stat(self._folder))
-            and find(first, "read") == self._ask("find", first, "read", "")[0]
+            and find(first, "read") == self._ask(questions.Find(first, "read"))
         ):
             return ""  # The caller serves the disk.
         if untraced_programs.is_too_much(looks):
@@ -236,7 +238,7 @@ class Looks:
         if path.startswith("~"):
             if (
                 look != "write"
-                and found == ("nothing", None) == self._ask("find", self._home + path[1:], "stat", "")[0][:2]
+                and found == ("nothing", None) == self._ask(questions.Find(self._home + path[1:], "stat"))[:2]
             ):
                 return ""
             return (
@@ -287,7 +289,7 @@ class Looks:
     def _check_answer(self, unseen: UnseenLook) -> str:
         """To a question about a name that has been made or removed since. `cp` and `rm` ask just as `test` does."""
         path, look = unseen.path, cast("Look", unseen.look)
-        if unseen.born_at > self._script_began_at or self._ask("find", path, look, "")[0][:2] == unseen.found:
+        if unseen.born_at > self._script_began_at or self._ask(questions.Find(path, look))[:2] == unseen.found:
             return ""
         if (target := self._behind_own_links(path, look)) != path:
             return self._check_unseen(unseen._replace(path=target, is_relative=_is_within(target, self._folder)))
@@ -319,7 +321,7 @@ class Looks:
         )
 
     def _find_anew(self, path: str, look: Look) -> Found:
-        return cast("Found", self._ask("find", path, look, secrets.token_hex(8))[0])
+        return self._ask(questions.Find(path, look, new_token()))
 
     def _check(
         self,
@@ -357,7 +359,7 @@ class Looks:
     def _how_it_differs(
         self, path: str, theirs: str, look: Look, found: Found, token: str, matches: Callable[[str], object]
     ) -> str:
-        expected: Found = self._ask("find", theirs, look, token)[0]
+        expected = self._ask(questions.Find(theirs, look, token))
         if found.kind in ("nothing", "no permission") or expected.kind == "no permission":
             is_alike = expected.kind in (found.kind, "no permission")
             return "" if is_alike else f"is {expected.kind} for the caller, and gives {found.kind} on this node"
@@ -372,7 +374,8 @@ class Looks:
         if found.kind != expected.kind:
             return f"is {expected.kind} for the caller, and {found.kind} on this node"
         if found.detail == expected.detail and (
-            look != "read" or find(path, "digest") == self._ask("find", theirs, "digest", token or expected.version)[0]
+            look != "read"
+            or find(path, "digest") == self._ask(questions.Find(theirs, "digest", token or expected.version))
         ):
             return ""
         return "has other contents on this node"
@@ -393,13 +396,13 @@ class Looks:
     @functools.cached_property
     def _began_at(self) -> float:
         """By this machine's clock, and never too early."""
-        age_s: float = self._ask("age", secrets.token_hex(8))[0]
+        age_s = self._ask(questions.Age())
         return time.time() - age_s
 
     @functools.cached_property
     def _script_began_at(self) -> float:
         """A loop would find what earlier calls have left too."""
-        age_s: float = self._ask("scripts_age", secrets.token_hex(8))[0]
+        age_s = self._ask(questions.ScriptsAge())
         return time.time() - age_s
 
     def _for_the_caller(self, path: str) -> tuple[str, bool]:

@@ -7,7 +7,6 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-from treefold._engine.core.job.goals import Verdict
 from treefold._engine.core.tree import Span
 from treefold._errors import JobTimeout
 from treefold._ops.bad_items import BadItems
@@ -34,8 +33,6 @@ class ItemAnswers:
         """`lock` guards the shipment."""
         self._inputs, self._lock = inputs, lock
         self._shared: SharedContainers | None = None
-        self.verdicts = dict[int, Verdict]()
-        """The job's own table, once it runs."""
         self.expected: dict[int, tuple[str, str]] = {}
         """For `verify=`: the digest and the look of the values that the caller has mapped, by index."""
 

@@ -6,7 +6,6 @@ Of the program's objects a recipe holds only those that its values name, so the 
 import mmap
 import operator
 import os
-import pickle
 import threading
 import weakref
 from collections.abc import Callable, Sequence
@@ -15,17 +14,26 @@ from typing import IO, Any
 from treefold._engine.core.blocks import digest
 from treefold._errors import JobError
 from treefold._options import CallOptions, with_defaults
+from treefold._shipping.call.live_answers import LiveAnswers
 from treefold._shipping.call.packed_job import PackedJob
+from treefold._shipping.pack import questions
 from treefold._shipping.pack.buffers import memory_of
-from treefold._shipping.pack.packet import to_message
+from treefold._shipping.pack.mapped_files import MapContent, MustSendMap, TakesAnyStamp
 from treefold._shipping.pack.persistence import Named
+from treefold._shipping.pack.question import Question
 from treefold._system.disk_files import temporary_file
 from treefold._system.libc import map_file, punch_hole, whole_pages
 
-_ABOUT_THE_INPUTS = {"globals", "copy_for_an_import", "names", "variable", "other_variables", "map", "held_classes"}
+_ABOUT_THE_INPUTS = (
+    questions.Globals,
+    questions.CopyForAnImport,
+    questions.GlobalNames,
+    questions.Variable,
+    questions.OtherVariables,
+    questions.HeldClasses,
+    MapContent,
+)
 """Answers to these are kept. To others, the files and the nodes of today matter."""
-_ABOUT_ALIASES = {"wrote", "changed", "named"}
-"""The first run has settled those."""
 
 
 class Saved:
@@ -82,7 +90,7 @@ class RecordedJob(PackedJob):
         super().__init__(*arguments, **options)
         self.file, self.saved_blocks = file, list[Saved]()
         self.saved_pages: dict[int, Saved] = {}
-        self.saved_answers: dict[bytes, Saved] = {}
+        self.saved_answers: dict[Question[Any], Saved] = {}
         self.named = Named()
 
     def save_blocks(self, is_over: Callable[[], bool]) -> None:
@@ -96,13 +104,13 @@ class RecordedJob(PackedJob):
             self.saved_pages[number] = self.file.save(parts)
         return parts
 
-    def answer(self, question: bytes) -> list[memoryview]:
-        if (asked := pickle.loads(question))[0] == "named":
-            self.named.add(asked[1], self.inputs.originals())
-            return to_message(lambda _: None)
+    def answer(self, question: Question[Any]) -> list[memoryview]:
+        if isinstance(question, questions.NamedByValues):
+            self.named.add(question.names, self.inputs.originals())
+            return question.reply(None)
         parts = super().answer(question)
-        if asked[0] in _ABOUT_THE_INPUTS:
-            self.saved_answers[repr(asked).encode()] = self.file.save(parts)
+        if isinstance(question, _ABOUT_THE_INPUTS):
+            self.saved_answers[question] = self.file.save(parts)
         return parts
 
 
@@ -112,12 +120,12 @@ class Recipe:
         self.digests = job.file.save([memoryview(digests)])
         self.blocks, self.pages, self.answers = job.saved_blocks, job.saved_pages, job.saved_answers
         self.named, self.files, self.builds = job.named, job.answers.files, job.inputs.calls_builds
-        self.part_count, self.requirements = job.answers.parts(0), job.requirements
+        self.part_count, self.requirements = job.answers.part_count, job.requirements
         later = range(len(job.inputs.manifest.parts), self.part_count)
-        self.parts = {number: job.file.save(job.answers.answer(("part", number))) for number in later}
+        self.parts = {number: job.file.save(job.answers.answer(questions.Part(number))) for number in later}
         self.imports, bad_items = job.answers.imports(), job.bad_items()
         self.facts = {name: getattr(job, name) for name in ("count", "folder", "libraries", "processor", "page_items")}
-        self.verdicts = [each for each in job.answers.items.verdicts.items() if each[0] in bad_items]
+        self.verdicts = [each for each in job.answers.live.verdicts.items() if each[0] in bad_items]
 
 
 class RepeatedJob(PackedJob):
@@ -131,7 +139,8 @@ class RepeatedJob(PackedJob):
         vars(self).update(recipe.facts)
         self.blocks = [block.view() for block in recipe.blocks]
         self.digests = b"".join(block.name for block in recipe.blocks)
-        self.answers.files, self.inputs.calls_builds = recipe.files, recipe.builds
+        self.answers.live = LiveAnswers(recipe.files, recipe.builds, set(), ())
+        self.inputs.calls_builds = recipe.builds
 
     @property
     def requirements(self) -> dict[str, str]:
@@ -140,29 +149,28 @@ class RepeatedJob(PackedJob):
     def page(self, number: int) -> list[memoryview]:
         return [self._recipe.pages[number].view()]
 
-    def answer(self, question: bytes) -> list[memoryview]:
+    def answer(self, question: Question[Any]) -> list[memoryview]:
         """A question that is new gets what there was. The values' digests show whether that was enough."""
         recipe = self._recipe
-        if saved := recipe.answers.get(repr(asked := pickle.loads(question)).encode()):
+        if isinstance(question, _ABOUT_THE_INPUTS) and (saved := recipe.answers.get(question)):
             return [saved.view()]
-        answer: Any
-        match asked:
-            case ("part", number):
+        match question:
+            case questions.Part(number):
                 return [recipe.parts[number].view()]
-            case ("parts", _):
-                answer = recipe.part_count
-            case ("globals", _, name):
-                answer = recipe.part_count, [name] if name else []
-            case ("imports",):
-                answer = recipe.imports
-            case ("takes_any_stamp",):
-                answer = self._is_compared
-            case ("other_library", _) if self._is_compared:
-                answer = ""
-            case ("must_send_map", address, _):
-                answer = repr(("map", address)).encode() in recipe.answers
-            case (kind, *_) if kind in _ABOUT_ALIASES:
-                answer = None
-            case _:
-                return super().answer(question)
-        return to_message(lambda _: answer)
+            case questions.PartCount():
+                return question.reply(recipe.part_count)
+            case questions.Globals(_, name):
+                return question.reply((recipe.part_count, [name] if name else []))
+            case questions.EarlyImports():
+                return question.reply(recipe.imports)
+            case TakesAnyStamp():
+                return question.reply(self._is_compared)
+            case questions.OtherLibrary() if self._is_compared:
+                return question.reply("")
+            case MustSendMap(address):
+                return question.reply(MapContent(address) in recipe.answers)
+            case (
+                questions.Wrote() | questions.Changed() | questions.NamedByValues()
+            ):  # The first run has settled those.
+                return question.reply(None)
+        return super().answer(question)

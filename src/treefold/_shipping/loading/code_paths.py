@@ -2,19 +2,17 @@
 
 import os
 import pickle
-from collections.abc import Callable
-from typing import Any
 
 from treefold._guards.checks.looks import Looks
+from treefold._shipping.pack import questions
+from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.settings import NOWHERE, Settings
 from treefold._system.accounts import callers_accounts, is_on_own_path
 
 _LEAD_TO_CODE = ("PATH", "PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "LD_LIBRARY_PATH", "LD_PRELOAD")
 
 
-def without_strangers(
-    variables: dict[str, str | None], settings: Settings, ask: Callable[..., tuple[Any, Any]]
-) -> dict[str, str | None]:
+def without_strangers(variables: dict[str, str | None], settings: Settings, ask: Ask) -> dict[str, str | None]:
     def checked(name: str, entry: str) -> str:
         if name == "LD_PRELOAD" and " " in entry:  # That separates its entries too.
             return " ".join(checked(name, each) for each in entry.split(" "))
@@ -23,7 +21,7 @@ def without_strangers(
         path = os.path.join(pickle.loads(settings["os"]) or NOWHERE, entry)
         if not (danger := callers_accounts.danger_at(path)):
             return entry
-        if os.path.exists(path) and ask("has_code", name, path)[0]:  # A later entry might give another build.
+        if os.path.exists(path) and ask(questions.HasCode(name, path)):  # A later entry might give another build.
             Looks.refuse(
                 f"The caller's ${name} leads to {path}, which {danger}. Take it off ${name}, or let only your "
                 "account, the node's or root own it and write to it."

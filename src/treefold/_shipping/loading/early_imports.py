@@ -6,10 +6,11 @@ import sys
 import warnings
 
 from treefold._shipping.loading.code_paths import without_strangers
-from treefold._shipping.loading.fetching import Ask, add_bundles
+from treefold._shipping.loading.fetching import add_bundles
 from treefold._shipping.loading.importer import finder
 from treefold._shipping.loading.process import size_thread_pools
-from treefold._shipping.pack.manifest import Imports
+from treefold._shipping.pack import questions
+from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.settings import LIBRARIES, apply_settings, swap_variables
 
 
@@ -29,12 +30,12 @@ class _OwnModules(importlib.abc.MetaPathFinder):
 
 def import_libraries(ask: Ask) -> None:
     """They see the same variables, settings and modules of the user's as if the job were loading them, or it raises."""
-    job: Imports = ask("imports")[0]
+    job = ask(questions.EarlyImports())
     size_thread_pools(job.threads)
     finder.callers_folders.add_to_search_path(job.search_path)
     sys.meta_path.insert(0, own := _OwnModules(job.own_modules))
     finder.settings = job.settings
-    finder.fetch = lambda name: add_bundles(ask("file", name)[0], ask)
+    finder.fetch = lambda name: add_bundles(ask(questions.BundlesFor(name)), ask)
     undo = swap_variables(without_strangers(job.variables, job.settings, ask))
     apply_settings(job.settings, LIBRARIES.keys() - {"warnings"})
     warnings.simplefilter("ignore")  # The caller's imports have shown theirs, and loading the job sets the filters.

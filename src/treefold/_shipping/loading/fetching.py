@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-from collections.abc import Callable
 from typing import Any, Protocol
 
 from treefold._errors import NotSerializable
@@ -10,12 +9,11 @@ from treefold._shipping.loading.environ import reads
 from treefold._shipping.loading.importer import FORKED, finder
 from treefold._shipping.loading.namespaces import ABSENT, Namespaces, is_in_an_import
 from treefold._shipping.loading.process import JobVariables
+from treefold._shipping.pack import questions
 from treefold._shipping.pack.identity import Space
+from treefold._shipping.pack.question import Answer, Ask, Question
 from treefold._shipping.pack.reach import label
 from treefold._shipping.pack.settings import digests_of_variables
-
-Ask = Callable[..., tuple[Any, list[memoryview]]]
-"""Puts a question to the driver. See `Answers`."""
 
 
 class _Job(Protocol):
@@ -30,7 +28,7 @@ class _Job(Protocol):
 class Fetcher:
     def __init__(self, job: _Job, ask: Ask) -> None:
         self._job, self._ask, self._pid = job, ask, os.getpid()
-        self._asked: set[object] = set()
+        self._asked: set[Question[Any]] = set()
         self._bundles: set[int] = set()
         self._imports_copies: dict[tuple[Space, str], Any] = {}
         self._names: dict[Space, list[str]] = {}
@@ -53,13 +51,13 @@ class Fetcher:
         for each in self._names.get(space, ()) if os.getpid() != self._pid else ():
             if name in (None, each) and each not in job.namespace(space):
                 raise NotSerializable(f"a forked child used `{label(space, each)}`. {FORKED}")
-        parts, names = self._ask_once("globals", space, name) or (0, [])
+        parts, names = self._ask_once(questions.Globals(space, name)) or (0, [])
         while name and is_in_an_import() and job.part_count < parts:
             # Parts load in one order, and one that another worker has asked for may need the half-imported module.
             if name in job.namespace(space):
                 return ABSENT
-            for value in self._ask("copy_for_an_import", space, name, job.part_count)[0]:
-                self._asked.discard(("globals", space, name))
+            for value in self._ask(questions.CopyForAnImport(space, name, job.part_count)):
+                self._asked.discard(questions.Globals(space, name))
                 return self._imports_copies.setdefault((space, name), value)
             try:
                 job.load_later_parts(job.part_count + 1)
@@ -78,18 +76,18 @@ class Fetcher:
         """See `_shipping/pack/hinted_names`. A fork cannot ask, and so needs all."""
         if os.getpid() != self._pid:
             return [None]
-        return self._ask_once("hinted_names", space, self._job.part_count) or []
+        return [*(self._ask_once(questions.HintedNames(space, self._job.part_count)) or ())]
 
     def _fetch_variable(self, name: str) -> None:
         if os.getpid() != self._pid and name in self._other_variables:
             raise NotSerializable(f"a forked child read ${name}. {FORKED}")
-        if answer := self._ask_once("variable", name):
+        if answer := self._ask_once(questions.Variable(name)):
             self._job.environment.add({name: answer[0]})
 
     def _fetch_file(self, module: str) -> None:
         if os.getpid() != self._pid and module in self._names:
             raise NotSerializable(f"a forked child used `{module}`. {FORKED}")
-        self.add_bundles(self._ask_once("file", module) or [])
+        self.add_bundles(self._ask_once(questions.BundlesFor(module)) or [])
 
     def _before_fork(self) -> None:
         """A child cannot ask. So it gets what `globals()` would fetch, and the names of the globals that it lacks."""
@@ -97,16 +95,16 @@ class Fetcher:
         if not self._job.namespaces.is_loading:
             for space in list(self._job.namespaces.listed):
                 self.fetch_global(space, None)
-            self._names = self._ask_once("names") or self._names
+            self._names = self._ask_once(questions.GlobalNames()) or self._names
             for space, name in self._job.namespaces.homes_left_empty():
                 self.fetch_global(space, name)
             digests = tuple(digests_of_variables().items())
-            self._other_variables = self._ask_once("other_variables", digests) or self._other_variables
+            self._other_variables = self._ask_once(questions.OtherVariables(digests)) or self._other_variables
 
-    def _ask_once(self, *question: Any) -> Any:
+    def _ask_once(self, question: Question[Answer]) -> Answer | None:
         if question not in self._asked:
             with contextlib.suppress(LookupError):  # No task is running.
-                answer = self._ask(*question)[0]
+                answer = self._ask(question)
                 self._asked.add(question)
                 return answer
         return None
@@ -114,4 +112,4 @@ class Fetcher:
 
 def add_bundles(numbers: list[int], ask: Ask) -> None:
     for number in numbers:
-        finder.add(ask("bundle", number)[0])
+        finder.add(ask(questions.Bundle(number)))

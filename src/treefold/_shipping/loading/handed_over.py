@@ -3,9 +3,10 @@
 import sys
 from typing import Any
 
-from treefold._shipping.loading.fetching import Ask
 from treefold._shipping.loading.namespaces import imported
+from treefold._shipping.pack import questions
 from treefold._shipping.pack.packages import is_library_module
+from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.unsent_classes import Descriptions, describe_class
 
 _LIST_NO_SUBCLASSES = ("builtins", "abc", "typing", "enum")
@@ -17,7 +18,7 @@ def fetch_changed_classes(callers: Descriptions, ask: Ask) -> None:
         kind: Any = imported.get(module, {}).get(name)
         if isinstance(kind, type) and not (description and description == describe_class(kind)):
             (held if _has_a_librarys_base(kind) else doubtful).append((module, name))
-    for module, name in held + (ask("held_classes", tuple(doubtful))[0] if doubtful else []):
+    for module, name in held + (ask(questions.HeldClasses(tuple(doubtful))) if doubtful else []):
         getattr(sys.modules[module], name, None)
 
 

@@ -10,7 +10,8 @@ from treefold._errors import InputChanged, JobError
 from treefold._libraries.c_libraries import OpenLibrary, load
 from treefold._libraries.row import OpenFile
 from treefold._python.contexts import around_users_code
-from treefold._shipping.loading.fetching import Ask
+from treefold._shipping.pack.mapped_files import TakesAnyStamp
+from treefold._shipping.pack.question import Ask
 from treefold._system.file_stamps import stamp_at, with_any_ctime
 
 
@@ -40,7 +41,7 @@ class Handles:
         return self._opened[file][0]
 
     def _is_the_callers(self, path: str, stamp: str) -> bool:
-        return stamp_at(os.fsencode(path)) == stamp or bool(self._ask("takes_any_stamp")[0])
+        return stamp_at(os.fsencode(path)) == stamp or self._ask(TakesAnyStamp())
 
     def load(self, sent: OpenLibrary) -> Any:
         library, state = load(sent.path, *sent.arguments)

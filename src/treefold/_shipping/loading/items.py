@@ -8,7 +8,8 @@ from treefold._engine.core import ranges
 from treefold._engine.core.tree import Span
 from treefold._python.notes import note_place
 from treefold._shipping.loading.loaded import LoadedJob
-from treefold._shipping.pack.packet import Page, from_message
+from treefold._shipping.pack.packet import Page
+from treefold._shipping.pack.questions import PageOfItems
 
 
 class LoadedPage(NamedTuple):
@@ -42,8 +43,8 @@ class Items:
             self._items, self._originals = (), {}
             self._turn_to(None)
             try:
-                at_hand = inline or message
-                self._load(*(from_message(memoryview(at_hand)) if at_hand else job.ask("page", start // per_page)))
+                at_hand, question = inline or message, PageOfItems(start // (per_page or 1))
+                self._load(*(question.read(memoryview(at_hand)) if at_hand else job.ask(question)))
             except BaseException as error:
                 note_place(error, f"loading item {start} or one near it")
                 raise

@@ -3,8 +3,7 @@
 import functools
 import os
 import pickle
-from collections.abc import Callable
-from typing import Any, ClassVar
+from typing import ClassVar
 
 from threadpoolctl import ThreadpoolController
 
@@ -15,6 +14,7 @@ from treefold._shipping.loading.importer import finder
 from treefold._shipping.loading.login import for_programs, library_path_of, variables_of, without_a_strangers_home
 from treefold._shipping.loading.umask import take_umask_of
 from treefold._shipping.pack.manifest import Manifest
+from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.settings import swap_variables, with_absences
 from treefold._system.machine import THREAD_VARIABLES
 
@@ -26,7 +26,7 @@ class JobVariables:
     """The job whose variables and settings the process has."""
     _undo: ClassVar[dict[str, str | None]] = {}
 
-    def __init__(self, manifest: Manifest, secrets: bytes, ask: Callable[..., tuple[Any, Any]]) -> None:
+    def __init__(self, manifest: Manifest, secrets: bytes, ask: Ask) -> None:
         variables, secret_settings = pickle.loads(secrets) if secrets else ({}, {})
         manifest.settings.update(secret_settings)
         self._manifest, self._ask = manifest, ask

@@ -3,18 +3,20 @@
 import contextlib
 import mmap
 import os
-import secrets
 import time
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from blake3 import blake3
+from msgspec import field
 
 from treefold._errors import InputChanged
 from treefold._shipping.pack.arrays import extent_of, large_read_only_map
 from treefold._shipping.pack.file_versions import FileVersions
+from treefold._shipping.pack.packet import Payload
 from treefold._shipping.pack.pickling import DeferredCall, receive
+from treefold._shipping.pack.question import BulkQuestion, Question, new_token
 from treefold._system.file_stamps import is_in_memory, opened, stamp_of, with_any_ctime
 from treefold._system.memory_maps import MemoryMap, memory_maps
 from treefold._values.arrays import Array
@@ -111,6 +113,19 @@ def watch_writes(descriptor: int, whole: mmap.mmap) -> Callable[[], bool]:
     return lambda: digest() != before
 
 
+class MustSendMap(Question[bool | str], frozen=True):
+    address: int
+    token: str = field(default_factory=new_token)
+
+
+class MapContent(BulkQuestion[Payload], frozen=True):
+    address: int
+
+
+class TakesAnyStamp(Question[bool], frozen=True):
+    """Only a repair may."""
+
+
 def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -> Any:
     """In a worker. A node that joined later may lack the file, and sits out for its `OSError` while another has it."""
     try:
@@ -119,14 +134,13 @@ def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -
                 raise OSError(f"{os.fsdecode(path)} has changed, or is not the file of the caller's memory map")
             return mmap.mmap(descriptor, nbytes, access=mmap.ACCESS_READ, offset=offset)
     except OSError:
-        # The token is new, so that no old answer is repeated.
-        if (answer := receive("ask", "must_send_map", address, secrets.token_hex(8))[0]) in (False, stamp):
-            if not (stamp and receive("ask", "takes_any_stamp")[0]):
+        if (answer := receive("ask", MustSendMap(address))) in (False, stamp):
+            if not (stamp and receive("ask", TakesAnyStamp())):
                 raise
             answer = ""
     if answer is not True:  # The caller has found the same bytes under a new stamp.
         return map_again(path, answer, offset, nbytes, address)
-    return receive("ask", "map", address)[1][0].toreadonly()
+    return receive("ask", MapContent(address))[1][0].toreadonly()
 
 
 def place_in_its_file(whole: mmap.mmap) -> tuple[bytes, int]:
