@@ -53,7 +53,7 @@ def test_an_ascii_or_closed_stream_does_not_fail_the_job(monkeypatch, is_termina
 def records_from_a_worker(code):
     setup = (
         "import logging, threading\n"
-        "from treefold._worker.logs import apply_logging_levels, forward_logging\n"
+        "from treefold._shipping.loading.logs import apply_logging_levels, forward_logging\n"
         "forward_logging(lambda record: print(*map(bytes.hex, record.pieces(''))))\n"
         f"apply_logging_levels({logging_levels()})\n"
         "log = logging.getLogger('survey.shots')\n"

@@ -20,29 +20,39 @@ from treefold._guards.checks.left_programs import LeftPrograms
 from treefold._guards.open_files.fed_programs import command_of
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, object_called_from_outside
+from treefold._shipping.loading.guard import Guard
 from treefold._shipping.pack.packages import is_library_module
+from treefold._system.lifetimes import Lifetime
 
 LONGEST_WAIT_S = 20
-_futures: set[Future[Any]] = set()
-_processes: list[BaseProcess] = []
-_librarys_processes: set[int] = set()
-_programs = LeftPrograms()
 
 
-@around_users_code
-def waiting_for_background_work() -> Iterator[None]:
-    _install()
-    _futures.clear()
-    _processes.clear()
-    _librarys_processes.clear()
-    before, programs_before = {*threading.enumerate()}, _programs.running()
-    given_before = _work_of_pools()
-    yield
-    while (threads := [*filter(_is_the_tasks, {*threading.enumerate()} - before)]) or _futures:
-        if not (_ends(threads[0]) if threads else _any_ends(_futures.copy())):
-            _refuse_endless_work()
-    _wait_for_pools(given_before)
-    _wait_for_processes(programs_before)
+class BackgroundWork(Guard):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.futures: set[Future[Any]] = set()
+        self.processes: list[BaseProcess] = []
+        self.librarys_processes: set[int] = set()
+        self.programs = LeftPrograms()
+
+    @around_users_code
+    def mapping(self) -> Iterator[None]:
+        _install()
+        self.futures.clear()
+        self.processes.clear()
+        self.librarys_processes.clear()
+        before, programs_before = {*threading.enumerate()}, self.programs.running()
+        given_before = _work_of_pools()
+        yield
+        while (threads := [*filter(_is_the_tasks, {*threading.enumerate()} - before)]) or self.futures:
+            if not (_ends(threads[0]) if threads else _any_ends(self.futures.copy())):
+                _refuse_endless_work()
+        _wait_for_pools(given_before)
+        _wait_for_processes(programs_before)
+
+
+guard = BackgroundWork()
 
 
 def _refuse_endless_work() -> NoReturn:
@@ -76,8 +86,8 @@ def _work_of_pools() -> dict[int, int]:
 
 def _wait_for_processes(before: set[int]) -> None:
     began = time.monotonic()
-    while left := _programs.unattended(before | _librarys_processes) + [
-        each.pid for each in _processes if _is_alive(each) and each.pid
+    while left := guard.programs.unattended(before | guard.librarys_processes) + [
+        each.pid for each in guard.processes if _is_alive(each) and each.pid
     ]:
         if (waited_s := time.monotonic() - began) > LONGEST_WAIT_S:
             raise JobError(
@@ -85,7 +95,7 @@ def _wait_for_processes(before: set[int]) -> None:
                 "killed with the worker. Wait for it in the item, or start it in setup= if it need not end."
             )
         time.sleep(0.001 + waited_s / 20)
-    _processes.clear()
+    guard.processes.clear()
 
 
 def _is_alive(process: BaseProcess) -> bool:
@@ -99,7 +109,7 @@ def _is_the_tasks(thread: threading.Thread) -> bool:
     home, target = type(thread).__module__, getattr(thread, "_target", None)
     is_a_pools = getattr(target, "__module__", None) == ThreadPoolExecutor.__module__
     is_a_librarys = home != threading.__name__ and is_library_module(home)
-    return not (thread.daemon or is_a_pools or is_a_librarys or thread in import_guard.started)
+    return not (thread.daemon or is_a_pools or is_a_librarys or thread in import_guard.imports.started)
 
 
 def _ends(thread: threading.Thread) -> bool:
@@ -112,7 +122,7 @@ def _ends(thread: threading.Thread) -> bool:
 def _any_ends(futures: set[Future[Any]]) -> bool:
     """The others may have queued behind it."""
     done, waiting = concurrent.futures.wait(futures, LONGEST_WAIT_S, concurrent.futures.FIRST_COMPLETED)
-    _futures.difference_update(done)
+    guard.futures.difference_update(done)
     return bool(done or not waiting)
 
 
@@ -126,9 +136,9 @@ def _install() -> None:
         """Each has a pipe from the worker, so only this tells it from a pool's."""
         start(self)
         if is_library_module(next(callers())[0]):
-            _librarys_processes.add(self.pid or 0)
+            guard.librarys_processes.add(self.pid or 0)
         elif not (self.daemon or import_guard.current()):
-            _processes.append(self)
+            guard.processes.append(self)
 
     BaseProcess.start = start_and_note  # type: ignore[method-assign]
 
@@ -141,7 +151,7 @@ def _note_futures() -> None:
         make(self)
         pool = object_called_from_outside(is_library_module, ("submit", "map", "run_in_executor"))
         if (isinstance(pool, Executor) or hasattr(type(pool), "run_in_executor")) and not import_guard.current():
-            _futures.add(self)
-            Future.add_done_callback(self, _futures.discard)  # It holds its result, which may be large.
+            guard.futures.add(self)
+            Future.add_done_callback(self, guard.futures.discard)  # It holds its result, which may be large.
 
     Future.__init__ = make_and_note  # type: ignore[assignment, method-assign]

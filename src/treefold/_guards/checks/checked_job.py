@@ -1,4 +1,4 @@
-"""Maps and merges on one copy of a job's state, inside the checks that apply. See `task` for what a check is."""
+"""Maps and merges on one copy of a job's state, inside the checks that apply."""
 
 import contextlib
 import os
@@ -8,7 +8,6 @@ from typing import Any
 from treefold._engine.core import ranges
 from treefold._engine.core.position import NO_ITEM
 from treefold._engine.core.tree import Span
-from treefold._guards.checks.background_work import waiting_for_background_work
 from treefold._guards.checks.item_writes import ItemWrites
 from treefold._guards.checks.left_variables import LeftVariables
 from treefold._guards.checks.patches import refusing_patches
@@ -19,6 +18,7 @@ from treefold._guards.checks.task import CheckedTask
 from treefold._ops.fold import Hold, Observers
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.environ import reads
+from treefold._shipping.loading.guard import guards
 from treefold._shipping.loading.items import Items
 from treefold._shipping.loading.loaded import LoadedJob
 from treefold._values.compare import digest
@@ -79,7 +79,7 @@ class CheckedJob:
                 precision if manifest.check_fn else contextlib.nullcontext(),
             ):
                 self.purity.before_first_item(task)
-                with refusing_patches(job), self._variables.in_force(), waiting_for_background_work():
+                with refusing_patches(job), self._variables.in_force(), guards.mapping():
                     yield
 
     def _enter(self) -> None:

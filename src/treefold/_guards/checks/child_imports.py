@@ -16,42 +16,52 @@ from pathlib import Path
 from typing import Any
 
 from treefold._guards.checks import program_builds
+from treefold._shipping.loading.guard import Guard
 from treefold._shipping.pack.packages import top_of
+from treefold._system.lifetimes import Lifetime
 
 _MAY_CHANGE_ITS_PATH = re.compile(rb"\bsys\.path\b|\bfrom sys import .*\bpath\b|\b(import .*|from )\bsite\b")
 """Such a script may import another copy than the worker sees."""
 
 _BAD_COMMANDS = (OSError, LookupError, TypeError, ValueError, AttributeError)
-_commands: set[tuple[str, ...]] = set()
-"""Since the last look: the folder that each searches first, and "-c", "-m" or "" with its argument."""
 
 
-def install() -> None:
-    """Not by an audit hook, which would slow all code."""
-    popen: Any = subprocess.Popen
-    execute, system = popen._execute_child, os.system
+class ChildCommands(Guard):
+    lifetime = Lifetime.WORKER
 
-    @functools.wraps(execute)
-    def note_and_execute(process: Any, command: Any, program: Any, *rest: Any, **options: Any) -> Any:
-        words = []
-        with contextlib.suppress(*_BAD_COMMANDS):
-            folder, variables, _, _, is_for_a_shell = rest[3:8]
-            words = [*map(os.fsdecode, command if isinstance(command, list | tuple) else [command])]
-            words = _words_in(words[0]) if is_for_a_shell else [os.fsdecode(program or words[0]), *words[1:]]
-            _note(words, folder, variables)
-        with program_builds.following(words):
-            return execute(process, command, program, *rest, **options)
+    def __init__(self) -> None:
+        self.commands: set[tuple[str, ...]] = set()
+        """Since the last look: the folder that each searches first, and "-c", "-m" or "" with its argument."""
 
-    @functools.wraps(system)
-    def note_and_run(command: Any) -> int:
-        words = []
-        with contextlib.suppress(*_BAD_COMMANDS):
-            _note(words := _words_in(os.fsdecode(command)), None, None)
-        with program_builds.following(words):
-            return system(command)
+    def install(self) -> None:
+        """Not by an audit hook, which would slow all code."""
+        popen: Any = subprocess.Popen
+        execute, system = popen._execute_child, os.system
 
-    popen._execute_child, os.system = note_and_execute, _Unbound(note_and_run)
-    vars(posix)["system"] = os.system
+        @functools.wraps(execute)
+        def note_and_execute(process: Any, command: Any, program: Any, *rest: Any, **options: Any) -> Any:
+            words = []
+            with contextlib.suppress(*_BAD_COMMANDS):
+                folder, variables, _, _, is_for_a_shell = rest[3:8]
+                words = [*map(os.fsdecode, command if isinstance(command, list | tuple) else [command])]
+                words = _words_in(words[0]) if is_for_a_shell else [os.fsdecode(program or words[0]), *words[1:]]
+                _note(words, folder, variables)
+            with program_builds.following(words):
+                return execute(process, command, program, *rest, **options)
+
+        @functools.wraps(system)
+        def note_and_run(command: Any) -> int:
+            words = []
+            with contextlib.suppress(*_BAD_COMMANDS):
+                _note(words := _words_in(os.fsdecode(command)), None, None)
+            with program_builds.following(words):
+                return system(command)
+
+        popen._execute_child, os.system = note_and_execute, _Unbound(note_and_run)
+        vars(posix)["system"] = os.system
+
+
+guard = ChildCommands()
 
 
 class _Unbound:
@@ -83,10 +93,10 @@ def take() -> set[str]:
     """The top-level modules that the commands since the last call import outright."""
     found = set[str]()
     while program_builds.python_scripts:
-        _commands.add((os.path.dirname(script := program_builds.python_scripts.pop()), "", script))
-    while _commands:
+        guard.commands.add((os.path.dirname(script := program_builds.python_scripts.pop()), "", script))
+    while guard.commands:
         with contextlib.suppress(OSError, SyntaxError, ValueError, RecursionError):
-            found |= _imports_of(*_commands.pop())
+            found |= _imports_of(*guard.commands.pop())
     return found
 
 
@@ -99,9 +109,9 @@ def _note(command: list[str], folder: Any, variables: Any) -> None:
         if is_inherited and os.path.dirname(shutil.which(program, path=path) or "") == os.path.dirname(sys.executable):
             first, second, *_ = *(word for word in command[1:4] if word not in ("-u", "-B")), ""
             if first in ("-c", "-m"):
-                _commands.add((folder, first, second))
+                guard.commands.add((folder, first, second))
             elif first.endswith(".py"):
-                _commands.add((os.path.dirname(script := os.path.join(folder, first)), "", script))
+                guard.commands.add((os.path.dirname(script := os.path.join(folder, first)), "", script))
 
 
 def _imports_of(folder: str, option: str, argument: str) -> set[str]:

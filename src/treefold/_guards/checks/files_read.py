@@ -8,30 +8,39 @@ import tempfile
 from typing import Any
 
 from treefold._python.frames import callers
+from treefold._shipping.loading.guard import Guard
 from treefold._shipping.pack.packages import top_of
+from treefold._system.lifetimes import Lifetime
 
 _MOST_FILES = 10_000
 """A worker that has read so many counts as outdated."""
 _OPENERS = (__name__, "treefold._guards.open_files.files")
 _LOOKS_AGAIN = ("treefold._shipping.pack.", "treefold._system.", "treefold._worker.")
-_versions: dict[str, tuple[int, ...]] = {}
 
 
-def note(file: Any, descriptor: int) -> None:
-    if not isinstance(file, int) and len(_versions) < _MOST_FILES:
-        with contextlib.suppress(OSError):
-            path = os.path.abspath(os.fsdecode(file))
-            is_new = path not in _versions and not path.startswith(("/proc/", "/sys/", f"{tempfile.tempdir}/"))
-            if is_new and stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and not _is_our_own_read():
-                _versions[path] = _version(status)
+class FilesRead(Guard):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.versions: dict[str, tuple[int, ...]] = {}
+
+    def note(self, file: Any, descriptor: int) -> None:
+        if not isinstance(file, int) and len(self.versions) < _MOST_FILES:
+            with contextlib.suppress(OSError):
+                path = os.path.abspath(os.fsdecode(file))
+                is_new = path not in self.versions and not path.startswith(("/proc/", "/sys/", f"{tempfile.tempdir}/"))
+                if is_new and stat.S_ISREG((status := os.fstat(descriptor)).st_mode) and not _is_our_own_read():
+                    self.versions[path] = _version(status)
+
+    def is_outdated(self, *, is_idle: bool) -> bool:
+        try:
+            changes = (_version(os.stat(path)) != then for path, then in self.versions.copy().items())
+            return len(self.versions) >= _MOST_FILES or any(changes)
+        except OSError:
+            return True
 
 
-def have_changed() -> bool:
-    try:
-        changes = (_version(os.stat(path)) != then for path, then in _versions.copy().items())
-        return len(_versions) >= _MOST_FILES or any(changes)
-    except OSError:
-        return True
+guard = FilesRead()
 
 
 def _is_our_own_read() -> bool:

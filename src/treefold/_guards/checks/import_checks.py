@@ -1,6 +1,7 @@
 """A loop would import a module once. So if only workers import it, each import must give the values of the first."""
 
 import contextlib
+import os
 import types
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -8,43 +9,65 @@ from typing import Any
 from blake3 import blake3
 
 from treefold._errors import InputChanged, JobError
+from treefold._guards.checks.leftovers import ProcessState
 from treefold._python.contexts import around_users_code
+from treefold._shipping.loading.guard import Guard, Import, Task
+from treefold._shipping.loading.namespaces import note_workers_own
 from treefold._shipping.pack import questions
 from treefold._shipping.pack.code import Shipment
 from treefold._shipping.pack.digests import Digester
 from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.variables import Variables, quoted
+from treefold._system.lifetimes import Lifetime
 
-_ask: Ask | None = None
-_untold: dict[tuple[str, bytes, tuple[tuple[str, bytes], ...], tuple[str, ...]], None] = {}
-_compared: dict[int, Any] = {}
-_refusals: list[JobError] = []
+
+class FirstImports(Guard):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.ask: Ask | None = None
+        self.untold: dict[tuple[str, bytes, tuple[tuple[str, bytes], ...], tuple[str, ...]], None] = {}
+        self.compared: dict[int, Any] = {}
+        self.refusals: list[JobError] = []
+
+    @around_users_code
+    def during_a_task(self, task: Task) -> Iterator[None]:
+        """The refusal of any import fails the task, even if `fn` has caught it and done without the module."""
+        self.ask = task.ask
+        try:
+            yield
+            _tell()
+        finally:
+            refusals, self.refusals[:] = self.refusals[:1], []
+        if refusals:
+            raise refusals[0]
+
+    @contextlib.contextmanager
+    def importing(self, what: Import) -> Iterator[None]:
+        module, file = what.module, what.file
+        before = None if file.is_loaded or file.is_compiled else ProcessState(what.settings)
+        with _noting_a_refusal():
+            yield
+            if before:
+                source = os.fsencode(f"{module.__name__} {file.path} ") + file.content
+                _compare_with_the_first(
+                    module, source, note_workers_own(module), before.replaced(), before.changed_variables()
+                )
+
+
+guard = FirstImports()
 
 
 @around_users_code
-def during_a_task(ask: Ask) -> Iterator[None]:
-    """The refusal of any import fails the task, even if `fn` has caught it and done without the module."""
-    global _ask
-    _ask = ask
-    try:
-        yield
-        _tell()
-    finally:
-        refusals, _refusals[:] = _refusals[:1], []
-    if refusals:
-        raise refusals[0]
-
-
-@around_users_code
-def noting_a_refusal() -> Iterator[None]:
+def _noting_a_refusal() -> Iterator[None]:
     try:
         yield
     except JobError as error:
-        _refusals.append(error)
+        guard.refusals.append(error)
         raise
 
 
-def compare_with_the_first(
+def _compare_with_the_first(
     module: types.ModuleType, source: bytes, variables: Variables, replaced: dict[str, str], in_environ: Iterable[str]
 ) -> None:
     """`source` tells its file and text from any other's. It has `replaced` these values of the caller's.
@@ -53,10 +76,10 @@ def compare_with_the_first(
     """
     for name, value in replaced.items():
         digest = ((name, blake3(ascii(value).encode()).digest()),)
-        _untold[module.__name__, blake3(source + name.encode()).digest(), digest, ()] = None
+        guard.untold[module.__name__, blake3(source + name.encode()).digest(), digest, ()] = None
     digests = tuple((name, _digest(module, value)) for name, value in variables)
-    _untold[module.__name__, blake3(source).digest(), digests, (*sorted(in_environ),)] = None
-    _compared.update({id(each): each for each in vars(module).values() if type(each) in (dict, list, set)})
+    guard.untold[module.__name__, blake3(source).digest(), digests, (*sorted(in_environ),)] = None
+    guard.compared.update({id(each): each for each in vars(module).values() if type(each) in (dict, list, set)})
     with contextlib.suppress(LookupError):  # No task is running, so the next one asks.
         _tell()
 
@@ -64,7 +87,7 @@ def compare_with_the_first(
 def _digest(module: types.ModuleType, value: Any) -> bytes:
     """What it has taken from another module is checked as that one's. A value with no pickle counts by its type."""
     digester = Digester(Shipment())
-    if id(value) in _compared:
+    if id(value) in guard.compared:
         return b""
     with contextlib.suppress(Exception):
         if callable(value) and value.__module__ != module.__name__ and "." not in value.__qualname__:
@@ -74,11 +97,11 @@ def _digest(module: types.ModuleType, value: Any) -> bytes:
 
 
 def _tell() -> None:
-    for entry in [*_untold]:
-        assert _ask
+    for entry in [*guard.untold]:
+        assert guard.ask
         module, source, digests, replaced = entry
-        name = _ask(questions.FirstImport(source, digests, replaced))
-        _untold.pop(entry, None)
+        name = guard.ask(questions.FirstImport(source, digests, replaced))
+        guard.untold.pop(entry, None)
         if name:
             raise InputChanged(
                 f"{quoted([name])} differs from one import of `{module}` to the next. Only workers import that module, "

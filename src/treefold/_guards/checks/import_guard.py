@@ -25,13 +25,16 @@ from treefold._errors import JobError
 from treefold._guards.tracing import tracing
 from treefold._guards.tracing.damage import Damage, is_precious
 from treefold._guards.tracing.tracer import Orders
-from treefold._guards.tracing.write_guard import refuse_unless_vouched_for
+from treefold._guards.tracing.write_guard import flush_open_files, refuse_unless_vouched_for
 from treefold._python.frames import callers
+from treefold._shipping.loading.guard import Check, Guard, Import
+from treefold._shipping.loading.importer import finder
 from treefold._shipping.pack.packages import is_library_module, top_of
 from treefold._system import appending
 from treefold._system.descriptors import is_open_as
 from treefold._system.file_stamps import times_at
 from treefold._system.libc import memfd_create
+from treefold._system.lifetimes import Lifetime
 
 _REMEDY = 'Each worker imports it again, so do that in a function, or under `if __name__ == "__main__":`.'
 _PATH_EVENTS = {"os.remove": ((0, 1),), "os.rename": ((0, 2), (1, 3)), "os.truncate": ((0, None),)}
@@ -39,22 +42,43 @@ _PATH_EVENTS = {"os.remove": ((0, 1),), "os.rename": ((0, 2), (1, 3)), "os.trunc
 _EVENTS = frozenset({"open", *_PATH_EVENTS})
 _LIFE_OF_A_TEMPORARY_LINK_S = 2.0
 
-_guards: weakref.WeakKeyDictionary[threading.Thread, "ImportGuard"] = weakref.WeakKeyDictionary()
-"""Of the threads that are importing, and of those that an import has started."""
-started: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
-"""The threads that imports have started, but for those below."""
-_serving: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
-"""Those of a library's pool or event loop, and so go on to run fn's tasks."""
 _SERVERS = ("concurrent.futures.thread", "multiprocessing.pool", "asyncio.base_events")
-_passing = threading.local()
-_unwritten: dict[str, tuple[str, str, int]] = {}
-"""Files that a module which only workers import has meant to write anew: its name, their times, and what it wrote."""
+
+
+class Imports(Guard):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.of_threads: weakref.WeakKeyDictionary[threading.Thread, ImportGuard] = weakref.WeakKeyDictionary()
+        """Of the threads that are importing, and of those that an import has started."""
+        self.started: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+        """The threads that imports have started, but for those below."""
+        self.serving: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+        """Those of a library's pool or event loop, and so go on to run fn's tasks."""
+        self.passing = threading.local()
+        self.unwritten: dict[str, tuple[str, str, int]] = {}
+        """Files that a module which only workers import has meant to write anew: its name, their times, its text."""
+
+    def running_a_module(self, what: Import) -> Check:
+        return _protected(what.module.__name__, is_callers=what.is_callers)
+
+    def is_repeating_an_import(self) -> bool:
+        return bool((guard := of_this_thread()) and guard.is_callers)
+
+    def watches_libraries(self) -> bool:
+        return tracing.is_guarded()
+
+    def importing_a_library(self) -> Check:
+        return tracing.in_a_librarys_import()
+
+
+imports = Imports()
 
 
 def current() -> "ImportGuard | None":
     """None while a library is being imported, since that manages its own files."""
-    guard = _guards.get(threading.current_thread()) if _guards else None
-    if guard is None or getattr(_passing, "is_on", False):
+    guard = imports.of_threads.get(threading.current_thread()) if imports.of_threads else None
+    if guard is None or getattr(imports.passing, "is_on", False):
         return None
     tops = (name for name, function in callers() if function == "<module>")
     with _unguarded():  # Finding out may open files, which would lead here again.
@@ -67,7 +91,7 @@ def under_way() -> "ImportGuard | None":
 
 def of_this_thread() -> "ImportGuard | None":
     """If it is importing one of the user's modules."""
-    return guard if (guard := _guards.get(threading.current_thread())) and guard.is_importing else None
+    return guard if (guard := imports.of_threads.get(threading.current_thread())) and guard.is_importing else None
 
 
 def is_protected() -> bool:
@@ -76,11 +100,11 @@ def is_protected() -> bool:
 
 @contextlib.contextmanager
 def _unguarded() -> Iterator[None]:
-    was_on, _passing.is_on = getattr(_passing, "is_on", False), True
+    was_on, imports.passing.is_on = getattr(imports.passing, "is_on", False), True
     try:
         yield
     finally:
-        _passing.is_on = was_on
+        imports.passing.is_on = was_on
 
 
 class ImportGuard:
@@ -128,7 +152,7 @@ class ImportGuard:
         return outer
 
     def stop_tracing(self, outer: Orders | None) -> None:
-        staying = [thread for thread, guard in [*_guards.items()] if guard is self]
+        staying = [thread for thread, guard in [*imports.of_threads.items()] if guard is self]
         if any(each.is_alive() for each in staying):
             _add_the_hook()
         with contextlib.suppress(OSError, JobError):
@@ -158,9 +182,9 @@ class ImportGuard:
             elif self.is_callers or os.path.getsize(real):
                 fd, flags = memfd_create("diverted"), flags & ~os.O_TRUNC | os.O_APPEND
                 if not self.is_callers:
-                    if real in _unwritten:
-                        os.close(_unwritten[real][2])
-                    _unwritten[real] = self.module, times_at(real), os.dup(fd)
+                    if real in imports.unwritten:
+                        os.close(imports.unwritten[real][2])
+                    imports.unwritten[real] = self.module, times_at(real), os.dup(fd)
                     _add_the_hook()
             else:
                 return _os_open(real, flags & ~os.O_TRUNC | os.O_APPEND)
@@ -211,11 +235,13 @@ def _full_path(path: Any, dir_fd: int | None = None) -> str:
 
 
 @contextlib.contextmanager
-def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *, is_callers: bool) -> Iterator[None]:
+def _protected(module: str, *, is_callers: bool) -> Iterator[None]:
     _install()
     thread = threading.current_thread()
-    outer = _guards.get(thread)
-    guard = _guards[thread] = outer if outer and outer.is_importing else ImportGuard(nodes_temp_folder)
+    outer = imports.of_threads.get(thread)
+    guard = imports.of_threads[thread] = (
+        outer if outer and outer.is_importing else ImportGuard(finder.nodes_temp_folder)
+    )
     before, guard.module, guard.is_callers = (guard.module, guard.is_callers), module, is_callers
     try:
         with contextlib.nullcontext() if guard is outer else _with_private_maps():
@@ -228,7 +254,7 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
                     guard.module, guard.is_callers = before
                     tracing.tell_if_traced("resume", orders)
                 else:
-                    _end(guard, outer, orders, flush)
+                    _end(guard, outer, orders)
     except Exception as error:
         if guard.refusal or not guard.held or guard is outer:
             raise guard.refusal or error from error.__cause__
@@ -240,14 +266,14 @@ def protected(module: str, nodes_temp_folder: str, flush: Callable[[], None], *,
         raise guard.refusal
 
 
-def _end(guard: ImportGuard, outer: ImportGuard | None, orders: Orders | None, flush: Callable[[], None]) -> None:
+def _end(guard: ImportGuard, outer: ImportGuard | None, orders: Orders | None) -> None:
     guard.is_importing, thread = False, threading.current_thread()
-    _guards.update({thread: outer}) if outer else _guards.pop(thread)
+    imports.of_threads.update({thread: outer}) if outer else imports.of_threads.pop(thread)
     # A pool of a module that only workers have goes on to run fn's tasks.
-    for each in list(_serving if guard.is_callers else _guards):
-        if _guards.get(each) is guard:
-            del _guards[each]
-    flush()
+    for each in list(imports.serving if guard.is_callers else imports.of_threads):
+        if imports.of_threads.get(each) is guard:
+            del imports.of_threads[each]
+    flush_open_files()
     guard.stop_tracing(orders)
     guard.afterwards.close()
 
@@ -261,7 +287,7 @@ def _add_the_hook() -> None:
 def _audit(event: str, arguments: tuple[Any, ...]) -> None:
     if event not in _EVENTS:
         return
-    if _unwritten and event == "open" and not isinstance(arguments[0], int) and not arguments[2] & os.O_ACCMODE:
+    if imports.unwritten and event == "open" and not isinstance(arguments[0], int) and not arguments[2] & os.O_ACCMODE:
         _check_is_not_stale(os.path.realpath(_full_path(arguments[0])))
     if not (guard := current()):
         return
@@ -281,10 +307,10 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
 
 def _check_is_not_stale(path: str) -> None:
     """No import of the caller's has written it, so it may be an earlier run's."""
-    if entry := _unwritten.pop(path, None):
+    if entry := imports.unwritten.pop(path, None):
         module, times, written = entry
         if times_at(path) == times and not filecmp.cmp(path, f"/proc/self/fd/{written}", shallow=False):
-            _unwritten[path] = entry
+            imports.unwritten[path] = entry
             raise JobError(f"a worker's import of `{module}` may not write {path} anew. Import it before the call.")
         os.close(written)
 
@@ -420,10 +446,10 @@ def _install() -> None:
     @functools.wraps(start_thread)
     def start_guarded(self: threading.Thread) -> None:
         if type(self).__module__ != "tqdm._monitor" and (guard := current()):  # That one only redraws bars.
-            _guards[self] = guard
+            imports.of_threads[self] = guard
             is_a_server = getattr(getattr(self, "_target", None), "__module__", None) in _SERVERS
-            is_a_librarys = threading.current_thread() in _serving or _is_a_librarys_call()
-            (_serving if is_a_server and is_a_librarys else started).add(self)
+            is_a_librarys = threading.current_thread() in imports.serving or _is_a_librarys_call()
+            (imports.serving if is_a_server and is_a_librarys else imports.started).add(self)
         start_thread(self)
 
     threading.Thread.start = start_guarded  # type: ignore[method-assign]

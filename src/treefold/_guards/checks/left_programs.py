@@ -10,7 +10,6 @@ from pathlib import Path
 from treefold._engine.supervision.orphans import worker_of
 from treefold._guards.checks.looks import Looks
 from treefold._guards.open_files.fed_programs import children_of, descendants_of, is_running
-from treefold._worker.programs import has_a_child
 
 
 class LeftPrograms:
@@ -58,3 +57,11 @@ def _pipe_ends(processes: Iterable[int]) -> tuple[set[str], set[str]]:
                     if (target := os.readlink(fd)).startswith("pipe:"):
                         ends[bool(fd.lstat().st_mode & stat.S_IWUSR)].add(target)
     return ends
+
+
+def has_a_child() -> bool:
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return False
+    return True

@@ -18,9 +18,8 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
-from typing import Any, ClassVar, NoReturn, cast
+from typing import Any, ClassVar, cast
 
-from treefold._errors import EnvironmentMismatch
 from treefold._guards.checks import import_guard, untraced_programs
 from treefold._guards.checks.births import behind_links, birth_of, birth_of_contents, inode_of
 from treefold._guards.checks.closed_outputs import why_it_is_closed
@@ -31,6 +30,8 @@ from treefold._guards.tracing.system_calls import stop_at_changes_of_modes
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers, given_to_the_library, glob_under_way
 from treefold._python.wrapped_calls import WrappedCall
+from treefold._shipping.loading.guard import NO_CHECK, Check, Guard, Task
+from treefold._shipping.loading.other_files import OtherFiles, refuse, this_thread, unnoticed
 from treefold._shipping.pack import questions
 from treefold._shipping.pack.packages import is_library_module, top_of
 from treefold._shipping.pack.question import Ask, new_token
@@ -38,6 +39,7 @@ from treefold._shipping.pack.settings import NOWHERE, missing_folder, with_its_s
 from treefold._shipping.pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._system.accounts import account_name
 from treefold._system.file_stamps import server_of
+from treefold._system.lifetimes import Lifetime
 
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
 _MACHINES_OWN = ("/dev", "/etc", "/proc", "/run", "/sys", sys.prefix, sys.base_prefix)
@@ -46,19 +48,14 @@ HOME_IN_ITS_PLACE = "/" + os.path.expanduser("~")
 """The node's, for programs that cannot enter the caller's. The second slash tells the tracer that "~" led there."""
 
 
-class OtherFiles(EnvironmentMismatch):
-    """This node has to sit the job out."""
-
-
-class Looks:
+class Looks(Guard):
+    lifetime = Lifetime.JOB
     _in_force: ClassVar["Looks | None"] = None
-    _inside = threading.local()
 
     def __init__(self, callers_own: Standpoint, ask: Ask) -> None:
         own = standpoint(callers_own.folder)
         self._folder, self._ask, self._pid = callers_own.folder, ask, os.getpid()
         self._is_proved = bool(own.place) and own.place == callers_own.place
-        self.copied_folder = "" if self._is_proved else self._folder
         self._is_needed = bool(self._folder) and not (self._is_proved and own.rights == callers_own.rights)
         self._job, self._temporary = secrets.token_hex(8), os.path.dirname(tempfile.gettempdir())
         machines_own = (*_MACHINES_OWN, self._temporary)
@@ -76,8 +73,22 @@ class Looks:
         """Whether nothing can be watched, and the whole folder has yet to be compared."""
         self._was_alike, self._home = False, callers_own.login.home
 
+    def during_a_task(self, task: Task) -> Check:
+        task.copied_folder = "" if self._is_proved else self._folder
+        return NO_CHECK
+
+    def setting_up(self) -> Check:
+        return self._checking()
+
+    def computing(self, task: Task) -> Check:
+        return self._checking()
+
+    def on_other_files(self, difference: str) -> None:
+        if Looks._in_force is self:
+            self._difference = self._difference or difference
+
     @around_users_code
-    def checking(self) -> Iterator[None]:
+    def _checking(self) -> Iterator[None]:
         """A difference ends the task, even if user code has swallowed the error."""
         if Looks._in_force is self:  # The task is loading the job again.
             yield
@@ -121,32 +132,19 @@ class Looks:
     def is_in_the_missing_folder(self, path: Any) -> bool:
         return bool(missing_folder) and isinstance(path, str | bytes) and self._for_the_caller(os.fsdecode(path))[1]
 
-    @classmethod
-    @contextlib.contextmanager
-    def unnoticed(cls) -> Iterator[None]:
-        before, cls._inside.is_set = getattr(cls._inside, "is_set", False), True
-        try:
-            yield
-        finally:
-            cls._inside.is_set = before
+    unnoticed, refuse = staticmethod(unnoticed), staticmethod(refuse)
 
     @classmethod
     def notice(cls, path: Any, look: Look, *, is_opening: bool = False) -> None:
         self = cls._in_force
-        if self is None or isinstance(path, int) or getattr(cls._inside, "is_set", False):
+        if self is None or isinstance(path, int) or this_thread.is_unnoticed:
             return
-        with cls.unnoticed():
+        with unnoticed():
             difference = self._compare(os.fsdecode(path or "."), look)
         if difference:
             self._difference = self._difference or difference
             if not (missing_folder and is_opening):  # That fails by itself, and the error names the folder.
                 raise OtherFiles(difference)
-
-    @classmethod
-    def refuse(cls, difference: str) -> NoReturn:
-        if cls._in_force:
-            cls._in_force._difference = cls._in_force._difference or difference
-        raise OtherFiles(difference)
 
     @classmethod
     def notice_mkdir(cls, path: Any) -> None:
@@ -531,7 +529,7 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
 class _Noticed(WrappedCall):
     def __call__(self, path: Any, *arguments: Any, **options: Any) -> Any:
         if options.get("dir_fd") is not None:
-            with Looks.unnoticed():
+            with unnoticed():
                 return self.function(path, *arguments, **options)
         if Looks._in_force and self.function.__name__ != "open":
             follows = self.function.__name__ not in ("lstat", "readlink") and options.get("follow_symlinks", True)

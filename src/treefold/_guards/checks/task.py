@@ -1,17 +1,10 @@
-"""What all checks have in common.
+"""A task, as the checks in `checked_job` see it."""
 
-A check is a context manager around one task. It looks before its `yield` and after it, and raises to refuse the task's
-values. So it runs inside the task that it vouches for, and no fault can skip it.
-"""
-
-import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 from treefold._engine.core.tree import Span
-
-Check = contextlib.AbstractContextManager[None]
 
 
 @dataclass

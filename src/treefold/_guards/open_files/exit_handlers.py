@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._errors import JobError
-from treefold._guards.checks import import_guard
+from treefold._guards.checks import import_guard, leftovers
 from treefold._guards.open_files import files
 from treefold._guards.open_files.descriptors import Descriptors
 from treefold._guards.open_files.exit_trial import output_of
@@ -26,60 +26,74 @@ from treefold._python.finalizers import has_users_finalizer, is_finalized
 from treefold._python.frames import callers
 from treefold._python.mentions import names_in
 from treefold._python.reached import reach_of
-from treefold._shipping.loading import leftovers
+from treefold._shipping.loading.guard import Guard
 from treefold._shipping.pack import caches
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._shipping.pack.packages import is_library_module
 from treefold._system.libc import exit_as_c_does
+from treefold._system.lifetimes import Lifetime
 
 _EXIT_S = 10
 _TRIED_AFTER = {8**power for power in range(8)}
-closers: list[Callable[[], object]] = []
-"""Libraries' `close` methods that tasks have left to `atexit`. These are run if a file is still open."""
-in_doubt: dict[str, set[str]] = {}
-"""The user's handlers that may write to what is open, each with the names in its code."""
-of_the_task: list[Callable[..., object]] = []
-"""All the user's handlers since the last task ended."""
-_writers: list[str] = []
-_to_try: dict[tuple[str, frozenset[str]], tuple[Callable[[], object], Iterator[int]]] = {}
-"""The job's latest handler with each name and code, and a count of the tasks since its first."""
 
 
-def install() -> None:
-    register, unregister = atexit.register, atexit.unregister
+class ExitHandlers(Guard):
+    lifetime = Lifetime.WORKER
 
-    def note_and_register(function: Any, /, *arguments: Any, **options: Any) -> Any:
-        guard, name = import_guard.of_this_thread(), getattr(function, "__name__", "")
-        if name == "close" and has_a_librarys_close(getattr(function, "__self__", sys)):
-            closers.extend([] if arguments or options or guard else [function])
-        elif not (guard and guard.is_callers) and is_the_users(next(callers())[0]):
-            # Those of a module that the caller has imported are for the caller's own data.
-            names, _ = reach_of(function, *arguments, *options.values())
-            of_the_task.append(function)
-            _try_later(functools.partial(function, *arguments, **options), names)
-            if _opens_a_file_to_write(names):
-                _writers.append(_name_of(function))
-            elif names & {*TO_OPEN_FILES, "commit"}:
-                in_doubt.setdefault(_name_of(function), set()).update(names)
-        elif not (guard and guard.is_callers and is_the_users(next(callers())[0])) and (
-            names := _writing_names_of(function)
-        ):
-            _try_later(functools.partial(function, *arguments, **options), names)
-        return register(function, *arguments, **options)
+    def __init__(self) -> None:
+        self.closers: list[Callable[[], object]] = []
+        """Libraries' `close` methods that tasks have left to `atexit`. These are run if a file is still open."""
+        self.in_doubt: dict[str, set[str]] = {}
+        """The user's handlers that may write to what is open, each with the names in its code."""
+        self.of_the_task: list[Callable[..., object]] = []
+        """All the user's handlers since the last task ended."""
+        self.writers: list[str] = []
+        self.to_try: dict[tuple[str, frozenset[str]], tuple[Callable[[], object], Iterator[int]]] = {}
+        """The job's latest handler with each name and code, and a count of the tasks since its first."""
 
-    def forget_and_unregister(function: Any, /) -> None:
-        for key in [key for key, (handler, _) in _to_try.items() if getattr(handler, "func", None) == function]:
-            del _to_try[key]
-        unregister(function)
+    def install(self) -> None:
+        register, unregister = atexit.register, atexit.unregister
 
-    vars(atexit)["unregister"] = functools.update_wrapper(forget_and_unregister, unregister)
-    vars(atexit)["register"] = functools.update_wrapper(note_and_register, register)
-    caches.fill_listeners.append(_note_cached)
+        def note_and_register(function: Any, /, *arguments: Any, **options: Any) -> Any:
+            importing, name = import_guard.of_this_thread(), getattr(function, "__name__", "")
+            if name == "close" and has_a_librarys_close(getattr(function, "__self__", sys)):
+                self.closers.extend([] if arguments or options or importing else [function])
+            elif not (importing and importing.is_callers) and is_the_users(next(callers())[0]):
+                # Those of a module that the caller has imported are for the caller's own data.
+                names, _ = reach_of(function, *arguments, *options.values())
+                self.of_the_task.append(function)
+                _try_later(functools.partial(function, *arguments, **options), names)
+                if _opens_a_file_to_write(names):
+                    self.writers.append(_name_of(function))
+                elif names & {*TO_OPEN_FILES, "commit"}:
+                    self.in_doubt.setdefault(_name_of(function), set()).update(names)
+            elif not (importing and importing.is_callers and is_the_users(next(callers())[0])) and (
+                names := _writing_names_of(function)
+            ):
+                _try_later(functools.partial(function, *arguments, **options), names)
+            return register(function, *arguments, **options)
+
+        def forget_and_unregister(function: Any, /) -> None:
+            for key in [key for key, (handler, _) in self.to_try.items() if getattr(handler, "func", None) == function]:
+                del self.to_try[key]
+            unregister(function)
+
+        vars(atexit)["unregister"] = functools.update_wrapper(forget_and_unregister, unregister)
+        vars(atexit)["register"] = functools.update_wrapper(note_and_register, register)
+        caches.fill_listeners.append(_note_cached)
+
+    def after_unloading(self) -> bool:
+        self.in_doubt.clear()
+        self.to_try.clear()
+        return True
+
+
+guard = ExitHandlers()
 
 
 def _try_later(handler: functools.partial[object], names: set[str]) -> None:
-    _, tasks = _to_try.get(key := (_name_of(handler), frozenset(names)), (None, itertools.count(1)))
-    _to_try[key] = handler, tasks
+    _, tasks = guard.to_try.get(key := (_name_of(handler), frozenset(names)), (None, itertools.count(1)))
+    guard.to_try[key] = handler, tasks
 
 
 def _writing_names_of(function: Any) -> set[str]:
@@ -97,7 +111,7 @@ def _note_cached(_: Any, value: Any) -> None:
         and not is_finalized(value)
         and _opens_a_file_to_write(reach_of(value.__del__)[0])
     ):
-        _writers.append(f"{type(value).__name__}.__del__")
+        guard.writers.append(f"{type(value).__name__}.__del__")
 
 
 def run_those_of_compiled_code() -> None:
@@ -119,30 +133,24 @@ def run_those_of_compiled_code() -> None:
         os.waitpid(child, 0)
 
 
-def forget() -> None:
-    """As a job ends."""
-    in_doubt.clear()
-    _to_try.clear()
-
-
 def refuse_writers(left_open: Descriptors, ignored: IgnoredFiles) -> None:
     """After a task."""
-    _writers.extend(handler for handler, names in in_doubt.items() if _may_write_to(left_open, names))
-    _writers.extend([] if _writers else _those_that_write_when_tried(ignored))
-    if _writers:
-        leftovers.serve_no_other_job()
+    guard.writers.extend(handler for handler, names in guard.in_doubt.items() if _may_write_to(left_open, names))
+    guard.writers.extend([] if guard.writers else _those_that_write_when_tried(ignored))
+    if guard.writers:
+        leftovers.guard.serve_no_other_job()
         raise JobError(
-            f"fn has left `{_writers[0]}` to run at exit. It may write files, and workers run no exit handler of "
+            f"fn has left `{guard.writers[0]}` to run at exit. It may write files, and workers run no exit handler of "
             "yours, so that output would be lost. Drop the handler, and write in each item or return the values."
         )
 
 
 def _those_that_write_when_tried(ignored: IgnoredFiles) -> Iterator[str]:
     """One may have nothing to write at first, so it is tried again at ever longer intervals."""
-    for key, (handler, tasks) in [*_to_try.items()]:
+    for key, (handler, tasks) in [*guard.to_try.items()]:
         if next(tasks) in _TRIED_AFTER:
             if (path := output_of(handler, ignored.matches)) is None:
-                _to_try[key] = handler, itertools.repeat(0)
+                guard.to_try[key] = handler, itertools.repeat(0)
             elif path and not ignored.matches(path):
                 yield key[0]
 

@@ -9,7 +9,7 @@ import os
 import sys
 import tempfile
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from treefold._errors import JobError
@@ -22,22 +22,68 @@ from treefold._python.appended_files import drop_half_a_row, holding_back
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._python.references import total_references
+from treefold._shipping.loading.guard import Guard, Task
 from treefold._system import spared_locks
 from treefold._system.libc import flush_c_streams
+from treefold._system.lifetimes import Lifetime
 
 _open = open
-_failures: list[tuple[str, OSError]] = []
-"""Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
-_written: weakref.WeakSet[Any] = weakref.WeakSet()
-_made_by_mkstemp: dict[int, os.stat_result] = {}
+
+
+class OpenFiles(Guard):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.failures: list[tuple[str, OSError]] = []
+        """Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
+        self.written: weakref.WeakSet[Any] = weakref.WeakSet()
+        self.made_by_mkstemp: dict[int, os.stat_result] = {}
+
+    def install(self) -> None:
+        builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
+        if "bz2" in sys.modules:  # It has kept the plain one.
+            vars(sys.modules["bz2"])["_builtin_open"] = _open_for_bz2
+        write_guard.flushers.append(flush_all)
+        spared_locks.close_only_when_told()
+        make = vars(tempfile)["_mkstemp_inner"]
+
+        def make_and_note(*arguments: Any) -> Any:
+            fd, path = make(*arguments)
+            self.made_by_mkstemp[fd] = os.fstat(fd)
+            return fd, path
+
+        vars(tempfile)["_mkstemp_inner"] = make_and_note
+
+    @around_users_code
+    def during_a_task(self, task: Task) -> Iterator[None]:
+        """A task counts only once what it has written is out."""
+        self.failures.clear()
+        yield
+        flush_all()
+        spared_locks.close_the_harmless()
+        for name, error in self.failures:
+            raise JobError(f"fn left {name} open, and what items wrote to it could not be flushed: {error}") from error
+
+    @around_users_code
+    def computing(self, task: Task) -> Iterator[None]:
+        try:
+            yield
+        except BaseException as error:
+            for file in [*self.written] if task.is_retried(error) else ():
+                with contextlib.suppress(OSError, ValueError):
+                    drop_half_a_row(file)
+            raise
+
+
+guard = OpenFiles()
 
 
 class _TrackedOpen:
     """An object, because a function would become a method if a class kept it."""
 
     def __call__(self, file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
-        if mode.strip("rbt") and (guard := import_guard.under_way()):
-            opened = import_guard.open_file(guard, _open, file, mode, *arguments, **options)
+        if mode.strip("rbt") and (importing := import_guard.under_way()):
+            opened = import_guard.open_file(importing, _open, file, mode, *arguments, **options)
         else:
             if "w" in mode:
                 rival_writers.before_emptying(file)
@@ -53,38 +99,22 @@ class _TrackedOpen:
         if "a" in mode and given.get("buffering", -1) == -1:
             opened = holding_back(opened, given.get("newline"))
         if opened.writable():
-            _written.add(opened)
+            guard.written.add(opened)
             if type(file) is int and next(callers())[0] == "subprocess":
                 watch_pipe(opened)
         else:
-            files_read.note(file, opened.fileno())
+            files_read.guard.note(file, opened.fileno())
         return opened
 
 
 def flush_from_now_on(opened: list[Any]) -> None:
     """They may have been made without `open`."""
-    _written.update(opened)
+    guard.written.update(opened)
 
 
 def count_holders() -> int:
     """It changes when a task wraps one of them, as in a `GzipFile`."""
-    return total_references([*_written])
-
-
-def install() -> None:
-    builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
-    if "bz2" in sys.modules:  # It has kept the plain one.
-        vars(sys.modules["bz2"])["_builtin_open"] = _open_for_bz2
-    write_guard.flushers.append(flush_all)
-    spared_locks.close_only_when_told()
-    make = vars(tempfile)["_mkstemp_inner"]
-
-    def make_and_note(*arguments: Any) -> Any:
-        fd, path = make(*arguments)
-        _made_by_mkstemp[fd] = os.fstat(fd)
-        return fd, path
-
-    vars(tempfile)["_mkstemp_inner"] = make_and_note
+    return total_references([*guard.written])
 
 
 @functools.wraps(_open)
@@ -94,44 +124,22 @@ def _open_for_bz2(file: Any, mode: str) -> Any:
 
 def is_from_mkstemp(fd: int, status: os.stat_result) -> bool:
     """Python has opened it, with no buffer. Many programs want only the name, and never close it."""
-    return not is_new(fd, status, _made_by_mkstemp)
+    return not is_new(fd, status, guard.made_by_mkstemp)
 
 
 def flush_all() -> None:
     """A worker may be killed at any time after its task, and then nothing flushes them."""
-    for file in filter(None, (*_buffered_logs(), sys.__stdout__, sys.__stderr__, *_written)):
+    for file in filter(None, (*_buffered_logs(), sys.__stdout__, sys.__stderr__, *guard.written)):
         try:
             with contextlib.suppress(BrokenPipeError, ValueError):  # Its program has ended, or it is closed.
                 file.flush()
         except OSError as error:
-            _failures.append((str(getattr(file, "name", file)), error))
+            guard.failures.append((str(getattr(file, "name", file)), error))
     try:
         with contextlib.suppress(BrokenPipeError):
             flush_c_streams()
     except OSError as error:
-        _failures.append(("a file of compiled code's", error))
-
-
-@around_users_code
-def without_half_rows_if(is_retried: Callable[[BaseException], bool]) -> Iterator[None]:
-    try:
-        yield
-    except BaseException as error:
-        for file in [*_written] if is_retried(error) else ():
-            with contextlib.suppress(OSError, ValueError):
-                drop_half_a_row(file)
-        raise
-
-
-@around_users_code
-def flushing() -> Iterator[None]:
-    """A task counts only once what it has written is out."""
-    _failures.clear()
-    yield
-    flush_all()
-    spared_locks.close_the_harmless()
-    for name, error in _failures:
-        raise JobError(f"fn left {name} open, and what items wrote to it could not be flushed: {error}") from error
+        guard.failures.append(("a file of compiled code's", error))
 
 
 def _buffered_logs() -> list[Any]:

@@ -7,7 +7,7 @@ import os
 import stat
 import time
 from collections import Counter
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from typing import Any, ClassVar
 
 from treefold._errors import JobError
@@ -27,13 +27,16 @@ from treefold._libraries import fortran
 from treefold._libraries.writers import parquet_writers_class
 from treefold._python import collector, finalizers
 from treefold._python.contexts import around_users_code
+from treefold._shipping.loading.guard import Guard, Task
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._system.libc import descriptors_of_c_streams
+from treefold._system.lifetimes import Lifetime
 
 
-class LeftOpen:
+class LeftOpen(Guard):
     """Those that one job's tasks have left. A library may write to one, or free its lock, only as it closes it."""
 
+    lifetime = Lifetime.JOB
     lost: ClassVar[str] = ""
     """Output that this worker has failed to finish. It then ends."""
     written_anew: ClassVar[Counter[str]] = Counter()
@@ -85,16 +88,16 @@ class LeftOpen:
         ]
 
     @around_users_code
-    def checking(self, workers_own: Container[int], *, has_checkpoint: bool) -> Iterator[None]:
-        before, now = descriptors(but=workers_own), {}
+    def during_a_task(self, task: Task) -> Iterator[None]:
+        before, now = descriptors(but=task.workers_own), {}
         try:
             yield
         finally:
             with contextlib.suppress(OSError):  # fn may have used up the descriptors.
-                self._note(before, now := descriptors(but=workers_own))
+                self._note(before, now := descriptors(but=task.workers_own))
         self._flush_fortrans_units()
         exit_handlers.refuse_writers(now, self._ignored)
-        if has_checkpoint:
+        if task.has_checkpoint:
             self._refuse_a_checkpoint()
 
     def has_output(self, file: Handle) -> bool:
@@ -112,8 +115,8 @@ class LeftOpen:
             )
 
     def _note(self, before: Descriptors, now: Descriptors) -> None:
-        self._has_an_exit_handler |= bool(exit_handlers.of_the_task)
-        exit_handlers.of_the_task.clear()
+        self._has_an_exit_handler |= bool(exit_handlers.guard.of_the_task)
+        exit_handlers.guard.of_the_task.clear()
         self._files += (new := [each for each in new_handles(before, now) if each.is_a_file()])
         pipes = {fd for fd, status in now.items() if stat.S_ISFIFO(status.st_mode) and is_new(fd, status, before)}
         self._pipelines += pipelines_fed_by(pipes, self._ignored) if pipes else []
@@ -134,8 +137,8 @@ class LeftOpen:
                 if not each.only_reads() and each.is_open() and fortran.flush(runtime, each.fd):
                     self._fortrans_units.add(each)
 
-    def finalize_writers(self) -> None:
-        """Before the job is unloaded, since a `__del__` needs its globals."""
+    def before_unloading(self) -> None:
+        """A `__del__` needs its globals."""
         if outputs := [each for each in self._buffered if each.is_open()]:
             for each in writing_finalizers(outputs, holders_of(outputs, with_libraries=False)):
                 finalizers.finalize(each)
@@ -146,15 +149,14 @@ class LeftOpen:
         for each in self._pipelines:
             each.end_forks()
 
-    def close(self) -> bool:
-        """Once the job is unloaded. False if the worker has to end, since something else has kept one."""
+    def after_unloading(self) -> bool:
+        """False if something else has kept one."""
         if self:
             collector.collect()
         released, closed_at = [self._close_files(), *map(Pipeline.close, self._pipelines)], time.monotonic()
         for each in self._pipelines:
             LeftOpen.lost = each.wait_for_loss(closed_at) or self.lost
         self._pipelines, self._buffered = [], {}
-        exit_handlers.forget()
         return all(released) and not self.lost
 
     def _close_files(self) -> bool:
@@ -173,7 +175,7 @@ class LeftOpen:
             return True
         paths = self._unfinished_files()
         for close in [
-            *reversed(exit_handlers.closers),
+            *reversed(exit_handlers.guard.closers),
             *(
                 each.close
                 for each in (*holders, *_parquet_writers(), *exit_handlers.databases(in_transaction=False))

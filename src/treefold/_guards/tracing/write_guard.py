@@ -44,7 +44,7 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
     Prints and log records go through. `what` and `remedy` are for the message of `Unguarded`.
     """
     key, outer = os.urandom(8), None
-    _flush()
+    flush_open_files()
     try:
         if not IS_SUPPORTED:
             raise OSError("that takes Linux's ptrace")
@@ -57,7 +57,7 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
     try:
         yield
     finally:
-        _flush()
+        flush_open_files()
         for path, _ in tracing.ask("end_guard", key, [], *outer):
             raise refusal(path) from None
 
@@ -66,7 +66,7 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
 def as_a_dry_run(on_change: Callable[[], None]) -> Iterator[None]:
     """`FileExistsError` says that it shows nothing. After a change, the worker may hold files that nobody else sees."""
     key, folder = os.urandom(8), f"{tempfile.gettempdir()}/probe{os.urandom(4).hex()}"
-    _flush()
+    flush_open_files()
     try:
         outer = tracing.ask("guard", (key, DryRun, *cache_places(), logs(), folder))
     except OSError as error:
@@ -74,7 +74,7 @@ def as_a_dry_run(on_change: Callable[[], None]) -> Iterator[None]:
     try:
         yield
     finally:
-        _flush()
+        flush_open_files()
         for path, is_refused in tracing.ask("end_guard", key, [], outer):
             on_change()
             if is_refused:
@@ -94,7 +94,7 @@ def lift() -> None:
         tracing.tell_if_traced("lift")
 
 
-def _flush() -> None:
+def flush_open_files() -> None:
     for flush in flushers:
         flush()
 

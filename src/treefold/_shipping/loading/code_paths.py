@@ -3,7 +3,7 @@
 import os
 import pickle
 
-from treefold._guards.checks.looks import Looks
+from treefold._shipping.loading.other_files import refuse, unnoticed
 from treefold._shipping.pack import questions
 from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.settings import NOWHERE, Settings
@@ -22,12 +22,12 @@ def without_strangers(variables: dict[str, str | None], settings: Settings, ask:
         if not (danger := callers_accounts.danger_at(path)):
             return entry
         if os.path.exists(path) and ask(questions.HasCode(name, path)):  # A later entry might give another build.
-            Looks.refuse(
+            refuse(
                 f"The caller's ${name} leads to {path}, which {danger}. Take it off ${name}, or let only your "
                 "account, the node's or root own it and write to it."
             )
         return NOWHERE + path  # An empty value would mean the working folder.
 
     paths = {name: value.split(":") for name, value in variables.items() if value and name in _LEAD_TO_CODE}
-    with Looks.unnoticed():
+    with unnoticed():
         return variables | {name: ":".join(checked(name, each) for each in entries) for name, entries in paths.items()}

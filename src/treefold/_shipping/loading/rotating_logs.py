@@ -13,7 +13,7 @@ import time
 import weakref
 from typing import Any
 
-from treefold._guards.checks.looks import Looks
+from treefold._shipping.loading.other_files import unnoticed
 
 _LONGEST_WAIT_S, _SHORT_WAIT_S = 10.0, 0.05
 _gave_up: weakref.WeakSet[logging.Handler] = weakref.WeakSet()
@@ -39,7 +39,7 @@ def _lock_its_file(handler: Any, record: logging.LogRecord, turn: contextlib.Exi
     stream = handler.stream = handler.stream or handler._open()
     if stream.name != handler.baseFilename:
         return True
-    with Looks.unnoticed():
+    with unnoticed():
         if not _has_the_users_lock(stream.fileno()) and _waits_for_the_lock(handler):
             turn.callback(lambda: None if stream.closed else fcntl.flock(stream, fcntl.LOCK_UN))
             if handler.shouldRollover(record):  # That closes the stream, so a copy keeps the lock.

@@ -14,39 +14,61 @@ from treefold._guards.checks import import_guard
 from treefold._guards.open_files.descriptors import Handle, descriptors, new_handles
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.environ import give_to_programs, reads
+from treefold._shipping.loading.guard import NO_CHECK, Guard, Import, Task
+from treefold._shipping.loading.logs import is_set_up_by_the_job, leaving_logs_to_the_caller
 from treefold._shipping.pack.settings import Settings, apply_settings, capture_settings, swap_variables
+from treefold._system.lifetimes import Lifetime
 from treefold._system.machine import THREAD_VARIABLES
-from treefold._worker.logs import is_set_up_by_the_job, leaving_logs_to_the_caller
 
 _ADDRESS = re.compile(" at 0x[0-9a-f]+")
 _TIMERS = {signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF}
 """Only the user's code raises these in a worker, and no job brings their handlers."""
-_handles: list[Handle] = []
-has_changed_settings = False
-"""Whether an import has, for good. Its changes stand for the job that made it, and no other."""
 
 
-def serve_no_other_job() -> None:
-    global has_changed_settings
-    has_changed_settings = True
+class Leftovers(Guard):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.handles: list[Handle] = []
+        self.has_changed_settings = False
+        """Whether an import has, for good. Its changes stand for the job that made it, and no other."""
+
+    def serve_no_other_job(self) -> None:
+        self.has_changed_settings = True
+
+    def after_unloading(self) -> bool:
+        has_a_handle = any(each.is_open() for each in self.handles)
+        return not (
+            self.has_changed_settings or has_a_handle or any(each.is_alive() for each in import_guard.imports.started)
+        )
+
+    @around_users_code
+    def during_a_task(self, task: Task) -> Iterator[None]:
+        try:
+            yield
+        finally:
+            if is_set_up_by_the_job():
+                self.serve_no_other_job()
+
+    def is_bound(self) -> bool:
+        return self.has_changed_settings
+
+    @contextlib.contextmanager
+    def importing(self, what: Import) -> Iterator[None]:
+        """An import that another leads to may set things up for that one, so only the outermost is undone."""
+        outer = import_guard.of_this_thread()
+        is_undone = what.is_callers and not (outer and outer.is_callers)
+        with _undoing_changes(what.settings) if is_undone else NO_CHECK, NO_CHECK if outer else _noting_handles():
+            if not what.is_callers:
+                self.serve_no_other_job()
+            yield
 
 
-def outlive_a_job() -> bool:
-    has_a_handle = any(each.is_open() for each in _handles)
-    return has_changed_settings or has_a_handle or any(each.is_alive() for each in import_guard.started)
-
-
-@around_users_code
-def noting_logs() -> Iterator[None]:
-    try:
-        yield
-    finally:
-        if is_set_up_by_the_job():
-            serve_no_other_job()
+guard = Leftovers()
 
 
 @contextlib.contextmanager
-def noting_handles() -> Iterator[None]:
+def _noting_handles() -> Iterator[None]:
     """A reader's lock is dropped, since the caller may write to the file while a submitted job runs."""
     before = descriptors()
     try:
@@ -57,7 +79,7 @@ def noting_handles() -> Iterator[None]:
                 if handle.is_a_file() and handle.only_reads():
                     fcntl.flock(handle.fd, fcntl.LOCK_UN)
             if not handle.is_a_log():
-                _handles.append(handle)
+                guard.handles.append(handle)
 
 
 class ProcessState:
@@ -89,7 +111,7 @@ class ProcessState:
         counts = {name: os.environ[name] for name in THREAD_VARIABLES if name in changed and name in os.environ}
         give_to_programs(counts)
         if standing or counts:
-            serve_no_other_job()
+            guard.serve_no_other_job()
         swap_variables({name: value for name, value in changed.items() if name not in standing})
         reads.set_by_imports |= {*changed, *(reads.settled - self._settled - reads.callers.keys())}
         reads.settled &= self._settled | reads.callers.keys()
@@ -113,7 +135,7 @@ def keeping_settings(jobs: Settings) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def undoing_changes(jobs: Settings) -> Iterator[None]:
+def _undoing_changes(jobs: Settings) -> Iterator[None]:
     """For a module that the caller has imported. What still holds of its changes there has come with the job."""
     signals = signal.valid_signals() - _TIMERS
     before, handlers = ProcessState(jobs), {each: signal.getsignal(each) for each in signals}

@@ -13,8 +13,8 @@ from treefold._report import log_contexts, loguru_files, workers_warnings
 from treefold._report.log_handlers import is_the_console, loggers_from, target_of
 from treefold._report.log_records import SentRecord
 from treefold._report.output import CAPTURES_WARNINGS, DISABLED, DISABLED_UP_TO, HANDLED
+from treefold._shipping.loading.rotating_logs import handle_in_turn
 from treefold._shipping.pack.packages import is_library_module, top_of
-from treefold._worker.rotating_logs import handle_in_turn
 
 _STAND_IN = logging.NullHandler()
 """It is on each logger that has a handler in the caller."""
