@@ -10,7 +10,7 @@ FIRST_WITH_SITES = 900_000_000
 
 
 def draw_at_a_site(seed: int) -> Scenario:
-    """The first node stays fit. Only a plain job, or one with saves, can start again on another kind here."""
+    """The first node stays fit."""
     random = Random(f"{seed} site")
     scenario = draw(random.randrange(0, FIRST_WITH_IMAP + 1, FIRST_WITH_DEPARTURES) + seed % FIRST_AS_IF_LARGE)
     has_kinds = random.random() < 0.4 and all(not job.sections or job.sections.cadence for job in scenario.jobs)
@@ -24,5 +24,6 @@ def draw_at_a_site(seed: int) -> Scenario:
         )
         for index, node in enumerate(scenario.nodes)
     ]
+    nodes = [replace(node, is_abler=node.processor == "b" and seed % 2 == 1) for node in nodes]
     site = Site(random.random() < 0.3, random.choice(lags_s), random.choice([0, 0.05, 3]))
     return replace(scenario, nodes=nodes, site=site)

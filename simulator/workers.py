@@ -94,7 +94,7 @@ class Workers:
         if worker.task or worker.killed:
             raise Violation(f"{node.id} gave {task} to a worker that is not free")
         worker.task, worker.item, worker.is_to_stop, spec = task, None, False, node.world.specs[task.job]
-        if worker.python != spec.python:
+        if worker.python != (node.scheduler.jobs[task.job].orders.python or spec.python):
             raise Violation(f"{node.id} gave {task} to a worker of the Python {worker.python!r}")
         if sum(worker.gpus.values()) != spec.gpus_per_worker or (worker.gpus and worker.loaded.keys() - {task.job}):
             raise Violation(f"{node.id} gave {task} to a worker with GPUs {worker.gpus} and jobs {[*worker.loaded]}")

@@ -19,7 +19,6 @@ import treefold
 from treefold._driver.saver import Saver
 from treefold._launch.local import LocalNodes
 from treefold._libraries.arithmetic import processor
-from treefold._stores.checkpoint.folder import Entry
 from treefold._stores.checkpoint.script import script
 from treefold._stores.checkpoint.work import FinishedWork
 
@@ -76,57 +75,7 @@ def start_node(monkeypatch):
         yield start
 
 
-def test_a_call_changes_its_kind_of_node_once_and_keeps_the_first_kinds_saves(tmp_path, start_node):
-    (usual, kill), (older, _) = start_node(), start_node(**OLDER)
-    gated = Gated(tmp_path)
-    with treefold.Cluster([usual, older], min_nodes=2, key=start_node.key) as cluster:
-        if len({link.facts.processor for link in cluster._session.links.by_node.values()}) < 2:
-            pytest.skip("numpy's BLAS has one kernel here")
-        job = gated.submit(cluster)
-        kill()
-        with gated.opened():
-            assert job.result() == sum(range(64))
-    assert sum("starting afresh" in note for note in job.report.checkpoint_notes) == 1
-    with treefold.Cluster(start_node()[0], key=start_node.key) as cluster, gated.opened():
-        again = gated.submit(cluster)
-        assert again.result() == sum(range(64)) and 8 <= again.report.items_resumed <= 32
-
-
-def test_a_call_that_changes_its_kind_takes_up_that_kinds_saves_and_bad_items(tmp_path, start_node):
-    def fail_on_the_usual_kind(item):
-        if item == 1 and processor.__wrapped__() == usual_processor:
-            raise ValueError("busy")
-        return [1]
-
-    def save_some(address):
-        with treefold.Cluster(address, key=start_node.key) as cluster:
-            job = gated.submit(cluster, **options)
-            while not job._progress or job._progress.items_saved < 8:
-                time.sleep(0.01)
-            job.cancel()
-
-    usual_processor, options = processor(), {"on_error": lambda *_: [0]}
-    (usual, kill), (older, _) = start_node(), start_node(**OLDER)
-    gated = Gated(tmp_path, fail_on_the_usual_kind)
-    save_some(usual)
-    save_some(older)
-    with treefold.Cluster([usual, older], min_nodes=2, key=start_node.key) as cluster:
-        if len({link.facts.processor for link in cluster._session.links.by_node.values()}) < 2:
-            pytest.skip("numpy's BLAS has one kernel here")
-        for entry in gated.saved.glob("job-*"):  # So that the call begins on the usual kind.
-            if next(Entry(entry).indexes([]))[1].processor != processor():
-                (older_entry := entry).rename(tmp_path / "hidden")
-        job = gated.submit(cluster, **options)
-        (tmp_path / "hidden").rename(older_entry)
-        while not any(each["running"] for node in cluster.status() for each in node["jobs"]):
-            time.sleep(0.01)
-        kill()
-        with gated.opened():
-            assert job.result() == [1] * 64
-    assert not job.report.bad_items and job.report.items_resumed >= 8
-
-
-def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monkeypatch):
+def test_a_call_waits_for_the_kind_of_node_that_made_its_saves(tmp_path, start_node, monkeypatch):
     def kernel(_):
         return {processor.__wrapped__()}
 
@@ -135,14 +84,20 @@ def test_a_merge_on_another_kind_of_node_is_not_used(tmp_path, start_node, monke
         if work.done == [(0, 16)] and kills:
             kills.pop()()
 
-    (usual, kill), (older, _), kills = start_node(), start_node(**OLDER), []
-    kills.append(kill)
+    def bring_a_node(update):
+        if "computes as" in update.waiting_for and not brought:
+            brought.append(start_node()[0])
+            cluster._loop.post(cluster._session.links.start_dialling, brought[0])
+
+    (usual, kill), (older, _), brought = start_node(), start_node(**OLDER), []
+    kills = [kill]
     monkeypatch.setattr(FinishedWork, "save", save)
     with treefold.Cluster([usual, older], min_nodes=2, key=start_node.key) as cluster:
         if len({link.facts.processor for link in cluster._session.links.by_node.values()}) < 2:
             pytest.skip("numpy's BLAS has one kernel here")
-        got = cluster.map_reduce(kernel, lambda a, b: a | b | kernel(0), range(16), checkpoint=tmp_path)
-    assert len(got) == 1 and got != {processor()}
+        options = {"checkpoint": tmp_path, "progress": bring_a_node}
+        assert cluster.map_reduce(kernel, lambda a, b: a | b | kernel(0), range(16), **options) == {processor()}
+    assert brought
 
 
 def test_a_section_waits_for_the_only_fit_node_to_come_back(tmp_path, start_node, monkeypatch):

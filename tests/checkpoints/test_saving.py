@@ -339,11 +339,8 @@ def test_values_from_two_kinds_of_processor_never_meet(tmp_path):
     Driver(tmp_path).finish((0, 32)).die()
     other = Driver(tmp_path, processor="y")
     assert other.resumed == [] and "processor" in other.said[0]
-    same = Driver(tmp_path)
-    same.work.start_again("y")
-    same.processor = "y"
-    assert same.finish((32, 48), (48, 64), (64, 96)).work.done == [(32, 96)]
-    same.die()
+    assert other.finish((32, 48), (48, 64), (64, 96)).work.done == [(32, 96)]
+    other.die()
     assert [Driver(tmp_path, processor=each).resumed for each in "xy"] == [[(0, 32)], [(32, 96)]]
 
 

@@ -112,18 +112,34 @@ def test_under_on_error_a_first_window_of_bad_items_does_not_end_the_job():
     assert run.coordinator.goals.are_met and run.bad_items == {*bad}
 
 
-@pytest.mark.parametrize(("fault", "returns"), [("kill", True), ("kill", False), ("raise_always", False)])
-def test_nodes_of_another_kind_do_not_finish_what_is_partly_delivered(monkeypatch, fault, returns):
-    connected = Coordinator.node_connected
+def of_two_kinds(scenario, *, is_abler=False):
+    """The job prefers the first node's."""
+    first, *others = scenario.nodes
+    others = [replace(node, processor="a", is_abler=is_abler) for node in others]
+    return replace(scenario, nodes=[replace(first, processor="b"), *others])
 
-    def connect(self, node, address, *facts, **options):
-        connected(self, node, address, *facts, **options, kind=Kind(True, address == "host0", address))
 
-    monkeypatch.setattr(Coordinator, "node_connected", connect)
-    loss = Fault(fault, "map", 25, 20 if returns else None, (0,), 0)
-    run, _ = play(with_saves(healthy_job(2, 2, 64, 1.0, "even")), loss)
-    others = [member.heard.work.items for member in run.coordinator.members.values() if member.address == "host1"]
-    assert others == [0 if returns else 64]
+def items_of(run, address):
+    return sum(member.heard.work.items for member in run.coordinator.members.values() if member.address == address)
+
+
+@pytest.mark.parametrize("has_saves", [True, False])
+@pytest.mark.parametrize("fault", ["kill", "pause", "drain"])
+def test_a_job_waits_for_the_kind_that_made_its_first_value(fault, has_saves):
+    scenario = of_two_kinds(healthy_job(2, 2, 64, 1.0, "even"))
+    run, seconds = play(with_saves(scenario) if has_saves else scenario, Fault(fault, "map", 5, 200, (0,), 0, 5))
+    assert not items_of(run, "host1") and seconds > 200
+
+
+def test_another_kind_takes_over_before_the_first_value():
+    run, _ = play(of_two_kinds(healthy_job(2, 2, 8, 10.0, "even")), Fault("kill", "map", 5, None, (0,), 0))
+    assert items_of(run, "host1") == 8
+
+
+def test_an_abler_node_joins_in_and_finishes_as_the_jobs_kind():
+    scenario = of_two_kinds(healthy_job(2, 2, 64, 1.0, "even"), is_abler=True)
+    run, _ = play(scenario, Fault("kill", "map", 8, None, (0,), 0))
+    assert items_of(run, "host1") == 64 and run.coordinator.processor == "b"
 
 
 @pytest.mark.parametrize("pause_s", [20, 40, 60])
@@ -133,12 +149,7 @@ def test_a_job_with_saves_goes_back_to_the_kind_that_it_lost_if_the_other_only_f
     def connect(self, node, address, *facts, **options):
         connected(self, node, address, *facts, **options, kind=Kind(has_folder=address == "host0"))
 
-    def take_up_the_saves(self, now):
-        """As a kind with the same processor does."""
-        self.goals.sound = [(0, 1)] if self.goals.delivered else []
-
     monkeypatch.setattr(Coordinator, "node_connected", connect)
-    monkeypatch.setattr(Coordinator, "_keep_to_one_kind", take_up_the_saves)
     faults = Fault("raise_always", "start", 0, 800, (1,), 0), Fault("pause", "map", 8, pause_s, (0,), 0)
     run, seconds = play(in_sections(healthy_job(2, 1, 40, 0.3, "even"), 8), *faults, partial_bytes=8)
     assert run.coordinator.goals.are_met and seconds < pause_s + 20

@@ -10,11 +10,14 @@ import os
 import re
 import secrets
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import time
+import warnings
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -26,6 +29,7 @@ from tests.memory.gauge import wait_until
 UMATH = sys.modules.get("numpy._core._multiarray_umath") or sys.modules["numpy.core._multiarray_umath"]
 DISPATCHED = [name for name in UMATH.__cpu_dispatch__ if UMATH.__cpu_features__[name]]
 OLDER = ["env", f"NPY_DISABLE_CPU_FEATURES={' '.join(DISPATCHED)}"]
+needs_a_choice = pytest.mark.skipif(not DISPATCHED, reason="numpy has no choice on this processor")
 
 
 @contextlib.contextmanager
@@ -43,16 +47,6 @@ def nodes(*wrappers):
         yield stack.enter_context(treefold.Cluster(addresses, min_nodes=len(started), key=env["TREEFOLD_KEY"])), started
 
 
-@pytest.fixture(params=["processor", "folder"])
-def unlike(request, tmp_path, monkeypatch):
-    """A command under which a node is of another kind, and an `fn` whose value shows the kind."""
-    if request.param == "processor":
-        if not DISPATCHED:
-            pytest.skip("numpy has no choice on this processor")
-        return OLDER, lambda _: time.sleep(0.05) or {UMATH.__cpu_features__[DISPATCHED[0]]}
-    return request.getfixturevalue("without_folder"), lambda _: time.sleep(0.05) or {os.getcwd().endswith("line7")}
-
-
 @pytest.fixture
 def without_folder(tmp_path, monkeypatch):
     hidden = ["unshare", "-r", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', str(tmp_path)]
@@ -63,11 +57,13 @@ def without_folder(tmp_path, monkeypatch):
     return hidden
 
 
-def test_other_kinds_sit_out_and_start_again_once_the_callers_kind_is_lost(unlike):
-    wrapper, is_callers_kind = unlike
-    with nodes(wrapper, []) as (cluster, (_, alike)):
+def test_nodes_without_the_folder_sit_out_until_those_with_it_are_lost(without_folder):
+    def is_in_the_folder(_):
+        return time.sleep(0.05) or {os.getcwd().endswith("line7")}
+
+    with nodes(without_folder, []) as (cluster, (_, alike)):
         with pytest.warns(UserWarning, match="sat the job out"):
-            assert cluster.map_reduce(is_callers_kind, operator.or_, range(8)) == {True}
+            assert cluster.map_reduce(is_in_the_folder, operator.or_, range(8)) == {True}
         assert sorted(node.outcome for node in cluster.last_report.nodes) == ["ok", "sat out"]
 
         def lose_it(update):
@@ -75,15 +71,107 @@ def test_other_kinds_sit_out_and_start_again_once_the_callers_kind_is_lost(unlik
                 alike.kill()
 
         def never_ends_there(item):
-            if (value := is_callers_kind(item)) == {True} and item >= 16:
+            if (value := is_in_the_folder(item)) == {True} and item >= 16:
                 time.sleep(3600)
             return value
 
-        with pytest.warns(UserWarning, match="started again"):
+        with pytest.warns(UserWarning, match="went on with others"):
             assert cluster.map_reduce(never_ends_there, operator.or_, range(32), progress=lose_it) == {False}
 
 
-@pytest.mark.filterwarnings("ignore:.*(sat the job out|started again)")
+@needs_a_choice
+@pytest.mark.filterwarnings("ignore:nodes sat the job out")
+@pytest.mark.parametrize("call", ["map_reduce", "imap"])
+def test_a_job_that_has_lost_its_processor_waits_for_it_and_says_why(call, monkeypatch):
+    def fn(item):
+        if (is_callers_kind := UMATH.__cpu_features__[DISPATCHED[0]]) and item >= 30:
+            time.sleep(3600)
+        return {is_callers_kind}
+
+    def watch(update):
+        if update.items_done:
+            alike.kill()
+        if "computes as those that made the earlier values" in update.waiting_for:
+            waits.append(time.monotonic())
+            if waits[-1] > waits[0] + 2:  # Without a node of any kind, it would have given up.
+                raise LookupError
+
+    waits, values = [], set()
+    monkeypatch.setattr("treefold._engine.core.hope.NO_NODES_S", 1.0)
+    with nodes(OLDER, []) as (cluster, (_, alike)), pytest.raises(LookupError):
+        if call == "imap":
+            for value in cluster.imap(fn, range(32), progress=watch):
+                values |= value
+        else:
+            cluster.map_reduce(fn, operator.or_, range(32), progress=watch)
+    assert values <= {True}
+
+
+def on_both_nodes(bits, folder):
+    """An `fn` whose first item lasts until the other node has mapped one."""
+
+    def fn(item):
+        (folder / os.environ["TREEFOLD_NAME"]).touch()
+        if not item:
+            wait_until(lambda: len([*folder.iterdir()]) == 2)
+        return {bits()}
+
+    folder.mkdir()
+    return fn
+
+
+@needs_a_choice
+@pytest.mark.skipif("x86" not in os.uname().machine, reason="it names an x86 kernel")
+def test_a_newer_node_computes_as_the_jobs_older_kind_by_itself(tmp_path):
+    def bits():
+        x = np.linspace(0.1, 3, 40_000, dtype=np.float32).reshape(200, 200)
+        libm = hash(tuple(math.exp(math.sin(number / 777)) for number in range(5000)))
+        return zlib.crc32((np.exp(x) @ np.arctan2(x, x.T)).tobytes()), libm
+
+    older = [*OLDER, "OPENBLAS_CORETYPE=Nehalem", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA", "TREEFOLD_NAME=older"]
+    with nodes(older) as (cluster, _):
+        expected = cluster.map_reduce(lambda _: {bits()}, operator.or_, [0])
+    newer = [
+        "env",
+        f"NPY_DISABLE_CPU_FEATURES={DISPATCHED[-1]}",
+        "TREEFOLD_NAME=newer",
+    ]  # The caller's is neither.
+    with nodes(older, older, newer) as (cluster, _), warnings.catch_warnings(action="error"):
+        found = cluster.map_reduce(on_both_nodes(bits, tmp_path / "marks"), operator.or_, range(64))
+        assert len({node.processor for node in cluster.last_report.nodes}) == 1
+    assert found == expected != {bits()}
+
+
+@pytest.mark.skipif("x86" not in os.uname().machine, reason="it names an x86 processor")
+def test_a_newer_node_compiles_devitos_kernels_for_the_jobs_older_kind(tmp_path):
+    devito = pytest.importorskip("devito")
+
+    def bits():
+        grid = devito.Grid((64, 64))
+        u = devito.TimeFunction(name="u", grid=grid, time_order=2, space_order=8)
+        u.data[:] = np.arange(64 * 64).reshape(64, 64) % 17 / 7
+        devito.Operator(devito.Eq(u.forward, devito.solve(u.dt2 - 0.3 * u.laplace, u.forward)))(time_M=9, dt=0.003)
+        return zlib.crc32(u.data.tobytes())
+
+    def compiling_for(name, options):
+        (folder := tmp_path / name).mkdir()
+        script = f"#!/bin/bash\nexec {shutil.which('gcc')} ${{@/#-march=native/{options}}}\n"
+        (folder / "gcc").write_text(script)
+        (folder / "gcc").chmod(0o755)
+        return ["env", f"PATH={folder}:{os.environ['PATH']}", f"TMPDIR={folder}", f"TREEFOLD_NAME={name}"]
+
+    older = compiling_for("older", "-march=nehalem -msse2")
+    newer = compiling_for("newer", "-march=haswell -msse2 -mavx2 -mfma")
+    alone = []
+    for wrapper in (older, newer):
+        with nodes(wrapper) as (cluster, _):
+            alone.append(cluster.map_reduce(lambda _: {bits()}, operator.or_, [0]))
+    with nodes(older, older, newer) as (cluster, _):
+        found = cluster.map_reduce(on_both_nodes(bits, tmp_path / "marks"), operator.or_, range(8))
+    assert found == alone[0] != alone[1]
+
+
+@pytest.mark.filterwarnings("ignore:.*(sat the job out|went on with)")
 def test_a_checkpointed_call_waits_for_the_kind_that_it_lost_if_the_other_fails(without_folder, tmp_path_factory):
     marks = tmp_path_factory.mktemp("marks")
 
@@ -205,7 +293,7 @@ def test_where_no_node_has_the_folder_a_look_for_a_relative_path_names_it(withou
         assert cluster.map_reduce(elsewhere, operator.add, range(2)) == ["gather", "gather"]
 
 
-def test_a_job_that_fails_on_every_node_of_one_kind_starts_again_on_another():
+def test_a_job_that_has_only_failed_on_one_kind_goes_on_with_another():
     if not DISPATCHED:
         pytest.skip("numpy has no choice on this processor")
 
@@ -221,8 +309,8 @@ def test_a_job_that_fails_on_every_node_of_one_kind_starts_again_on_another():
             cluster.map_reduce(lambda _: open("/no/such/shot"), operator.add, range(16), timeout=120)  # noqa: SIM115
 
 
-@pytest.mark.skipif(not DISPATCHED, reason="numpy has no choice on this processor")
-def test_a_job_whose_kind_falls_sick_starts_again_on_another(monkeypatch, tmp_path):
+@needs_a_choice
+def test_a_job_whose_kind_falls_sick_fails_rather_than_change_its_bits(monkeypatch, tmp_path):
     def fn(item):
         if UMATH.__cpu_features__[DISPATCHED[0]] and (item == 8 or (tmp_path / "sick").exists()):
             (tmp_path / "sick").mkdir(exist_ok=True)
@@ -230,25 +318,11 @@ def test_a_job_whose_kind_falls_sick_starts_again_on_another(monkeypatch, tmp_pa
         return item
 
     monkeypatch.setattr("treefold._engine.core.job.attempts.OUTAGE_S", 5.0)
-    with nodes(OLDER, []) as (cluster, _), pytest.warns(UserWarning, match="failed on all its nodes"):
-        assert cluster.map_reduce(fn, operator.add, range(16), timeout=120) == 120
+    with nodes(OLDER, []) as (cluster, _), pytest.raises(FileNotFoundError, match="no mount"):
+        cluster.map_reduce(fn, operator.add, range(16), timeout=120)
 
 
-@pytest.mark.skipif(not DISPATCHED, reason="numpy has no choice on this processor")
-def test_an_imap_that_has_lost_its_kind_yields_no_other_kinds_bits(monkeypatch):
-    def fn(item):
-        if (is_callers_kind := UMATH.__cpu_features__[DISPATCHED[0]]) and item >= 30:
-            time.sleep(3600)
-        return is_callers_kind
-
-    monkeypatch.setattr("treefold._engine.core.hope.NO_NODES_S", 5.0)
-    with nodes(OLDER, []) as (cluster, (_, alike)), pytest.raises(treefold.NoNodesLeft, match="kind that made"):
-        for is_callers_kind in cluster.imap(fn, range(32)):
-            assert is_callers_kind
-            alike.kill()
-
-
-@pytest.mark.skipif(not DISPATCHED, reason="numpy has no choice on this processor")
+@needs_a_choice
 @pytest.mark.filterwarnings("ignore")
 def test_a_kind_that_sits_out_makes_no_sound_item_run_twice(tmp_path):
     def fn(item):

@@ -27,17 +27,14 @@ class DigestCheck(Taker):
         while self._left:
             if isinstance(news := self.inbox.get(), BaseException):
                 raise news
-            if isinstance(news, Delivered):
-                start, digests = news.span[0], self._packed.sections.decode(news.stored, news.span)
-                if self._new_digests and self._is_like_the_first_run(news):
-                    self._new_digests[DIGEST_BYTES * start : DIGEST_BYTES * news.span[1]] = digests
-                else:
-                    self._compare(start, digests)
-                self._left, taken = ranges.subtract(self._left, [news.span]), taken + 1
-                job.note_taken(taken, 0.0)
-                job.note_merged(taken)
+            start, digests = news.span[0], self._packed.sections.decode(news.stored, news.span)
+            if self._new_digests and self._is_like_the_first_run(news):
+                self._new_digests[DIGEST_BYTES * start : DIGEST_BYTES * news.span[1]] = digests
             else:
-                job.go_on_with(self.agenda())
+                self._compare(start, digests)
+            self._left, taken = ranges.subtract(self._left, [news.span]), taken + 1
+            job.note_taken(taken, 0.0)
+            job.note_merged(taken)
 
     def _is_like_the_first_run(self, section: Delivered) -> bool:
         stand_ins = ranges.union((item, item + 1) for item in section.bad_items)

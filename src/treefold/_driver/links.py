@@ -40,7 +40,17 @@ from treefold._engine.wire.control import Control
 from treefold._engine.wire.handshake import Connection, Credentials, OtherVersion
 from treefold._engine.wire.lag import Lag
 from treefold._engine.wire.pool import in_background
-from treefold._engine.wire.protocol import AskMembers, Busy, Members, NodeSays, OpenFiles, Stopping, Supply, Welcome
+from treefold._engine.wire.protocol import (
+    AskMembers,
+    Busy,
+    Imitation,
+    Members,
+    NodeSays,
+    OpenFiles,
+    Stopping,
+    Supply,
+    Welcome,
+)
 from treefold._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, ImpureFunction, JobError
 from treefold._launch.key import key_source
 from treefold._libraries.arithmetic import for_a_job
@@ -79,6 +89,8 @@ class Link:
     """The calls for which its workers have any."""
     has_path: dict[bytes, bool] = field(default_factory=dict)
     """What the node has last said of each path that it was asked about."""
+    imitations: dict[str, Imitation] = field(default_factory=dict)
+    """What it has said of computing as each other kind."""
     builds_asked_at: float = 0.0
     supply: Supply = field(default_factory=Supply)
     """What it has last said, if it is a head."""
@@ -191,13 +203,15 @@ class Links:
         heads |= {address for address, at in self._lost_heads.items() if self._loop.time() < at + HEAD_RESTART_S}
         return heads | {address for address, error in self.errors.items() if not isinstance(error, _REFUSALS)}
 
-    def warn_of_silence(self, hope: Hope) -> None:
+    def warn_of_silence(self, hope: Hope, awaited_kind: str = "") -> None:
         """Once for all the calls that wait."""
         if hope.deserves_a_warning and self._loop.time() > self._warned_at + _WARN_AGAIN_S:
             self._warned_at = self._loop.time()
+            why = "They have gone, or this process is cut off from them"
+            if awaited_kind:
+                why = f"Its values so far were computed on {awaited_kind}, and the other nodes would give other bits"
             self._listener.warn(
-                "no node that can run the job answers. They have gone, or this process is cut off from them. "
-                "The call waits for one, until its timeout= if it has one"
+                f"no node that can run the job answers. {why}. The call waits for one, until its timeout= if it has one"
             )
 
     def are_given_up(self, hope: Hope) -> bool:

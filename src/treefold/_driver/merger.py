@@ -23,13 +23,7 @@ class Delivered(NamedTuple):
     bad_items: dict[int, str]
 
 
-class OtherKind(NamedTuple):
-    """The job starts again, on nodes with this processor."""
-
-    processor: str
-
-
-News = Delivered | OtherKind | BaseException
+News = Delivered | BaseException
 
 
 class RunningJob(Protocol):
@@ -43,7 +37,6 @@ class RunningJob(Protocol):
 
     def note_merged(self, sections: int) -> None: ...
     def note_yielded(self, items: int) -> None: ...
-    def go_on_with(self, agenda: Agenda) -> None: ...
     def map_again(self, items: Ranges) -> None: ...
     def is_over(self) -> bool: ...
 
@@ -132,17 +125,10 @@ class Merger(Taker):
         news, self._news, values = self._news, [], self._packed.sections
         value_of = values.to_use_up if self.destination is Destination.CALLER else values.decode
         for each in news:
-            if isinstance(each, OtherKind):
-                self._start_again(each.processor)
-                job.go_on_with(self.agenda())
-            elif isinstance(each, Delivered):
+            if isinstance(each, Delivered):
                 self._packed.delivery.note_bad_items(each.span, each.bad_items)
                 self._parts.add(each.span, value_of(each.stored, each.span), each.processor)
         return sum(isinstance(each, Delivered) for each in news)
-
-    def _start_again(self, processor: str) -> None:
-        self._packed.forget_values((0, self._packed.count))
-        self._parts.start_again(processor)
 
     def _merge(self, merge: Merge | None) -> None:
         """None while a worker has some of the parts to merge."""

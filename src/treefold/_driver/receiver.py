@@ -13,7 +13,7 @@ from itertools import count
 from typing import Any
 
 from treefold._driver.collector import new_root
-from treefold._driver.merger import Delivered, OtherKind, Taker
+from treefold._driver.merger import Delivered, Taker
 from treefold._driver.reporting import Tally
 from treefold._driver.saver import Saver
 from treefold._engine.core import ranges
@@ -60,8 +60,6 @@ class Receiver:
         self._delivered = 0
         self._waiting_bytes = deque[int]()
         """Of each section that the thread has yet to take."""
-        self._restarts = 0
-        """The changes of kind that the thread has yet to answer."""
         self._request: _Request | None = None
         self._serials = count(1)
         self._awaited: list[tuple[ranges.Ranges, asyncio.Future[bool]]] = []
@@ -79,11 +77,6 @@ class Receiver:
         self._hold_rounds_if_full()
         errors = coordinator.attempts.stand_ins.errors_in(makers)
         self.merger.inbox.put(Delivered(span, stored, coordinator.processor, errors))
-
-    def start_again(self, processor: str) -> None:
-        self._restarts += 1
-        self.merger.inbox.put(OtherKind(processor))
-        self._call_off_the_merge()
 
     async def save_now(self) -> bool:
         """Whether all that had begun has been saved."""
@@ -123,13 +116,10 @@ class Receiver:
     def stop(self, error: BaseException, *, waits: bool) -> None:
         self.merger.inbox.put(error)
         self._is_stopped = True
-        self._call_off_the_merge()
-        if waits and self._thread and self._thread is not threading.current_thread():
-            self._thread.join(LAST_SAVE_S)
-
-    def _call_off_the_merge(self) -> None:
         if request := self._request:
             request.value.cancel()
+        if waits and self._thread and self._thread is not threading.current_thread():
+            self._thread.join(LAST_SAVE_S)
 
     # In the threads of transfers
 
@@ -168,7 +158,7 @@ class Receiver:
     def merge_on_a_worker(self, meanwhile: Callable[[], None], operands: dict[Span, Held], span: Span) -> list[Any]:
         def begin() -> None:
             self._request = request
-            if self._restarts or self._is_stopped:
+            if self._is_stopped:
                 request.value.cancel()
             else:
                 self._coordinator.remote_merge.request(sorted(operands))
@@ -207,21 +197,10 @@ class Receiver:
         """In the thread that loops over `imap`."""
         self._post(functools.partial(setattr, self._coordinator.in_order, "taken", items))
 
-    def go_on_with(self, agenda: Agenda) -> None:
-        def go_on() -> None:
-            self._restarts -= 1
-            if not self._restarts:
-                self._coordinator.start_again(agenda, time.monotonic())
-
-        self._post(go_on)
-
     def map_again(self, items: ranges.Ranges) -> None:
         def go_on() -> None:
             goals = self._coordinator.goals
-            if not self._restarts:
-                agenda = Agenda.for_the_rest(
-                    goals.count, ranges.subtract(goals.delivered, items), self.merger.destination
-                )
-                self._coordinator.start_again(agenda, time.monotonic())
+            agenda = Agenda.for_the_rest(goals.count, ranges.subtract(goals.delivered, items), self.merger.destination)
+            self._coordinator.start_again(agenda, time.monotonic())
 
         self._post(go_on)

@@ -6,13 +6,14 @@ import importlib
 import math
 import os
 import platform
-import re
 import sys
 from collections.abc import Container, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 from threadpoolctl import ThreadpoolController
+
+from treefold._system.hardware import Machine, brand, features, native_options
 
 _SAMPLES = 3000  # glibc's code with and without FMA differs for about one argument in a thousand
 _LIBM = ("sin", "cos", "tan", "asin", "acos", "atan", "sinh", "tanh", "exp", "expm1", "log", "log1p", "log10", "erf")
@@ -34,6 +35,12 @@ _DISPATCH = {
     "jaxlib": _Dispatch((), ("XLA_FLAGS",)),
     "devito": _Dispatch((), ("DEVITO_ARCH", "DEVITO_PLATFORM")),
 }
+STEERING = {library: deciding + others for library, (deciding, others) in _DISPATCH.items()}
+
+
+def this_machine(*, compiles: bool = True) -> Machine:
+    variables = {name: os.environ[name] for names in STEERING.values() for name in names if name in os.environ}
+    return Machine(features(), variables, brand(), native_options() if compiles else ())
 
 
 @functools.cache
@@ -49,12 +56,13 @@ def processor() -> str:
     return ", ".join([" ".join([platform.machine(), *used]), *kernels, f"libm {_libm()}"])
 
 
-def dispatch() -> dict[str, str]:
+def dispatch(machine: Machine) -> dict[str, str]:
     """The same for each library that chooses its own instructions. A node cannot import them to ask."""
     found = {}
     for library, (deciding, others) in _DISPATCH.items():
-        is_decided = deciding and all(name in os.environ for name in deciding)
-        found[library] = _digest([None if is_decided else _hardware(), *map(os.environ.get, deciding + others)])
+        is_decided = deciding and all(name in machine.variables for name in deciding)
+        hardware = None if is_decided else machine.features + machine.native * (library == "devito")
+        found[library] = _digest([hardware, *map(machine.variables.get, deciding + others)])
     return found
 
 
@@ -63,18 +71,16 @@ def for_a_job(text: str, by_library: Mapping[str, str], used: Container[str]) ->
     return ", ".join([text, *(f"{library} {each}" for library, each in by_library.items() if library in used)])
 
 
+def callers_kind(used: Container[str]) -> str:
+    return for_a_job(processor(), dispatch(this_machine(compiles="devito" in used)), used)
+
+
 def _libm() -> str:
     """Its version and its choice of code show only in its results."""
     arguments = [number / _SAMPLES for number in range(1, _SAMPLES)]
     values = [[*map(getattr(math, name), arguments)] for name in _LIBM]
     values += [[math.pow(each, 1 + each) + math.atan2(each, 0.3) + math.sin(99 * each) for each in arguments]]
     return _digest([hash(tuple(each)) for each in values])
-
-
-@functools.cache
-def _hardware() -> list[str]:
-    first = Path("/proc/cpuinfo").read_text().partition("\n\n")[0]
-    return sorted(re.findall(r"\b(?:Genuine|Authentic|avx|amx|sse|ssse|fma|f16c|asimd|sve|bf16|i8mm)\w*", first))
 
 
 def _digest(value: object) -> str:

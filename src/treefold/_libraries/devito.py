@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import hashlib
 import inspect
 import os
 import re
@@ -9,12 +10,16 @@ import sys
 import tempfile
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from treefold._errors import NotSerializable
 from treefold._libraries.cache_folders import DEVITOS
+from treefold._libraries.imitation import COMPILE_AS
 from treefold._libraries.row import WorkerFacts
 from treefold._system.accounts import Accounts, NameService
+from treefold._system.environment import VARIABLES_AT_START
+from treefold._system.hardware import Machine
 
 _DEVITO_ALIGNMENT = 64
 _SETTINGS = (int, float, complex, str, np.number, np.bool_)
@@ -120,9 +125,35 @@ def clear_devitos_caches(devito: Any) -> None:
     devito.clear_cache(force=False)
 
 
-def adapt_devito(_: Any, worker: WorkerFacts) -> None:
+def adapt_devito(devito: Any, worker: WorkerFacts) -> None:
     """It keeps compiled kernels in $TMPDIR, and a worker's own goes with the worker."""
     vars(sys.modules["devito.tools.os_helper"])["gettempdir"] = lambda: _place_for_caches(worker.temp_folder)
+    if other := VARIABLES_AT_START.get(COMPILE_AS.encode()):
+        _compile_as(devito, msgspec.json.decode(other, type=Machine))
+
+
+def _compile_as(devito: Any, other: Machine) -> None:
+    """Devito then writes the C that it would write on that machine, and gcc builds it as it would there."""
+    archinfo, compiler = sys.modules["devito.arch.archinfo"], sys.modules["devito.arch.compiler"].Compiler
+    archinfo.get_cpu_info().update(brand=other.brand, flags=[*other.features])
+    for platform in archinfo.platform_registry.values():
+        if isinstance(platform, archinfo.Cpu64) and platform is not archinfo.CPU64_DUMMY:
+            platform.isa = platform._detect_isa()
+    devito.configuration["platform"] = other.variables.get("DEVITO_PLATFORM", "cpu64")
+    devito.configuration["compiler"] = other.variables.get("DEVITO_ARCH", "custom")
+    own_command, own_folder = compiler._cmdline, compiler.get_jit_dir
+
+    def command(self: Any, *arguments: Any, **options: Any) -> list[str]:
+        if "-march=native" not in (words := own_command(self, *arguments, **options)):
+            raise OSError(f"{self.cc} cannot be made to compile for the job's kind of processor on this node")
+        return [it for word in words for it in (other.native[1:] if word == "-march=native" else [word])]
+
+    def folder(self: Any) -> Any:
+        """A kernel's name does not tell for which processor it was built."""
+        (path := own_folder(self) / hashlib.sha256(repr(other.native).encode()).hexdigest()[:16]).mkdir(exist_ok=True)
+        return path
+
+    compiler._cmdline, compiler.get_jit_dir = command, folder
 
 
 def _place_for_caches(shared: str) -> str:

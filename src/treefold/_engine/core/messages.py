@@ -300,6 +300,8 @@ class Orders(Message):
     """That in which it fetches the streams' blocks, after all others."""
     maps_early: bool = False
     """Whether it maps while the streams arrive. If not, it stops any item that waits for them."""
+    python: str = ""
+    """If set, it replaces that of `Admit`, so that workers compute as the job's kind of node does."""
     allowances_s: tuple[float, float] = (0.0, 0.0)
     """An item that is no longer wanted is killed once it has been idle for the first, or has run for the second."""
     moved: list[Span] = field(default_factory=list)

@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from treefold._engine.core.adapting import has_work
-from treefold._engine.core.messages import Admit, JobId, Peer
+from treefold._engine.core.messages import Admit, JobId, Message, Peer
 from treefold._engine.core.timings import DRIVER_UNUSED_S, HANDSHAKE_S, PEER_UNUSED_S
 from treefold._engine.node.client import Client
 from treefold._engine.node.gateway import forward
@@ -43,6 +43,7 @@ from treefold._engine.wire.protocol import (
     AskOverview,
     AskStamp,
     AskStates,
+    AskToImitate,
     AskVersions,
     Busy,
     Cancel,
@@ -67,7 +68,7 @@ from treefold._engine.wire.protocol import (
     Welcome,
 )
 from treefold._guards.evidence.states import state_of
-from treefold._libraries.arithmetic import dispatch, processor
+from treefold._libraries.arithmetic import dispatch, processor, this_machine
 from treefold._system.file_stamps import stamp_at
 from treefold._system.gpus import GPU, gpu_models, visible_gpus
 from treefold._system.interpreter import installation
@@ -168,7 +169,8 @@ class _Node:
         self._listener, self._workers, self._memory, self._rack = listener, workers, memory, rack
         self._keys = credentials(key)
         self._id, self._processor = secrets.token_hex(8), processor()
-        self._dispatch = dispatch() | ({GPU: gpu_models()} if visible_gpus() else {})
+        self._machine = this_machine()
+        self._dispatch = dispatch(self._machine) | ({GPU: gpu_models()} if visible_gpus() else {})
         self._runtime = Runtime(self._id, workers, memory, on_left, self._drop_idle_connections)
         self._runtime.scheduler.store.may_get_an_heir = bool(on_demand)
         self._loop = asyncio.get_running_loop()
@@ -263,6 +265,7 @@ class _Node:
             gpus=len(self._runtime.gpus),
             dispatch=self._dispatch,
             installation=installation(),
+            machine=self._machine if hello.role == "control" else None,
         )
 
     def _driver_dialled(self, connection: Connection, hello: Hello) -> None:
@@ -333,8 +336,11 @@ class _Node:
             with contextlib.suppress(RuntimeError):  # the node has stopped
                 self._loop.call_soon_threadsafe(control.send, answer)
 
-        def send_versions(question: AskVersions) -> None:
-            answer = runtime.pythons.answer(question)
+        def send_versions(question: AskVersions | AskToImitate) -> None:
+            if isinstance(question, AskVersions):
+                answer: Message = runtime.pythons.answer(question)
+            else:
+                answer = runtime.pythons.imitate(question, self._machine, self._dispatch)
             with contextlib.suppress(RuntimeError):  # the node has stopped
                 self._loop.call_soon_threadsafe(control.send, answer)
 
@@ -348,7 +354,7 @@ class _Node:
                 control.send(Overview(self._overview(message.job)))
             elif isinstance(message, AskStamp | AskStates):
                 unawaited(self._stampers.submit(look_at_files, message))
-            elif isinstance(message, AskVersions):
+            elif isinstance(message, AskVersions | AskToImitate):
                 unawaited(self._stampers.submit(send_versions, message))
             elif isinstance(message, Drain):
                 if not (message.only_if_idle and any(map(has_work, runtime.overview()["jobs"]))):

@@ -1,6 +1,7 @@
 """Which Python a caller's workers run in: the caller's own if this machine has it, and otherwise the node's."""
 
 import contextlib
+import hashlib
 import json
 import math
 import os
@@ -16,9 +17,19 @@ from dataclasses import dataclass, field
 from treefold._engine.core.timings import START_PYTHON_S
 from treefold._engine.node.footprint import charged_bytes
 from treefold._engine.partials.fingerprints import fingerprints
-from treefold._engine.wire.protocol import VERSION, AskVersions, Versions, WorkersPython, checksum_of
-from treefold._libraries.arithmetic import processor
+from treefold._engine.wire.protocol import (
+    VERSION,
+    AskToImitate,
+    AskVersions,
+    Imitation,
+    Versions,
+    WorkersPython,
+    checksum_of,
+)
+from treefold._libraries.arithmetic import dispatch, for_a_job, processor
+from treefold._libraries.imitation import CannotImitate, libraries_settings, numpys_settings
 from treefold._system.accounts import Accounts, account_name, is_on_own_path
+from treefold._system.hardware import Machine
 from treefold._system.interpreter import Interpreter, installation, library_path, prefixes
 from treefold._system.machine import THREAD_VARIABLES, are_same_builds, core_versions, is_same_build, versions_in
 from treefold._system.threads import Threads
@@ -105,11 +116,30 @@ class Pythons:
         self.own = Python(sys.executable, {}, sys.path, core_versions(), processor(), prefixes())
         self._own_libraries = _own_library_folders()
         self._chosen: dict[str, Python] = {}
+        self._imitating: dict[str, Python] = {}
+        """They are never dropped, since the node's own would then serve a job with other bits."""
         self._trials: dict[tuple[str, ...], _Trial] = {}
         self._lock, self._triers = threading.Lock(), Threads(MOST_TRIALS_AT_ONCE, "treefold-python")
 
     def __getitem__(self, key: str) -> Python:
-        return self._chosen.get(key, self.own)
+        return self._imitating.get(key) or self._chosen.get(key, self.own)
+
+    def imitate(self, question: AskToImitate, machine: Machine, own_dispatch: dict[str, str]) -> Imitation:
+        """It may take long, so not on the loop."""
+        usual, used = self[question.python], question.libraries
+        try:
+            settings = libraries_settings(machine, question.machine, used)
+            settings |= numpys_settings(usual.processor, question.processor)
+        except CannotImitate as why:
+            return Imitation(question.kind, why_not=str(why))
+        changes = usual.changes | settings
+        key = hashlib.sha256(repr((usual.executable, sorted(changes.items()))).encode()).hexdigest()[:16]
+        if isinstance(found := self._tried(key, usual.executable, changes), _Refusal):
+            return Imitation(question.kind, why_not=f"under their settings its Python {found.why}")
+        if (kind := for_a_job(found.processor, own_dispatch | dispatch(question.machine), used)) != question.kind:
+            return Imitation(question.kind, why_not=f"under their settings it is {kind}")
+        self._imitating[key] = found
+        return Imitation(question.kind, key)
 
     def answer(self, question: AskVersions) -> Versions:
         python, where = self.choose(question.python)

@@ -87,10 +87,6 @@ class Parts(Generic[Holder]):
         for held in self._parts.values() if self.done != [(0, self._count)] else ():
             held.set_aside()
 
-    def start_again(self, processor: str) -> None:
-        self.close()
-        self.processor = processor
-
     def close(self) -> None:
         self._parts, self._total = {}, {}
 

@@ -81,7 +81,3 @@ class KeptOutput:
                 self.play(line, loaded.data == script.run or line.serial in script.played)
                 script.played.update([line.serial] * bool(line.stream))
         return bool(self._pieces)
-
-    def forget(self) -> None:
-        """The job starts again."""
-        self._pieces, self._held_bytes, self._fleeting = [], 0, set()

@@ -129,14 +129,12 @@ class FinishedWork(Parts[Stored]):
         """Those of the parts and of the total in this entry's last save."""
         self._inherited: Index | None = None
         """The earlier run's save, if this one goes on in its entry."""
-        self._earlier_runs: dict[Path, Index | None] = {}
-        """The same for the entries that this run has left, with their kinds of node."""
         self._nearest: list[tuple[int, float, list[str]]] = []
         self._blocked: list[tuple[Index, Entry, Obstacle]] = []
         """Saves of this job of which no item can be used."""
         self._damage: list[Damaged] = []
-        self._written: dict[Path, str] = {}
-        """The entries that this call has saved to, with their kinds of node."""
+        self._written: set[Path] = set()
+        """The entries that this call has saved to."""
         self._adopted: set[Path] = set()
         """Those of this very job that it has resumed from."""
         self._job_id = ""
@@ -320,7 +318,7 @@ class FinishedWork(Parts[Stored]):
                 entry.set_flag(NEEDED_BY + script.run)
             if is_mine:
                 self._entry.remove()
-                self._entry, self._has_entry, self._inherited = entry, True, self._earlier_runs.get(entry.path, newest)
+                self._entry, self._has_entry, self._inherited = entry, True, newest
                 entry.continue_from(*(match.saves if damage else match.saves[:1]))
                 entry.mark("")
         finally:
@@ -366,18 +364,6 @@ class FinishedWork(Parts[Stored]):
 
     # Going on
 
-    def start_again(self, processor: str) -> None:
-        """On another kind of node, as a new run would. What is saved stays, for a return to the first kind."""
-        left = self.processor if self._parts else ""
-        self._earlier_runs[self._entry.path] = self._inherited
-        self.close()
-        self._output.forget()
-        self._items, self._has_entry, self._inherited, self._damage = {}, False, None, []
-        self.processor, self.saved, self._saved_spans = processor, [], None
-        alike = [each for each in self._matches({processor}) if each.newest.repeat == self._repeat]
-        if not self._take_up_the_best(alike, {processor}) and left:
-            self._say(f"starting afresh, since the job has lost its nodes ({left}) and has others now")
-
     def add(self, span: Span, value: Any, processor: str) -> None:
         self._job.encode(value)  # Nothing is merged that could not be saved.
         super().add(span, value, processor)
@@ -408,7 +394,7 @@ class FinishedWork(Parts[Stored]):
                     False,
                     None,
                 )
-            self._written[self.path] = self.processor
+            self._written.add(self.path)
             self._set_flags()
             self._entry.commit(self._store())
         except (OSError, NewerFormat) as error:
@@ -478,14 +464,13 @@ class FinishedWork(Parts[Stored]):
 
     def withdraw(self) -> None:
         """What this run has added is wrong, and what it began with is not. It may raise `OSError`."""
-        written = {path for path, processor in self._written.items() if processor == self.processor}
         if not self._inherited:
-            self._reject(written)
+            self._reject(self._written)
             return
         try:
             self._entry.commit(self._inherited)
         except OSError:
-            self._reject(written)
+            self._reject(self._written)
         else:
             self._entry.make_room()
             self.saved = ranges.union(part.span for part in self._inherited.parts)

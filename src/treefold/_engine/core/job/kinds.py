@@ -1,6 +1,7 @@
 """A job runs on nodes of one kind, so that an item's value does not depend on which node mapped it."""
 
 from collections import Counter
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from treefold._engine.core.job.member import Member
@@ -21,16 +22,31 @@ class Kind(NamedTuple):
         return f"{self.processor}, {'with' if self.has_folder else 'without'} the caller's working folder"
 
 
-class Kinds:
-    """Only live nodes' pieces count, so nothing of one kind reaches the result once another has taken over."""
+@dataclass(frozen=True)
+class Imitate:
+    """Ask the node whether it can compute as this processor does, and tell `Kinds.can_imitate`."""
 
-    def __init__(self, roster: Roster, now: float) -> None:
+    node: NodeId
+    processor: str
+
+
+class Kinds:
+    """The first value fixes the processor. Until then another kind may take over, and only live nodes' pieces count."""
+
+    def __init__(self, roster: Roster, now: float, processor: str | None = None) -> None:
+        """`processor` is that of the values that the job begins with, if any."""
         self._roster, self._began_at, self._answered_at = roster, now, now
         self._of: dict[NodeId, Kind | None] = {}
         self._chosen: Kind | None = None
         self._is_mixed = False
-        self.is_bound = False
-        """The caller has got values that cannot be taken back, so no other processor may take over."""
+        self._fixed = processor
+        self._offers: dict[tuple[NodeId, str], tuple[str, str]] = {}
+        """By node and processor: the Python in which it computes so, or else why it cannot."""
+        self._asked: set[tuple[NodeId, str]] = set()
+        self._imitated: dict[NodeId, Kind] = {}
+        self._served: set[NodeId] = set()
+        """They may have values of their present kind, so they imitate no other."""
+        self.questions: list[Imitate] = []
         self._replaced: Kind | None = None
         self._lost: tuple[Kind, float] | None = None
         self._failed: set[Kind | None] = set()
@@ -38,12 +54,34 @@ class Kinds:
 
     def note(self, node: NodeId, kind: Kind | None) -> None:
         """None means that the node has been asked, and has not said yet."""
+        if kind and (imitated := self._imitated.get(node)):
+            kind = imitated._replace(has_folder=kind.has_folder)
         self._of[node] = kind or self._of.get(node)
         self._is_mixed |= self._chosen is None or self._of[node] != self._chosen
+        self._asked = {each for each in self._asked if each[0] != node}  # The question may have gone with a connection.
+        if self._of[node] == self._chosen is not None:
+            self._served.add(node)
+
+    def can_imitate(self, node: NodeId, processor: str, python: str, why_not: str = "") -> None:
+        self._offers[node, processor] = python, why_not
+
+    def heard(self, member: Member) -> None:
+        kind = self._chosen
+        if self._fixed is None and kind == self._of[member.id] and (member.heard.work.returned or member.heard.done):
+            self._fixed = kind.processor if kind else None
+
+    def processor_of(self, node: NodeId) -> str:
+        return kind.processor if (kind := self._of.get(node)) else ""
 
     def could_use(self, node: NodeId) -> bool:
-        kind, chosen = self._of.get(node), self._chosen
-        return not (self.is_bound and kind and chosen and kind.processor != chosen.processor)
+        return self._fixed is None or not (kind := self._of.get(node)) or kind.processor == self._fixed
+
+    def awaited(self) -> str:
+        """The job's processor, if only nodes of others answer."""
+        if not self._is_mixed or self._fixed is None:
+            return ""
+        answering = [it for it in self._roster.members.values() if it.answers and _FOR_GOOD.isdisjoint(it.causes)]
+        return "" if not answering or any(self.could_use(member.id) for member in answering) else self._fixed
 
     def decide(self, now: float) -> bool:
         """Sets aside the nodes of other kinds. False if the job should not start yet."""
@@ -51,6 +89,7 @@ class Kinds:
             return True
         members = [member for member in self._roster.members.values() if _FOR_GOOD.isdisjoint(member.causes)]
         answering = [member for member in members if member.answers]
+        self._imitate(answering)
         if self._chosen is None:
             if not all(self._of[member.id] for member in answering) and now < self._answered_at + QUESTION_S:
                 return False
@@ -63,18 +102,44 @@ class Kinds:
             self._choose(answering, now)
         if self._chosen is None:
             return False
+        self._imitate(answering)
         for member in self._roster.members.values():
             if (kind := self._of[member.id]) == self._chosen:
+                self._served.add(member.id)
                 self._roster.clear(member, Cause.UNLIKE, now)
             else:
                 self._roster.mark(member, Cause.UNLIKE, now)
                 member.causes[Cause.UNLIKE] = (
-                    f"the job ran on nodes of another kind: this one is {kind}"
+                    f"the job ran on nodes of another kind: this one is {kind}{self._why_not(member.id)}"
                     if kind
                     else "it had yet to say whether it has the caller's working folder"
                 )
         self._is_mixed = any(kind != self._chosen for kind in self._of.values())
         return True
+
+    def _imitate(self, members: list[Member]) -> None:
+        if not (chosen := self._chosen):
+            return
+        for member in members:
+            kind, question = self._of[member.id], (member.id, chosen.processor)
+            if not kind or kind.processor == chosen.processor or member.id in self._served:
+                continue
+            if python := self._offers.get(question, ("", ""))[0]:
+                self._imitated[member.id], member.ordered.python = chosen, python
+                self._of[member.id] = chosen._replace(has_folder=kind.has_folder)
+                self._served.add(member.id)
+                self._roster.touched.add(member.id)
+            elif question not in self._offers and question not in self._asked:
+                self._asked.add(question)
+                self.questions.append(Imitate(*question))
+
+    def _why_not(self, node: NodeId) -> str:
+        why = self._offers.get((node, self._chosen.processor if self._chosen else ""), ("", ""))[1]
+        return why and f", and cannot compute as they do, since {why}"
+
+    def _is_being_asked(self, node: NodeId) -> bool:
+        question = node, self._chosen.processor if self._chosen else ""
+        return question in self._asked and question not in self._offers
 
     def _has_work_to_lose(self) -> bool:
         """What has been delivered, or what leaving nodes hold."""
@@ -116,10 +181,11 @@ class Kinds:
         return self._chosen
 
     def warning(self) -> str:
-        if self._replaced:
+        if self._replaced and self._chosen and self._replaced != self._chosen:
             what = "failed on all" if self._replaced in self._failed else "lost all"
-            return f"the job {what} its nodes ({self._replaced}), and started again on others ({self._chosen})"
-        fit = [self._of[node] for node, member in self._roster.members.items() if Cause.UNFIT not in member.causes]
+            return f"the job {what} its nodes ({self._replaced}), and went on with others ({self._chosen})"
+        members = [it for it in self._roster.members.values() if not self._is_being_asked(it.id)]
+        fit = [self._of[member.id] for member in members if Cause.UNFIT not in member.causes]
         others = Counter(kind for kind in fit if kind and kind != self._chosen)
         listed = "; ".join(f"{count} of kind {kind}" for kind, count in others.items())
         remedy = _how_to_match({kind.processor for kind in fit if kind})

@@ -18,6 +18,7 @@ class Ordered:
     sources: Sources | None = None
     block_order: list[int] = field(default_factory=list)
     maps_early: bool = False
+    python: str = ""
     retry_plan: RetryPlan = field(default_factory=RetryPlan)
     round: Round | None = None
     add: Span | None = None
