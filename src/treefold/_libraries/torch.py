@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from treefold._libraries import gpu_arrays
+from treefold._libraries import autograd, gpu_arrays
 from treefold._libraries.row import GlobalGenerator
 
 _SAME_WIDTH = {1: "uint8", 2: "int16", 4: "int32", 8: "int64", 16: "complex128"}
@@ -77,7 +77,9 @@ def set_torch_in_thread(torch: Any, state: tuple[Any, ...]) -> None:
 
 def reduce_tensor(tensor: Any) -> Any:
     """As an array of integers of the same width, since numpy lacks some of torch's types."""
-    if tensor.grad_fn is not None:
+    if tensor.grad_fn is not None and autograd.is_cut(tensor):
+        return reduce_to_a_cut(tensor)
+    if tensor.grad_fn is not None or autograd.has_a_tangent(tensor):
         raise pickle.PicklingError(
             "it would lose the graph that leads to its parameters. Use `.detach()`, or compute it and its gradient "
             "inside fn."
@@ -85,6 +87,8 @@ def reduce_tensor(tensor: Any) -> Any:
     if _has_hooks(tensor):
         raise pickle.PicklingError("it would lose its gradient hooks. Apply them inside fn, or to the result.")
     torch = sys.modules["torch"]
+    if tensor.requires_grad:
+        autograd.sent_leaves.add(tensor)
     if not _is_plain(tensor):
         return NotImplemented
     array = _when_ready(tensor).detach().cpu().view(getattr(torch, _SAME_WIDTH[tensor.element_size()])).numpy()
@@ -92,10 +96,18 @@ def reduce_tensor(tensor: Any) -> Any:
     return _tensor, arguments, _state_of(tensor), None, None, _set_attributes
 
 
+def reduce_to_a_cut(tensor: Any, *sources: Any) -> Any:
+    return autograd.cut, (tensor.detach(), *sources), vars(tensor) or None, None, None, _set_attributes
+
+
 def view_of_tensor(tensor: Any) -> gpu_arrays.View | None:
     """None also for one that `reduce_tensor` refuses."""
     if not (_is_plain(tensor) and tensor.is_cuda and tensor.numel()) or tensor.grad_fn or _has_hooks(tensor):
         return None
+    if autograd.has_a_tangent(tensor):
+        return None
+    if tensor.requires_grad:
+        autograd.sent_leaves.add(tensor)
     torch, storage = sys.modules["torch"], tensor.untyped_storage()
     memory = torch.empty(0, dtype=torch.uint8, device=tensor.device).set_(storage)
     place = tensor.storage_offset(), tuple(tensor.shape), tensor.stride()
@@ -175,6 +187,15 @@ def is_tensor(value: Any) -> bool:
     return issubclass(type(value), getattr(sys.modules.get("torch"), "Tensor", ()))
 
 
+def has_a_graph(value: Any) -> bool:
+    return is_tensor(value) and value.grad_fn is not None
+
+
+def is_a_leaf(value: Any) -> bool:
+    """Whether it is a tensor at which gradients end."""
+    return is_tensor(value) and value.requires_grad and value.grad_fn is None
+
+
 def array_of(value: Any) -> np.ndarray | None:
     """The numbers of a tensor that is nothing else, and whose sum has numpy's bits. Or None."""
     torch = sys.modules.get("torch")
@@ -216,13 +237,18 @@ def memory_of_tensor(tensor: Any) -> np.ndarray | None:
     return array
 
 
-def plain_copy(tensor: Any) -> Any:
-    """None if `deepcopy` is needed. That would take all the storage behind a view, and fail on a loss's graph."""
+def plain_copy(tensor: Any, *, frees_graphs: bool) -> Any:
+    """None if `deepcopy` is needed. That would take all the storage behind a view, and fail on a loss's graph.
+
+    The copy of a graph is a cut. It leads to that graph, unless it is to be pickled and so `frees_graphs`.
+    """
     if tensor.is_leaf and tensor.grad is not None:
         return None
     if vars(tensor) or (tensor.is_leaf and tensor.requires_grad):
         return None
-    return _when_ready(_when_ready(tensor).detach().clone())
+    if not tensor.requires_grad or autograd.is_under_a_transform(tensor):
+        return _when_ready(_when_ready(tensor).clone())
+    return autograd.cut(_when_ready(_when_ready(tensor).detach().clone()), *[tensor] * (not frees_graphs))
 
 
 def filled_with_first(tensor: Any) -> Any:

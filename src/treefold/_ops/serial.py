@@ -50,7 +50,8 @@ def serial_map_reduce(
         if bad_items and bad_items.found:
             warnings.warn(warning_for(bad_items.found), stacklevel=2)
         last_step = Folder(fn, op)
-        return last_step.finish(last_step.ownership.copy(initial), folder.ownership.with_originals(root))
+        root = folder.ownership.without_copied_leaves(folder.ownership.with_originals(root))
+        return last_step.finish(last_step.ownership.copy(initial), root)
     except BaseException as error:
         if isinstance(error, KeyboardInterrupt):
             write_guard.lift()

@@ -14,6 +14,8 @@ from weakref import getweakrefcount
 import numpy as np
 from numpy.typing import NDArray
 
+from treefold._libraries.autograd import sent_leaves
+
 _ONE_HOLDER = 2
 """What `getrefcount(container[key])` gives when only the container holds the value."""
 count_weak_references = getweakrefcount
@@ -22,6 +24,9 @@ count_weak_references = getweakrefcount
 def other_references(container: Any, key: Any) -> int:
     """How many strong references to `container[key]` there are beside the container's."""
     return getrefcount(container[key]) - _ONE_HOLDER
+
+
+sent_leaves.other_references = other_references
 
 
 def other_references_to_attribute(holder: Any, name: str) -> int:

@@ -19,14 +19,24 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from treefold._errors import NotSerializable
+from treefold._libraries.autograd import cut, junction_of
 from treefold._libraries.data_frames import is_a_plain_table
-from treefold._libraries.torch import is_tensor, is_torchs, memory_of_tensor, plain_copy, tensor_over
+from treefold._libraries.torch import (
+    has_a_graph,
+    is_a_leaf,
+    is_tensor,
+    is_torchs,
+    memory_of_tensor,
+    plain_copy,
+    tensor_over,
+)
 from treefold._python.containers import attributes
 from treefold._python.objects import (
     ATOMS,
     CONSTANTS,
     compares_by_identity,
     is_immutable,
+    needs_a_token,
     reachable,
     referents,
     shows_all_its_state,
@@ -108,6 +118,8 @@ class Ownership:
         """In a worker. It is shown each item's value before that is copied."""
         self.object_of: Callable[[int, Any], Any] = lambda token, default: default
         """This process's object for a token."""
+        self._copied_leaves: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+        """torch's, by id. A graph that leads to a copy would give them no gradient."""
         self.mappings: list[Any] = []
         """What owns copy-on-write memory that need not be copied again, because the value is about to be stored."""
 
@@ -168,8 +180,10 @@ class Ownership:
                 memory = memory_of_tensor(part) if memo.views else None
                 if memo.views and memory is not None and (view := memo.views.copy_of(memory)) is not None:
                     kept[id(part)] = tensor_over(view).view(part.dtype)
-                elif (duplicate := plain_copy(part)) is not None:
+                elif (duplicate := plain_copy(part, frees_graphs=self.check_keys is not None)) is not None:
                     kept[id(part)] = duplicate
+                elif is_a_leaf(part):
+                    copied.append(self._copied_leaves.setdefault(id(part), part))
             elif compares_by_identity(part) and type(part) is not types.FunctionType:
                 if self.lend(part):
                     kept[id(part)] = part
@@ -213,6 +227,20 @@ class Ownership:
         """`value`, with the objects themselves in the place of those copies that are still like them."""
         pairs = [(each, origin) for each, origin in self.origins.pairs() if are_same(each, origin)]
         return self.copy(value, {id(each): origin for each, origin in pairs}) if pairs else value
+
+    def without_copied_leaves(self, value: Any) -> Any:
+        """`value`, in which no gradient can end unnoticed at a copy of one of torch's leaves."""
+        if not self._copied_leaves:
+            return value
+        parts, junction = [*reachable(value)], junction_of([*self._copied_leaves.values()])
+        new = {id(each): cut(each, each, junction) for each in filter(has_a_graph, parts)}
+        for each in filter(is_a_leaf, parts):
+            if (origin := self.origins.of(each)) is not each and are_same(each, origin):
+                new[id(each)] = origin
+        if not new:
+            return value
+        kept = (each for each in parts if needs_a_token(each) and new.keys().isdisjoint(map(id, reachable(each))))
+        return self.copy(value, {id(each): each for each in kept} | new)
 
     def lend(self, value: Any) -> bool:
         """Whether an object that compares by identity may stay in a value."""

@@ -17,7 +17,9 @@ from typing import Any
 import numpy as np
 
 from treefold._errors import ImpureFunction
+from treefold._libraries.autograd import junction_of
 from treefold._libraries.row import Reducer
+from treefold._libraries.torch import is_tensor, reduce_to_a_cut
 from treefold._python.finalizers import has_users_finalizer, never_finalize
 from treefold._python.objects import needs_a_token
 from treefold._python.reductions import Reduced, fill, name_of_its_dict
@@ -107,8 +109,9 @@ class Originals:
         if self.ownership and self.ownership.leaves_have_sharing and Sharing(value).parts():
             value = DeferredCall(receive, "with_sharing", value)
         pickler = dump(self.pickler, value)
-        if views := Views(pickler.met_arrays):
-            pickler = dump(lambda: self.pickler(views), value)
+        views, leaves = Views(pickler.met_arrays), pickler.met_leaves * pickler.has_met_a_graph
+        if views or leaves:
+            pickler = dump(lambda: self.pickler(views).with_leaves(leaves), value)
         return pickler.frames, pickler.arrays
 
     def pickler(self, views: Views | None = None) -> "ResultPickler":
@@ -293,6 +296,14 @@ class ResultPickler(Pickler):
         self._originals, self._reduce_first = originals, reduce_first
         self._numbers, self._views = itertools.count(), views
         self.met_arrays: list[Array] = []
+        self.met_leaves: list[Any] = []
+        self.has_met_a_graph = False
+        self._junctions: list[DeferredCall] = []
+
+    def with_leaves(self, leaves: list[Any]) -> "ResultPickler":
+        """The cuts in the value will lead to these tensors of torch's, which it holds too."""
+        self._junctions = [DeferredCall(junction_of, leaves)] if leaves else []
+        return self
 
     def reducer_override(self, obj: Any) -> Any:
         if self._reduce_first and (reduction := self._reduce_first(obj)):
@@ -301,6 +312,11 @@ class ResultPickler(Pickler):
             return self.reduce_array(obj)
         if self._originals.ownership and has_users_finalizer(type(obj)):  # It lives on where it goes.
             never_finalize(obj)
+        if is_tensor(obj) and obj.requires_grad:
+            if obj.grad_fn is not None:
+                self.has_met_a_graph = True
+                return reduce_to_a_cut(obj, *self._junctions)
+            self.met_leaves.append(obj)
         originals, origins = self._originals, self._originals.origins
         origin = origins.of(obj) if origins else obj
         if not needs_a_token(obj) or type(obj) is DeferredCall:

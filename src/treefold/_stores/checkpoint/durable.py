@@ -25,8 +25,9 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 
 from treefold._errors import NotSerializable
+from treefold._libraries.autograd import cut
 from treefold._libraries.tensor_bits import bits_of, tensor_of_bits
-from treefold._libraries.torch import is_tensor, numbers_of, numpy_type, tensor_over
+from treefold._libraries.torch import has_a_graph, is_tensor, numbers_of, numpy_type, tensor_over
 from treefold._python.containers import attributes
 from treefold._python.objects import shows_all_its_state
 from treefold._shipping.pack.arrays import extent_of
@@ -68,9 +69,9 @@ _FROM_TEXT["str"] = lambda text: bytes.fromhex(text).decode(errors="surrogatepas
 _TWO_SURROGATES = re.compile("[\ud800-\udbff][\udc00-\udfff]")
 """JSON would read them as one character."""
 _CHANGEABLE = {"list", "set", *_MAPPINGS, "defaultdict", "array", "tensor", "bits", "window", "collect"}
-_CHANGEABLE |= {"namespace", "object", "view"}
+_CHANGEABLE |= {"namespace", "object", "view", "cut"}
 """A part with one of these tags is stored once, however often it is referred to."""
-_OF_VERSION_2 = {"same", "window", "bits", "str"}
+_OF_VERSION_2 = {"same", "window", "bits", "str", "cut"}
 
 
 def loaded_class(module: str, name: str) -> type | None:
@@ -164,6 +165,8 @@ class Encoded:
             return [kind.__name__, *self._entries(value)]
         if kind is collections.defaultdict and value.default_factory in _FACTORIES.values():
             return ["defaultdict", *self._entries(value), value.default_factory.__name__]
+        if has_a_graph(value) and not vars(value):
+            return ["cut", self._form(value.detach())]
         if is_tensor(value) and _is_only_numbers(value):
             if (dtype := numpy_type(value)) is None or dtype.isbuiltin == 2:
                 bits, name = bits_of(value)
@@ -319,6 +322,8 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
                 return np.ndarray(shape, _dtype_of_text(text), arrays, offset, strides)
             case ["tensor", *array]:
                 return tensor_over(array_of(*array))
+            case ["cut", tensor]:
+                return cut(build(tensor))
             case ["bits", *array, name]:
                 return tensor_of_bits(array_of(*array), name)
             case ["window", text, shape, has_nan, cell, boxes]:
