@@ -20,13 +20,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from treefold._guards.evidence.temporary_paths import leading_to
 
 import treefold
 from treefold._driver.saver import Saver
 from treefold._guards.evidence import signatures
 from treefold._guards.evidence.made_files import MadeFiles
-from treefold._guards.evidence.states import BYTES, LEFT, PARTS, Event, Use, state_of
+from treefold._guards.evidence.states import LEFT, PARTS, Use, state_of
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._stores.checkpoint.call import CheckpointedJob
 from treefold._stores.checkpoint.data_files import DataFiles
@@ -384,14 +383,6 @@ def test_other_temporary_files_are_litter_unless_an_output_leads_to_them(call, h
     os.remove(image := f"{Path('log0').read_text()}/image")
     with contextlib.nullcontext() if how == "nothing" else pytest.raises(treefold.InputChanged, match=image):
         assert call(fn, ignore_files=["log*"]) == (4, True)
-
-
-def test_only_the_smallest_of_a_tasks_compressed_outputs_are_unpacked_whole(tmp_path):
-    for name, size in ("bulk", 8 << 20), ("note", 99):
-        (tmp_path / name).write_bytes(gzip.compress(bytes(size) + b"/litter/" * 9))
-    paths = sorted(map(str, tmp_path.iterdir()))
-    events = [Event(how, path, state_of(LEFT, path)) for path in paths for how in (LEFT, BYTES)]
-    assert [each.name for each in leading_to("litter", events)] == [f"{tmp_path}/note"]
 
 
 @contextlib.contextmanager

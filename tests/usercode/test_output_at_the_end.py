@@ -123,6 +123,7 @@ def test_nor_may_two_calls_programs(one_worker, tmp_path):
     one_worker.map_reduce(feed, max, range(3))
     with pytest.raises(treefold.ImpureFunction, match=f"each written {tmp_path}/rows anew"):
         one_worker.map_reduce(feed, max, range(3, 6))
+    assert sorted((tmp_path / "rows").read_text().split()) == [*"012"]
 
 
 def test_an_earlier_calls_rows_are_kept_from_a_program_that_opens_its_file_late(one_worker, tmp_path):

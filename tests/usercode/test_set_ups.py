@@ -17,6 +17,7 @@ import sys
 import pytest
 
 import treefold
+from tests.answers.test_imap import wait_until
 from tests.usercode.test_rival_writers import in_turns, meet
 
 
@@ -178,7 +179,7 @@ def test_a_set_up_may_share_a_database_and_a_locks_file_with_items(cluster, tmp_
     @functools.cache
     def create():
         execute("create table if not exists picks (shot)")
-        execute("insert into picks values (0)")
+        execute("insert into picks select 0 where not exists (select * from picks)")
 
     def fn(shot):
         meet(tmp_path), create(), execute(f"insert into picks values ({shot})")
@@ -384,10 +385,19 @@ def inserting(out, renewed):
     return lambda _, shot: start() or query(out, f"insert into picks values ({shot})") or shot
 
 
-def test_two_workers_may_renew_only_a_table_that_items_do_not_write(cluster, tmp_path, out):
-    with pytest.raises(treefold.ImpureFunction, match=f"{out}/db/picks.*Prepare the output"):
+def test_two_workers_may_not_renew_a_table_that_items_write(cluster, tmp_path, out):
+    with pytest.raises(treefold.ImpureFunction, match=f"{out}/db.*Prepare the output"):
         cluster.map_reduce(in_turns(inserting(out, "picks"), tmp_path), max, range(4))
-    assert cluster.map_reduce(in_turns(inserting(out, "lines"), tmp_path), max, range(4)) == 3
+
+
+def test_nor_another_in_their_database_unless_that_is_ignored(one_worker, out):
+    query(out, "create table picks (shot)")
+    fn = functools.partial(inserting(out, "lines"), None)
+    one_worker.map_reduce(fn, max, range(2))
+    with pytest.raises(treefold.ImpureFunction, match=f"kept from overwriting {out}/db"):
+        one_worker.map_reduce(fn, max, range(2, 4))
+    one_worker.map_reduce(fn, max, range(2, 4), ignore_files=[out / "db"])
+    assert sorted(query(out, "select shot from picks")) == [(0,), (1,), (2,), (3,)]
 
 
 def test_an_earlier_calls_table_is_kept(one_worker, out):
@@ -423,27 +433,24 @@ def by_a_program(out, text):
 
 @pytest.mark.parametrize("journal", ["delete", "wal"])
 @pytest.mark.parametrize("execute", [by_a_uri, after_many_calls, by_a_program])
-def test_a_set_up_may_change_a_database_but_delete_none_of_items_rows(tmp_path, out, execute, journal):
-    def run(text):
+def test_a_later_worker_may_look_at_a_database_but_delete_none_of_items_rows(tmp_path, out, execute, journal):
+    def run(text, folder):
         start = functools.cache(lambda: execute(out, text))
-        fn = in_turns(lambda _, shot: start() or query(out, f"insert into picks values ({shot})"), folder)
-        return cluster.map_reduce(fn, max, range(4))
+
+        def fn(shot):
+            meet(folder)
+            wait_until(lambda: not shot or (folder / "inserted").exists())
+            start()
+            query(out, f"insert into picks values ({shot})")
+            (folder / "inserted").touch()
+
+        folder.mkdir()
+        cluster.map_reduce(fn, lambda *_: None, range(2))
 
     by_a_uri(out, f"pragma journal_mode={journal}; create table picks (shot)")
     with treefold.Cluster.local(workers=2) as cluster:
-        (folder := tmp_path / "sound").mkdir()
-        renewal = "drop table if exists lines; create table lines (name); insert into lines values (random())"
-        assert run(f"{renewal}; delete from picks where shot < 0") == 3
-        assert query(out, "select sum(shot) from picks") == [(6,)]
-        (folder := tmp_path / "wiping").mkdir()
-        with pytest.raises(treefold.ImpureFunction, match=f"has removed rows of {out}/db/picks"):
-            run("delete from picks where shot >= 0")
-
-
-def test_nor_those_whose_keys_lie_below_many_others(cluster, tmp_path, out):
-    others = "with recursive n(i) as (select 100 union all select i + 1 from n where i < 50000) select i from n"
-    query(out, "create table picks (shot integer primary key)", f"insert into picks {others}")
-    start = functools.cache(lambda: query(out, "delete from picks where shot < 100"))
-    fn = in_turns(lambda _, shot: start() or query(out, f"replace into picks values ({shot})"), tmp_path)
-    with pytest.raises(treefold.ImpureFunction, match=f"has removed rows of {out}/db/picks"):
-        cluster.map_reduce(fn, max, range(4))
+        run("create table if not exists lines (name); delete from picks where shot < 0", tmp_path / "sound")
+        assert query(out, "select shot from picks") == [(0,), (1,)]
+        with pytest.raises(treefold.ImpureFunction, match=f"kept from overwriting {out}/db"):
+            run("delete from picks where shot >= 0", tmp_path / "wiping")
+    assert query(out, "select shot from picks") == [(0,)]

@@ -4,6 +4,9 @@ import contextlib
 import functools
 import os
 import sqlite3
+import subprocess
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,6 +16,7 @@ import treefold
 from tests.answers.test_imap import wait_until
 from tests.usercode.test_rival_writers import meet
 from tests.usercode.test_set_ups import by_a_uri, query, scan
+from treefold._shipping.call import set_ups
 
 
 @pytest.fixture
@@ -30,6 +34,21 @@ def by_a_write(volume):
         file.write(bytes(volume.stat().st_size))
 
 
+def by_a_program(volume):
+    text = "import mmap, sys; file = open(sys.argv[1], 'r+b'); mmap.mmap(file.fileno(), 0)[:8] = bytes(8)"
+    subprocess.run([sys.executable, "-ISc", text, volume])
+
+
+def by_a_pwritev(volume):
+    with open(volume, "r+b") as file:
+        os.pwritev(file.fileno(), [bytes(8)], 0)
+
+
+def into_a_buffer(volume):
+    (file := open(volume, "r+b")).write(bytes(8))  # noqa: SIM115
+    return file
+
+
 WIPES = {
     "zeros": lambda volume: mapped(volume).fill(0),
     "NaNs": lambda volume: mapped(volume).fill(np.nan),
@@ -37,6 +56,11 @@ WIPES = {
     "another value": lambda volume: mapped(volume).fill(-1),
     "a model": lambda volume: np.copyto(mapped(volume), np.arange(10_000)),
     "a write after many calls": lambda volume: (scan(3000), by_a_write(volume))[1],
+    "one cell": lambda volume: mapped(volume).__setitem__((1, 777), -1),
+    "another value each time": lambda volume: mapped(volume).fill(time.time()),
+    "a program's map": by_a_program,
+    "a vector of buffers": by_a_pwritev,
+    "a write that stays in a buffer": into_a_buffer,
 }
 
 
@@ -52,9 +76,121 @@ def filling(volume, start, value):
 @pytest.mark.parametrize("wipe", WIPES)
 def test_it_may_blank_old_data_but_not_an_earlier_calls(one_worker, volume, wipe):
     start = functools.cache(lambda: WIPES[wipe](volume))
-    one_worker.map_reduce(filling(volume, start, 1), max, range(4))
-    with pytest.raises(treefold.ImpureFunction, match=f"removed data from {volume}.*Prepare the output before the job"):
-        one_worker.map_reduce(filling(volume, start, 1), max, range(4, 8))
+    assert is_refused_the_second_time(one_worker, filling(volume, start, 1), volume, scratch=[start])
+    assert (mapped(volume)[:4] == 1).all()
+
+
+@pytest.mark.parametrize("wipe", ["zeros", "a write"])
+def test_unless_that_is_ignored(one_worker, volume, wipe):
+    fn = filling(volume, functools.cache(lambda: WIPES[wipe](volume)), 1)
+    for shots in (range(4), range(4, 8)):
+        one_worker.map_reduce(fn, max, shots, ignore_files=[volume])
+    assert mapped(volume)[:, 0].tolist() == [0] * 4 + [1] * 4
+
+
+def test_one_that_has_raised_has_not_run(one_worker, volume, tmp_path):
+    fn = filling(volume, functools.cache(lambda: mapped(volume).fill(int((tmp_path / "blank").read_text()))), 1)
+    (tmp_path / "blank").write_text("none")
+    with pytest.raises(ValueError, match="none"):
+        one_worker.map_reduce(fn, max, [0])
+    (tmp_path / "blank").write_text("0")
+    one_worker.map_reduce(fn, max, [0])
+    assert mapped(volume)[:, 0].tolist() == [1] + [0] * 7
+
+
+def is_first_at(folder):
+    with contextlib.suppress(FileExistsError):
+        return not (folder / "first").mkdir()
+    return False
+
+
+def racing(volume, monkeypatch, slow, quick):
+    """One worker's run ends with `slow`, once the caller has heard that the other has done `quick`."""
+    end, folder = set_ups.SetUpRecord.end, volume.parent
+
+    def noted(record, told):
+        runs = end(record, told)
+        (folder / ("waits" if runs.must_wait else "passes")).touch()
+        return runs
+
+    @functools.cache
+    def start():
+        if is_first := is_first_at(folder):
+            volume.write_bytes(bytes(640_000)) if not volume.exists() else None
+            (folder / "begun").mkdir()
+        wait_until((folder / "begun").exists)
+        if is_first:
+            wait_until(lambda: {"waits", "written"} & {*os.listdir(folder)})
+        (slow if is_first else quick)()
+
+    def fn(shot):
+        start()
+        mapped(volume)[shot] = 1
+        (folder / "written").touch()
+        return shot
+
+    monkeypatch.setattr(set_ups.SetUpRecord, "end", noted)
+    return fn
+
+
+@pytest.mark.parametrize("is_there", [True, False])
+def test_items_wait_for_a_slow_run_that_began_before_any_had_returned(cluster, volume, monkeypatch, is_there):
+    def wipe():
+        mapped(volume).fill(-1)
+
+    if not is_there:
+        volume.unlink()
+    cluster.map_reduce(racing(volume, monkeypatch, wipe, wipe if is_there else volume.exists), max, range(2))
+    assert mapped(volume)[:, 0].tolist() == [1, 1] + [-1] * 6
+
+
+def test_if_they_have_given_up_on_it_the_job_fails(cluster, volume, monkeypatch):
+    monkeypatch.setattr(set_ups, "_PATIENCE_S", -1000)
+    fn = racing(volume, monkeypatch, lambda: mapped(volume).fill(-1), lambda: mapped(volume).fill(-1))
+    with pytest.raises(treefold.ImpureFunction, match=f"has overwritten {volume}.*ignore_files="):
+        cluster.map_reduce(fn, max, range(2))
+
+
+def test_one_that_only_reads_waits_for_nobody(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(set_ups, "_PATIENCE_S", 1000)
+
+    @functools.cache
+    def load():
+        if is_first_at(tmp_path):
+            wait_until((tmp_path / "passed").exists)
+        return os.path.getsize(sys.executable)
+
+    def fn(_):
+        return load() and (tmp_path / "passed").mkdir(exist_ok=True) is None
+
+    assert cluster.map_reduce(fn, min, range(2))
+
+
+def test_a_repeat_may_write_the_bytes_that_are_there_and_that_is_left_out(one_worker, volume):
+    @functools.cache
+    def start():
+        with open(volume, "r+b", buffering=0) as file:
+            return file.write(b"head"), file.write(b"er"), file.tell(), os.pwrite(file.fileno(), b"!", 9)
+
+    assert one_worker.map_reduce(lambda _: start(), max, [0]) == (4, 2, 6, 1)
+    os.utime(volume, (1, 1))
+    assert one_worker.map_reduce(lambda _: start(), max, [0]) == (4, 2, 6, 1)
+    assert volume.stat().st_mtime == 1
+
+
+def test_its_maps_are_afterwards_what_it_asked_for(one_worker, volume):
+    @functools.cache
+    def maps():
+        return np.memmap(volume, float, "c"), mapped(volume), np.memmap(volume, float, "c")
+
+    def fn(shot):
+        before, shared, after = maps()
+        shared[shot], before[-1], after[-1] = 1, 2, 3
+        return shot
+
+    for shots in (range(4), range(4, 7)):
+        one_worker.map_reduce(fn, max, shots, scratch=[maps])
+    assert mapped(volume)[:, -1].tolist() == [1] * 7 + [9]
 
 
 USES = {
@@ -95,24 +231,27 @@ def test_what_another_workers_item_blanks_meanwhile_is_not_held_against_it(clust
     assert cluster.map_reduce(fn, max, range(2)) == 1
 
 
-def is_refused_the_second_time(cluster, fn, match="has removed", **options):
+def is_refused_the_second_time(cluster, fn, path, **options):
+    """And the file is as the first call left it."""
     cluster.map_reduce(fn, max, range(4), **options)
-    with pytest.raises(treefold.ImpureFunction, match=match):
+    before = path.read_bytes()
+    with pytest.raises(treefold.ImpureFunction, match=f"kept from overwriting {path}. .*ignore_files="):
         cluster.map_reduce(fn, max, range(4, 8), **options)
-    return True
+    cluster.map_reduce(abs, max, [0])  # The worker has closed its files by now.
+    return path.read_bytes() == before
 
 
-def test_a_fill_is_refused_though_items_write_only_between_the_samples(one_worker, tmp_path):
+def test_a_fill_is_refused_whatever_the_files_time(one_worker, tmp_path):
     np.save(path := tmp_path / "volume.npy", np.zeros(1 << 19))
     start = functools.cache(lambda: np.load(path, "r+").fill(-1))
 
     def fn(shot):
         start()
         np.load(path, "r+")[600 + shot] = 1
-        os.utime(path, (1, 1))  # The next fill might come within one tick.
+        os.utime(path, (1, 1))
         return shot
 
-    assert is_refused_the_second_time(one_worker, fn, "Prepare the output before the job")
+    assert is_refused_the_second_time(one_worker, fn, path)
 
 
 @pytest.mark.parametrize("is_open", [False, True])
@@ -123,7 +262,7 @@ def test_so_is_one_through_a_map_that_another_cache_keeps(one_worker, volume, is
 
     start = functools.cache(lambda: kept().fill(-1))
     fn = filling(volume, lambda: (is_open and kept(), start()), 1)
-    assert is_refused_the_second_time(one_worker, fn, scratch=[kept])
+    assert is_refused_the_second_time(one_worker, fn, volume, scratch=[kept])
 
 
 @pytest.mark.parametrize("library", ["h5py", "tables"])
@@ -140,9 +279,9 @@ def test_and_one_that_stays_in_the_cache_of_an_open_hdf5_file(one_worker, tmp_pa
         image()[shot] = 1
         return shot
 
-    with h5py.File(path, "w") as file:
+    with h5py.File(path, "w", libver="latest" if module is h5py else None) as file:
         file.create_dataset("image", data=np.zeros((8, 100)), chunks=(1, 100))
-    assert is_refused_the_second_time(one_worker, fn, scratch=[image])
+    assert is_refused_the_second_time(one_worker, fn, tmp_path / "volume.h5", scratch=[image])
 
 
 def test_a_thread_may_fill_a_cache_while_its_item_has_h5pys_lock(tmp_path):
@@ -158,21 +297,12 @@ def test_a_thread_may_fill_a_cache_while_its_item_has_h5pys_lock(tmp_path):
         assert cluster.map_reduce(fn, max, [0]) == 2
 
 
-def test_it_may_count_its_runs_in_the_file(one_worker, volume):
-    start = functools.cache(lambda: np.add.at(mapped(volume), (0, 0), 1))
-    for shots in (range(1, 4), range(4, 8)):
-        one_worker.map_reduce(filling(volume, start, 1), max, shots)
-    assert (mapped(volume)[1:] == 1).all()
+def test_it_may_not_even_count_its_runs_in_the_file(one_worker, volume):
+    start = functools.cache(lambda: np.add.at(mapped(volume), (7, 0), 1))
+    assert is_refused_the_second_time(one_worker, filling(volume, start, 1), volume)
 
 
-def test_or_note_who_has_run_it_last(one_worker, volume, tmp_path):
-    start = functools.cache(lambda: mapped(volume)[0].fill(int((tmp_path / "host").read_text())))
-    for shot, host in enumerate("121", 2):
-        (tmp_path / "host").write_text(host)
-        assert one_worker.map_reduce(filling(volume, start, 1), max, [shot]) == shot
-
-
-def test_or_fill_only_a_volume_that_it_finds_unfilled(one_worker, tmp_path):
+def test_it_may_fill_only_a_volume_that_it_finds_unfilled(one_worker, tmp_path):
     np.save(path := tmp_path / "volume.npy", np.zeros(1 << 19))
     start = functools.cache(lambda: None if np.load(path, "r+").sum() else np.load(path, "r+").fill(-1))
 
@@ -182,20 +312,6 @@ def test_or_fill_only_a_volume_that_it_finds_unfilled(one_worker, tmp_path):
         return shot
 
     assert [one_worker.map_reduce(fn, max, [shot]) for shot in range(2)] == [0, 1]
-
-
-def test_two_may_each_note_their_stage_in_one_row(one_worker, tmp_path):
-    @functools.cache
-    def geometry():
-        query(tmp_path, "replace into meta values (0, 'geometry')")
-
-    @functools.cache
-    def model():
-        query(tmp_path, "replace into meta values (0, 'model')")
-
-    query(tmp_path, "create table meta (name primary key, stage)")
-    for _ in range(2):
-        assert one_worker.map_reduce(lambda shot: geometry() or model() or shot, max, [3]) == 3
 
 
 def test_a_bounded_cache_may_refill_its_workers_own_file(one_worker, tmp_path):
@@ -237,15 +353,17 @@ def picking(folder, journal, text):
         "replace into picks select shot, -1 from picks",
         "insert into restarts values (random())",
         "delete from picks where shot = 1; insert into picks values (1, null)",
+        "update runs set count = count + 1",
     ],
 )
-def test_it_may_not_reset_the_rows_that_items_have_updated(one_worker, tmp_path, journal, text):
-    assert is_refused_the_second_time(one_worker, picking(tmp_path, journal, text), f"rows of {tmp_path}/db/picks")
+def test_it_may_change_no_row_again(one_worker, tmp_path, journal, text):
+    assert is_refused_the_second_time(one_worker, picking(tmp_path, journal, text), tmp_path / "db")
+    assert query(tmp_path, "select sum(time = 1) from picks") == [(4,)]
 
 
 @pytest.mark.parametrize("journal", ["delete", "wal"])
-def test_but_it_may_update_others(one_worker, tmp_path, journal):
-    fn = picking(tmp_path, journal, "update runs set count = count + 1; replace into picks values (9, 0)")
+def test_but_it_may_make_sure_of_tables_and_rows(one_worker, tmp_path, journal):
+    fn = picking(tmp_path, journal, "create table if not exists t (x); insert or ignore into picks values (9, 0)")
     for shots in (range(4), range(4, 8)):
         one_worker.map_reduce(fn, max, shots)
     assert query(tmp_path, "select sum(time) from picks") == [(8,)]
@@ -275,5 +393,6 @@ def test_nor_delete_them_from_a_large_database(tmp_path, execute, first):
     with contextlib.closing(sqlite3.connect(tmp_path / "db")) as reader:  # The last to close would shrink the file.
         reader.execute("select max(shot) from picks").fetchall()
         os.truncate(tmp_path / "db", 300 << 20)
-        with treefold.Cluster.local(1, 2) as cluster, pytest.raises(treefold.ImpureFunction, match="has removed rows"):
+        with treefold.Cluster.local(1, 2) as cluster, pytest.raises(treefold.ImpureFunction, match="kept from"):
             cluster.map_reduce(fn, max, [1, 2])
+        assert reader.execute("select shot from picks where shot % 10").fetchall() == [(first + 1,)]

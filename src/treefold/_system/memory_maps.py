@@ -1,8 +1,7 @@
-"""What this process has mapped into its memory."""
+"""What a process has mapped into its memory."""
 
 import os
 import re
-from pathlib import Path
 from typing import NamedTuple
 
 
@@ -17,10 +16,11 @@ class MemoryMap(NamedTuple):
     """That of a file which has been removed or replaced ends in " (deleted)"."""
 
 
-def memory_maps(*, only_shared: bool = False) -> list[MemoryMap]:
+def memory_maps(*, only_shared: bool = False, process: int | str = "self") -> list[MemoryMap]:
     """A shared one shows what is written to its file, and writes to it."""
     line = rb"^(\w+)-(\w+) .(.).%s (\w+) (\S+) (\d+) +(.*)" % (b"s" if only_shared else b".")
-    found = re.findall(line, Path("/proc/self/maps").read_bytes(), re.MULTILINE)
+    with open(f"/proc/{process}/maps", "rb") as file:
+        found = re.findall(line, file.read(), re.MULTILINE)
     return [
         MemoryMap(range(int(start, 16), int(stop, 16)), mode == b"w", int(offset, 16), device, inode, os.fsdecode(path))
         for start, stop, mode, offset, device, inode, path in found

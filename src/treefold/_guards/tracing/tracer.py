@@ -27,7 +27,7 @@ from treefold._guards.tracing.interruptions import STOP_SIGNALS, Interruptions, 
 from treefold._guards.tracing.late_cut import LateCut
 from treefold._guards.tracing.new_output import NewOutput
 from treefold._guards.tracing.programs import FollowedPrograms, Origin, Used
-from treefold._guards.tracing.set_up import SetUp
+from treefold._guards.tracing.set_up import Outcome, SetUp
 from treefold._guards.tracing.system_calls import (
     CHANGE_MODES,
     MACHINES,
@@ -188,9 +188,11 @@ class SystemCallTracer:
         self._kept_until = time.monotonic() + _KEPT_S
         return self._programs.take(MESSAGE_BYTES // 2, is_first), bool(self._programs.followed)
 
-    def has_looked(self, thread: int) -> bool:
-        """Whether the set-up may have named any file. A filter hides most calls."""
-        return thread in self._filtered or bool(self._set_up and self._set_up.has_looked)
+    def end_a_set_up(self, thread: int, key: object) -> Outcome:
+        """Before `end_guard`."""
+        own = cast("SetUp", self._guards[key])
+        threads = [each for each, guard in self._threads.items() if guard is own]
+        return own.end(threads, is_filtered=thread in self._filtered)
 
     def note_writes(self, thread: int, observer: Observer) -> None:
         self._writes = observer
@@ -217,9 +219,9 @@ class SystemCallTracer:
         own = self._guards.get(key)
         return any(guard is own and _is_fed(each, thread) for each, guard in self._threads.items())
 
-    def take_emptied(self, thread: int, key: object, is_last: bool) -> tuple[dict[str, float], str]:
+    def take_emptied(self, thread: int, key: object, is_last: bool, kept: tuple[float, float]) -> tuple[list[str], str]:
         set_up = (self._with_programs.pop if is_last else self._with_programs.get)(key, None)
-        return set_up.take_emptied() if set_up else ({}, "")
+        return set_up.take_emptied(kept) if set_up else ([], "")
 
     def resume(self, thread: int, orders: Orders | None) -> None:
         """A thread that an import has started stays guarded after it."""
@@ -517,8 +519,9 @@ class SystemCallTracer:
             self._divert(thread, dry.diverted(thread, call, arguments))
         elif is_entering and call not in ("", "close") and self._refuses(thread, call, arguments):
             self._fail_the_call(thread)
-        elif is_entering and call == "mmap" and (set_up := self._only_set_up_of(thread)):
-            registers[machine.registers[4]] ^= 3 * set_up.in_place.makes_private(thread, arguments)
+        elif is_entering and call not in ("", "close") and (set_up := self._only_set_up_of(thread)):
+            if returned := set_up.in_place.divert(thread, machine, registers):
+                self._awaited.setdefault(thread, []).append(returned)
         elif number == _AT_A_CALL and not is_entering:
             self._count_a_call(thread)
 

@@ -3,10 +3,12 @@
 import time
 from collections import defaultdict
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from treefold._python.lru_caches import uncleared_since
 from treefold._shipping.pack.cache_entries import CACHE
+from treefold._shipping.pack.questions import SetUpEnds
 from treefold._system.file_changes import (
     DESTROYED,
     MADE,
@@ -17,6 +19,9 @@ from treefold._system.file_changes import (
     name_of_a_cache,
 )
 
+_PATIENCE_S = 20.0
+"""For a run that may have died with its worker, beyond twice the time that the first to end has taken."""
+
 
 class _History(NamedTuple):
     called_at: float
@@ -25,11 +30,31 @@ class _History(NamedTuple):
     """What became of those that it made, if items have written to any."""
     fills: dict[bytes, range]
     """For all that function's entries in that call, by their arguments: the item that first made each."""
+    succeeded_in: list[float]
+    """When the call began in which a run first returned. It is empty until then."""
 
     def is_dropped(self, call: SetUpCall, items: range, most_entries: int | None) -> bool:
         """In a round like that one, if each item had an entry of its own, and more had one than the cache keeps."""
         has_overflowed = most_entries is not None and len(self.fills) > most_entries
         return has_overflowed and bool(items) and self.fills.get(call.arguments) == items
+
+
+@dataclass
+class _FirstRuns:
+    """Those of one `SetUpCall` that began before any had returned. They may overwrite, so no item may pass them."""
+
+    first: Writer
+    began_at: float = field(default_factory=time.monotonic)
+    has_a_rival: bool = False
+    under_way: set[bytes] = field(default_factory=set)
+    late: set[bytes] = field(default_factory=set)
+    """Those of them that an item has passed all the same."""
+    awaited_until: float = 0.0
+    """It is 0 until one has returned."""
+    are_awaited: bool = False
+
+    def must_wait(self) -> bool:
+        return self.are_awaited and bool(self.under_way - self.late) and time.monotonic() < self.awaited_until
 
 
 _histories: dict[tuple[str, bytes], _History] = {}
@@ -49,7 +74,7 @@ class SetUpRecord:
             self._uncleared_since[name] = min(since, self._uncleared_since.get(name, since))
         self._called_at = time.monotonic()
         self._earlier: dict[tuple[str, bytes], _History] = {}
-        self._runners: dict[SetUpCall, Writer] = {}
+        self._first_runs: dict[SetUpCall, _FirstRuns] = {}
         self._paths = defaultdict[SetUpCall, dict[str, int]](dict)
         self._makers: dict[tuple[str, str], Writer] = {}
         self._repeated: set[tuple[str, str]] = set()
@@ -64,7 +89,7 @@ class SetUpRecord:
                 or history.called_at < self._uncleared_since.get(call.function, 0.0)
                 or history.is_dropped(call, items, self._most_entries.get(call.function))
             ):
-                history = _histories[key] = _History(self._called_at, {}, self._fills[call.function])
+                history = _histories[key] = _History(self._called_at, {}, self._fills[call.function], [])
             if (call.function, items) in self._fillers:  # One of its entries may be kept in use by all items.
                 self._fills.pop(call.function, {}).clear()
             else:
@@ -73,9 +98,36 @@ class SetUpRecord:
             self._earlier[key] = history
         return self._earlier[key]
 
-    def add_a_run(self, call: SetUpCall, runner: Writer) -> Runs:
-        has_a_rival, now = self._runners.setdefault(call, runner).is_a_rival_of(runner), time.monotonic()
-        return Runs(has_a_rival, now - self.earlier(call, runner.items).called_at, now - self._called_at)
+    def begin(self, call: SetUpCall, runner: Writer, run: bytes) -> Runs:
+        """A call with arguments may be its item's work, which a retry has to do again."""
+        runner = runner if call.arguments else runner._replace(items=range(0))
+        runs = self._first_runs.setdefault(call, _FirstRuns(runner))
+        runs.has_a_rival |= runs.first.is_a_rival_of(runner)
+        is_earlier = any(at < self._called_at for at in self.earlier(call, runner.items).succeeded_in)
+        if not (is_a_repeat := is_earlier or (runs.has_a_rival and runs.awaited_until > 0)):
+            runs.under_way.add(run)
+        return self._runs(call, is_a_repeat, must_wait=is_a_repeat and runs.must_wait())
+
+    def end(self, told: SetUpEnds) -> Runs:
+        """A run asks until it need not wait. It is wary if it could have overwritten, or has seen a new file."""
+        call, run, has_returned = told.call, told.run, told.has_returned
+        if not told.has_begun and self.begin(call, told.runner, run).is_a_repeat:
+            self._first_runs[call].late.add(run)
+        runs, now = self._first_runs[call], time.monotonic()
+        runs.under_way.discard(run)
+        if has_returned:
+            runs.awaited_until = runs.awaited_until or now + 2 * (now - runs.began_at) + _PATIENCE_S
+            runs.are_awaited |= told.is_wary
+            succeeded_in = self.earlier(call).succeeded_in
+            succeeded_in[:] = succeeded_in or [self._called_at]
+        must_wait = has_returned and runs.must_wait()
+        if has_returned and not must_wait:
+            runs.late |= runs.under_way
+        return self._runs(call, run in runs.late, must_wait=must_wait)
+
+    def _runs(self, call: SetUpCall, is_a_repeat: bool, *, must_wait: bool) -> Runs:
+        ages = (time.monotonic() - at for at in (self.earlier(call).called_at, self._called_at))
+        return Runs(self._first_runs[call].has_a_rival, next(ages), next(ages), is_a_repeat, must_wait)
 
     def add(self, call: SetUpCall, writer: Writer, news: list[tuple[str, str, int]]) -> str:
         """Each has a path and its disk. It gives one on which a set-up could destroy items' output, or nothing."""
