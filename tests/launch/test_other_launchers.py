@@ -25,6 +25,8 @@ from treefold._launch.hostfile import Host
         ({"PBS_NODEFILE": "FILE", "NCPUS": "2"}, "a\na\nb\nb\n", {"a": 2, "b": 2}),
         ({"LSB_MCPU_HOSTS": "a 1 b 16 a 2 "}, "", {"a": 3, "b": 16}),
         ({"PE_HOSTFILE": "FILE"}, "a 4 all.q@a UNDEFINED\nb 2 all.q@b 0,0:0,1\na 1 x.q@a <NULL>\n", {"a": 5, "b": 2}),
+        ({"SGE_JOB_SPOOL_DIR": "FILE", "NSLOTS": "1"}, "", {os.uname().nodename: 1}),
+        ({"SGE_JOB_SPOOL_DIR": "FILE", "NSLOTS": "3", "PE_HOSTFILE": "FILE"}, "a 2 q@a\nb 1 q@b\n", {"a": 2, "b": 1}),
     ],
 )
 def test_a_batch_jobs_hosts_and_slots(monkeypatch, tmp_path, variables, text, slots):

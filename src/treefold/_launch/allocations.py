@@ -1,6 +1,7 @@
 """The hosts of a PBS, LSF or Grid Engine job, from the variables that each sets, and its own way to reach them."""
 
 import os
+import socket
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
@@ -29,6 +30,8 @@ def find_allocation() -> Allocation | None:
         # A host has a line for each of its queues: its name, slots, the queue and a binding.
         rows = (line.split()[:2] for line in Path(path).read_text().splitlines() if line.strip())
         return Allocation("Grid Engine", _sum(rows, path), "qrsh")
+    if "SGE_JOB_SPOOL_DIR" in os.environ and (cores := os.environ.get("NSLOTS", "")):  # a job without -pe
+        return Allocation("Grid Engine", _sum([(socket.gethostname(), cores)], "$NSLOTS"), "qrsh")
     return None
 
 
