@@ -92,17 +92,17 @@ def test_a_node_whose_python_does_not_start_with_the_callers_library_path_sits_o
         ("os.path.expanduser('~/survey')", "{}/ana/survey"),
         ("str(__import__('pathlib').Path.home())", "{}/ana"),
         ("__import__('getpass').getuser()", "ana"),
-        ("os.popen('echo ~ $LOGNAME $XDG_CACHE_HOME').read().strip()", "{0}/ana ana {0}/ben/.cache"),
+        ("os.popen('echo ~ $LOGNAME $XDG_CACHE_HOME').read().strip()", "{}/ana ana"),
         ("__import__('wavelib').expanded('~/survey')", "{}/ana/survey"),
-        ("__import__('wavelib').expanded()", "{}/ben/.wavelib"),
-        ("__import__('wavelib').own('.wavelib')", "{}/ben/.wavelib"),
+        ("__import__('wavelib').expanded()", "{}/ana/.wavelib"),
+        ("__import__('wavelib').own('.wavelib')", "{}/ana/.wavelib"),
         ("__import__('wavelib').own('.wavelibrc')", "{}/ana/.wavelibrc"),
         ("__import__('wavelib').expanded('~/.survey')", "{}/ana/.survey"),
         ("__import__('wavelib').at_url('file://~/.survey')", "{}/ana/.survey"),
         ("__import__('wavelib').expanded(__import__('pathlib').Path('~'))", "{}/ana"),
     ],
 )
-def test_fn_has_the_callers_home_and_name_and_libraries_the_nodes_caches(site, tmp_path, expression, expected):
+def test_fn_and_its_libraries_have_the_callers_home_and_name(site, tmp_path, expression, expected):
     (tmp_path / "ana").mkdir(), (tmp_path / "ben").mkdir(), (tmp_path / "ana/.wavelibrc").touch()
     site.node("env", "-u", "XDG_CACHE_HOME", HOME=f"{tmp_path}/ben", LOGNAME="ben")
     environment = Environment(tmp_path / "env", wavelib=1)

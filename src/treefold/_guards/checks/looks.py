@@ -20,10 +20,18 @@ from collections.abc import Callable, Iterator
 from pathlib import PurePath
 from typing import Any, ClassVar, cast
 
-from treefold._guards.checks import import_guard, untraced_programs
+from treefold._guards.checks import guests, import_guard, untraced_programs
 from treefold._guards.checks.births import behind_links, birth_of, birth_of_contents, inode_of
 from treefold._guards.checks.closed_outputs import why_it_is_closed
-from treefold._guards.checks.unseen_looks import CHANGE_MODE, CHANGES, UnseenLook, UnseenLooks, answer_to, version_of
+from treefold._guards.checks.unseen_looks import (
+    CHANGE_MODE,
+    CHANGES,
+    START,
+    UnseenLook,
+    UnseenLooks,
+    answer_to,
+    version_of,
+)
 from treefold._guards.checks.untraced_programs import is_shown
 from treefold._guards.tracing import tracing
 from treefold._guards.tracing.system_calls import stop_at_changes_of_modes
@@ -44,8 +52,6 @@ from treefold._system.lifetimes import Lifetime
 _READS_SOURCES = {"inspect", "linecache", "tokenize", "traceback", "warnings"}
 _MACHINES_OWN = ("/dev", "/etc", "/proc", "/run", "/sys", sys.prefix, sys.base_prefix)
 _ACCESS: dict[int, Look] = {os.R_OK: "read", os.W_OK: "write", os.X_OK: "run"}
-HOME_IN_ITS_PLACE = "/" + os.path.expanduser("~")
-"""The node's, for programs that cannot enter the caller's. The second slash tells the tracer that "~" led there."""
 
 
 class Looks(Guard):
@@ -63,7 +69,7 @@ class Looks(Guard):
         self._passed: dict[tuple[str, Look], Found] = {}
         self._asked_for: set[str] = set()
         """The folders that this job has tried to make. An earlier one may have made them."""
-        self._caller, self._new_folders = callers_own, set[str]()
+        self._caller, self._new_paths = callers_own, set[str]()
         self._difference = ""
         self._is_traced = self._is_needed and not self._is_proved and bool(own.place) and _trace()
         self._sees_refusals = self._is_needed and not own.has_the_rights_of(callers_own) and _trace_modes_too()
@@ -72,6 +78,7 @@ class Looks(Guard):
         self._is_blind = not self._is_proved and bool(own.place) and not self._is_traced
         """Whether nothing can be watched, and the whole folder has yet to be compared."""
         self._was_alike, self._home = False, callers_own.login.home
+        self._is_a_guest, self._home_in_its_place = callers_own.is_a_guest(), callers_own.home_in_its_place()
 
     def during_a_task(self, task: Task) -> Check:
         task.copied_folder = "" if self._is_proved else self._folder
@@ -95,6 +102,8 @@ class Looks(Guard):
             return
         if self._is_needed:
             _install()
+        if self._is_a_guest and not self._sees_refusals:
+            raise OtherFiles(guests.refusal("This node forbids ptrace, so it cannot see what fn is refused"))
         if self._is_needed and self._is_blind:
             if difference := self._compare_all():
                 raise OtherFiles(f"This node forbids ptrace, so all files count as read. {difference}")
@@ -112,7 +121,8 @@ class Looks(Guard):
                 f"{self._temporary}/",
                 self._is_traced,
                 self._sees_refusals,
-                "" if self._home == HOME_IN_ITS_PLACE[1:] else HOME_IN_ITS_PLACE,
+                self._is_a_guest,
+                "" if self._home == self._home_in_its_place[1:] else self._home_in_its_place,
             )
         try:
             try:
@@ -122,7 +132,7 @@ class Looks(Guard):
                 if (self._is_traced or self._sees_refusals) and os.getpid() == self._pid:
                     self._check_the_unseen()
                 if os.getpid() == self._pid:
-                    self._check_new_folders()
+                    self._check_new_paths()
         except BaseException as error:
             if not self._difference or (missing_folder and isinstance(error, OSError)):
                 raise
@@ -132,7 +142,7 @@ class Looks(Guard):
     def is_in_the_missing_folder(self, path: Any) -> bool:
         return bool(missing_folder) and isinstance(path, str | bytes) and self._for_the_caller(os.fsdecode(path))[1]
 
-    unnoticed, refuse = staticmethod(unnoticed), staticmethod(refuse)
+    unnoticed = staticmethod(unnoticed)
 
     @classmethod
     def notice(cls, path: Any, look: Look, *, is_opening: bool = False) -> None:
@@ -147,6 +157,15 @@ class Looks(Guard):
                 raise OtherFiles(difference)
 
     @classmethod
+    def notice_program(cls, command: object) -> None:
+        """The tracer tells of those that forks and compiled code start, once they have run."""
+        if (self := cls._in_force) and self._is_a_guest:
+            if guests.is_a_librarys_program():
+                tracing.tell_if_traced("tell", "allow_a_program", threading.get_native_id())
+            elif os.getpid() == self._pid:
+                refuse(guests.refusal_of_a_program(command))
+
+    @classmethod
     def notice_mkdir(cls, path: Any) -> None:
         if cls._in_force and not isinstance(path, int):
             with contextlib.suppress(OSError):
@@ -156,15 +175,15 @@ class Looks(Guard):
     def notice_rename(cls, target: Any) -> None:
         if cls._in_force:
             with contextlib.suppress(OSError):
-                cls._in_force._new_folders.add(os.path.abspath(os.fsdecode(target)))
+                cls._in_force._new_paths.add(os.path.abspath(os.fsdecode(target)))
 
     def _note_folders(self, *folders: str) -> None:
         self._asked_for.update(folders)
-        self._new_folders.update(folders)
+        self._new_paths.update(folders)
 
-    def _check_new_folders(self) -> None:
-        while self._new_folders and not self._difference:
-            folder = self._for_the_caller(self._new_folders.pop())[0]
+    def _check_new_paths(self) -> None:
+        while self._new_paths and not self._difference:
+            folder = self._for_the_caller(self._new_paths.pop())[0]
             if folder and not _is_a_librarys(folder.removeprefix(self._folder), may_be_hidden=True):
                 self._difference = why_it_is_closed(folder, self._caller, self._find_anew)
 
@@ -227,12 +246,16 @@ class Looks(Guard):
         while batch := tracing.ask("tell", "take"):
             looks += batch
         self._note_folders(*(os.path.normpath(each.path) for each in looks if each.look == "mkdir"))
-        self._new_folders.update(os.path.normpath(each.path) for each in looks if each.look == "rename")
-        differences = (self._check_unseen(each) for each in looks if each.look not in ("mkdir", "rename"))
+        self._new_paths.update(os.path.normpath(each.path) for each in looks if each.look == "made")
+        differences = (self._check_unseen(each) for each in looks if each.look not in ("mkdir", "made"))
         self._difference = self._difference or next(filter(None, differences), "")
 
     def _check_unseen(self, unseen: UnseenLook) -> str:
         path, look, is_relative, pattern, version, born_at, found, is_refused = unseen
+        if look == START:
+            return guests.refusal_of_a_program(path)
+        if path.startswith("~/.") and self._is_a_guest:
+            return guests.why_it_is_not_the_callers(path[2:], look, self._home_in_its_place, self._find_at_home)
         if path.startswith("~"):
             if (
                 look != "write"
@@ -243,7 +266,9 @@ class Looks(Guard):
                 f"A program or compiled code used {path!r}, and the caller's home, {self._home}, is missing on this "
                 f"node or closed to its account, {account_name(os.geteuid())}. Use a folder that is open to both."
             )
-        is_its_own = _is_a_librarys(path.removeprefix(self._folder), may_be_hidden=not is_relative)
+        is_its_own = _is_a_librarys(
+            path.removeprefix(self._folder), may_be_hidden=not (is_relative or self._is_a_guest)
+        )
         if look in CHANGES:
             return _refusal(look, path) if not is_its_own and self._may_only_the_caller(look, path) else ""
         if is_refused and not is_its_own:
@@ -318,6 +343,9 @@ class Looks(Guard):
             and before.version <= theirs.version <= after.version
         )
 
+    def _find_at_home(self, path: str, look: Look) -> Found:
+        return self._ask(questions.Find(f"{self._home}/{path}", look))
+
     def _find_anew(self, path: str, look: Look) -> Found:
         return self._ask(questions.Find(path, look, new_token()))
 
@@ -335,7 +363,7 @@ class Looks(Guard):
         is_lost = is_in_the_folder and bool(missing_folder)
         found = Found("nothing") if is_lost else find(path, look)
         if found.kind == "no permission":
-            is_checked = is_in_the_folder or look != "write"
+            is_checked = is_in_the_folder or look != "write" or self._is_a_guest
         else:
             is_in_doubt = is_in_the_folder and not (self._is_proved or self._is_compared(theirs))
             is_checked = is_in_doubt and (look != "write" or found.kind == "nothing")
@@ -518,6 +546,8 @@ def _audit(event: str, arguments: tuple[Any, ...]) -> None:
         path, _, flags = arguments
         if not flags & (os.O_DIRECTORY | os.O_PATH):
             Looks.notice(path, "write" if flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL) else "read", is_opening=True)
+    elif event in guests.STARTS:
+        Looks.notice_program(arguments[guests.STARTS[event]])
     elif event == "os.mkdir":
         Looks.notice_mkdir(arguments[0])
     elif event == "os.rename":

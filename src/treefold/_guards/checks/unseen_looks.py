@@ -8,7 +8,7 @@ import errno
 import functools
 import os
 import stat
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import PurePath
 from typing import NamedTuple
 
@@ -23,6 +23,7 @@ from treefold._guards.tracing.system_calls import (
     width_of_a_path,
 )
 
+START = "start"
 CHANGES = MOVE, CHANGE_MODE = "move, replace or remove", "change the mode of"
 _BATCH_BYTES = 1 << 15
 _KEPT_JOBS = 32
@@ -33,7 +34,7 @@ _NEEDS = {"read": os.R_OK, "list": os.R_OK, "write": os.W_OK, "run": os.X_OK}
 class UnseenLook(NamedTuple):
     path: str
     look: str
-    """A `Look`, "mkdir", "rename" for the new name, or one of `CHANGES`."""
+    """A `Look`, "mkdir", "made" for a new name, `START` for a program, or one of `CHANGES`."""
     is_relative: bool = False
     """To the working folder."""
     pattern: bytes = b""
@@ -48,7 +49,9 @@ class UnseenLook(NamedTuple):
 
 class UnseenLooks:
     def __init__(self) -> None:
-        self.begin("", "", (), "", False, False, "")
+        self._programs: set[int] = set()
+        """The processes that have become one."""
+        self.begin("", "", (), "", False, False, False, "")
 
     def begin(
         self,
@@ -58,10 +61,12 @@ class UnseenLooks:
         temporary: str,
         is_a_copy: bool,
         has_other_rights: bool,
+        is_a_guest: bool,
         home: str,
     ) -> None:
-        """`home` is how programs spell the node's if it stands for the caller's."""
-        self._home = home
+        """`home` is how programs spell the one that stands for the caller's."""
+        self._home, self._is_a_guest = home, is_a_guest
+        self._may_start: set[int] = set()
         self._is_a_copy, self._has_other_rights = is_a_copy, has_other_rights
         self._folder, self._not_ours, self._temporary, self._own = folder, not_ours, temporary, _inodes_made_by(job)
         self._looks: dict[UnseenLook, None] = {}
@@ -77,6 +82,9 @@ class UnseenLooks:
         self._settled.update((thread, name, each) for name in names for each in (look, "stat", "lstat"))
         if left_to_check:
             self._keep(left_to_check)
+
+    def allow_a_program(self, thread: int) -> None:
+        self._may_start.add(thread)
 
     def has_made(self, inode: tuple[int, int]) -> bool:
         return inode in self._own
@@ -98,7 +106,9 @@ class UnseenLooks:
             self._note(thread, UnseenLook(path_in(thread, arguments[: 1 + call.endswith("at")]), "mkdir"))
         elif call.startswith("rename") and self._has_other_rights:
             width = width_of_a_path(call)
-            self._note(thread, UnseenLook(path_in(thread, arguments[width : 2 * width]), "rename"))
+            self._note(thread, UnseenLook(path_in(thread, arguments[width : 2 * width]), "made"))
+        elif self._is_a_guest and call.startswith(("open", "creat")):
+            self._note_a_new_file(thread, call, arguments)
         on_return = self._called_in_a_copy(thread, call, arguments) if self._is_a_copy else None
         look = _permission_for(thread, call, arguments)
         if self._has_other_rights and look:
@@ -108,6 +118,13 @@ class UnseenLooks:
         if self._has_other_rights and call.startswith(_CHANGING_CALLS):
             return functools.partial(self._note_a_refused_change, thread, call, arguments, on_return)
         return on_return
+
+    def _note_a_new_file(self, thread: int, call: str, arguments: Sequence[int]) -> None:
+        if flags_of_an_open(thread, call, arguments) & os.O_CREAT:
+            path = path_in(thread, arguments[: width_of_a_path(call)])
+            if not (os.path.lexists(path) or os.path.normpath(path).startswith(self._not_ours)):
+                is_refused = os.path.isdir(folder := os.path.dirname(path)) and not os.access(folder, os.W_OK)
+                self._looks[UnseenLook(path, "write" if is_refused else "made", is_refused=is_refused)] = None
 
     def _note_a_refused_change(
         self, thread: int, call: str, arguments: Sequence[int], on_return: Callable[[int], None] | None, error: int
@@ -121,9 +138,9 @@ class UnseenLooks:
                     self._looks[UnseenLook(path, look, is_refused=True)] = None
 
     def _note_a_look_at_home(self, path: str, call: str, look: str) -> None:
-        """But for hidden files, which are the node's."""
+        """On a caller's own node, hidden files are the node's."""
         rest = path[len(self._home) :].strip("/")
-        is_the_callers = not rest.startswith(".") if rest else look == "list" or call == "chdir"
+        is_the_callers = self._is_a_guest or not rest.startswith(".") if rest else look == "list" or call == "chdir"
         if is_the_callers and f"{path}/".startswith(f"{self._home}/"):
             self._looks[UnseenLook(f"~/{rest}", look, found=answer_to(path, look))] = None
 
@@ -162,7 +179,16 @@ class UnseenLooks:
             self._named(thread, name, look)
         return functools.partial(self._note_made, made, not call.startswith("symlink")) if made else None
 
-    def executed(self, thread: int) -> None: ...
+    def executed(self, thread: int) -> None:
+        if self._is_a_guest and self._folder and self._programs.isdisjoint(_lineage_of(thread)):
+            self._programs.add(thread)
+            if self._may_start:
+                self._may_start.pop()
+                return
+            name = "?"
+            with contextlib.suppress(OSError):
+                name = os.readlink(f"/proc/{thread}/exe")
+            self._looks[UnseenLook(name, START)] = None
 
     def lose_sight(self, why: str) -> None: ...
 
@@ -263,6 +289,14 @@ def version_of(path: str) -> tuple[int, ...]:
 @functools.lru_cache(_KEPT_JOBS)
 def _inodes_made_by(job: str) -> set[tuple[int, ...]]:
     return set()
+
+
+def _lineage_of(pid: int) -> Iterator[int]:
+    with contextlib.suppress(OSError):
+        while pid:
+            yield pid
+            with open(f"/proc/{pid}/stat", "rb") as status:
+                pid = int(status.read().rpartition(b")")[2].split()[1])
 
 
 def _bytes_read_by(thread: int) -> bytes:

@@ -1,49 +1,71 @@
-"""A worker has the caller's home folder and user name. Libraries keep their caches and settings in the node's home."""
+"""A worker has the caller's home folder and user name. Where that home is not its own, libraries get another."""
 
+import contextlib
 import os
 from collections.abc import Callable
 from pathlib import PurePath
 
-from treefold._guards.checks import import_guard
-from treefold._guards.checks.looks import HOME_IN_ITS_PLACE, Looks
 from treefold._python.frames import given_to_the_library, path_being_expanded
+from treefold._shipping.loading.guard import guards
+from treefold._shipping.loading.other_files import refuse, unnoticed
 from treefold._shipping.pack.packages import is_library_module
 from treefold._shipping.pack.settings import NOWHERE, with_its_stranger
-from treefold._shipping.pack.working_folder import Login, find
+from treefold._shipping.pack.working_folder import Login, Standpoint, find
 from treefold._system.accounts import callers_accounts
 from treefold._system.environment import VARIABLES_AT_START
+from treefold._system.lifetimes import Lifetime, State
 
 _CACHES = {
     "XDG_CACHE_HOME": ".cache",
     "CUDA_CACHE_PATH": ".nv/ComputeCache",
 }
 """Those by which compiled code and programs find a folder that the node's account can write."""
-_NODES_HOME = HOME_IN_ITS_PLACE[1:]
-_out_of_reach: set[str | None] = set()
-"""The current job's home, if this node lacks it or may not enter it."""
+_NODES_HOME = os.path.expanduser("~")
 
 
-def variables_of(login: Login) -> dict[str, str | None]:
-    _out_of_reach.clear()
+class _Homes(State):
+    """Those of the job whose variables are in force."""
+
+    lifetime = Lifetime.WORKER
+    for_libraries: str = _NODES_HOME
+    for_programs: str = ""
+    """If they cannot have the caller's."""
+
+
+_homes = _Homes()
+
+
+def variables_of(caller: Standpoint) -> dict[str, str | None]:
+    login = caller.login
+    _homes.for_libraries, _homes.for_programs = _NODES_HOME, ""
     if (home := login.home) in ("", _NODES_HOME):
         return login.variables
-    with Looks.unnoticed():
-        if login.has_a_home and not os.path.isdir(f"{home}/."):
-            _out_of_reach.add(home)
+    with unnoticed():
+        usable = without_a_strangers_home({"HOME": home})
+        if caller.account()[0] == os.geteuid() and usable["HOME"] == home and os.access(home, os.W_OK):
+            _homes.for_libraries = home
+            return login.variables
+        if caller.is_a_guest():
+            _homes.for_libraries = _homes.for_programs = caller.home_in_its_place()
+            with contextlib.suppress(OSError):
+                os.makedirs(_homes.for_programs, 0o700, exist_ok=True)
+        elif login.place_of_home and not os.path.isdir(f"{home}/."):
+            _homes.for_programs = caller.home_in_its_place()
     caches = {
         name: f"{_NODES_HOME}/{each}" for name, each in _CACHES.items() if name.encode() not in VARIABLES_AT_START
     }
-    return login.variables | caches | without_a_strangers_home({"HOME": home})
+    return login.variables | caches | usable
 
 
-def for_programs(variables: dict[str, str | None]) -> dict[str, str | None]:
+def for_programs(login: Login, variables: dict[str, str | None]) -> dict[str, str | None]:
     """In a home that is out of reach they would find no settings, and go on with their defaults."""
-    return variables | {"HOME": HOME_IN_ITS_PLACE} if variables.get("HOME") in _out_of_reach else variables
+    is_replaced = _homes.for_programs and variables.get("HOME") == login.home
+    return variables | {"HOME": _homes.for_programs} if is_replaced else variables
 
 
 def home_for_the_user(login: Login, value: str) -> str:
     """It undoes `for_programs`."""
-    return login.home if _out_of_reach and value == HOME_IN_ITS_PLACE else value
+    return login.home if value == _homes.for_programs else value
 
 
 def without_a_strangers_home(variables: dict[str, str | None]) -> dict[str, str | None]:
@@ -60,9 +82,9 @@ def is_for_a_users_path(login: Login | None) -> bool:
     paths = (part for each in given for part in each.split("://"))
     if any(each[:1] == "~" and PurePath(each).parts[:2] == PurePath(path).parts[:2] for each in paths):
         return True
-    if not login or login.home in ("", _NODES_HOME, *_out_of_reach):
+    if not login or login.home in ("", _NODES_HOME):
         return False
-    with Looks.unnoticed():  # The caller's own file of data or settings, whoever has named it
+    with unnoticed():  # The caller's own file of data or settings, whoever has named it
         return os.path.isfile(theirs := login.home + path[1:]) and os.access(theirs, os.R_OK)
 
 
@@ -79,17 +101,17 @@ def library_path_of(login: Login, checked: Callable[[str], str | None]) -> dict[
 
 def home_for_a_library(login: Login, value: str) -> str:
     """Unless the program has chosen another."""
-    return _NODES_HOME if value.removeprefix(NOWHERE) in (login.home, HOME_IN_ITS_PLACE) else value
+    return _homes.for_libraries if value.removeprefix(NOWHERE) in (login.home, _homes.for_programs) else value
 
 
 def refuse_a_missing_home(login: Login, value: str) -> None:
-    if (guard := import_guard.of_this_thread()) and guard.is_importing and guard.is_callers:
+    if guards.is_repeating_an_import():
         return  # The job gets the caller's values, and not this import's.
-    if login.has_a_home and value != _NODES_HOME and value.removeprefix(NOWHERE) == (home := login.home):
-        with Looks.unnoticed():
+    if login.place_of_home and value != _NODES_HOME and value.removeprefix(NOWHERE) == (home := login.home):
+        with unnoticed():
             is_missing = find(value, "stat").kind == "nothing"
         if is_missing:
-            Looks.refuse(
+            refuse(
                 f"fn or op expands ~, and this node lacks the caller's home folder, {with_its_stranger(home)}. "
                 "Use a folder that the nodes share, or spell out the node's own."
             )

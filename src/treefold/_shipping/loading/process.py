@@ -48,14 +48,15 @@ class JobVariables:
             swap_variables(JobVariables._undo)
             reads.login = login = self._manifest.standpoint.login
             take_umask_of(self._manifest.standpoint)
-            JobVariables._undo = swap_variables(for_programs(variables_of(login) | self._library_path | self._values))
+            values = variables_of(self._manifest.standpoint) | self._library_path | self._values
+            JobVariables._undo = swap_variables(for_programs(login, values))
             JobVariables._in_force = self._manifest
 
     def add(self, variables: dict[str, str | None]) -> None:
         new = self._usable({name: value for name, value in variables.items() if name not in self._settled})
         self._values |= new
         self._settled |= new.keys()
-        JobVariables._undo = swap_variables(for_programs(new)) | JobVariables._undo
+        JobVariables._undo = swap_variables(for_programs(self._manifest.standpoint.login, new)) | JobVariables._undo
 
     @classmethod
     def undo_those_of(cls, manifest: Manifest) -> None:

@@ -20,6 +20,7 @@ from treefold._system.interpreter import spelled_library_path
 
 Look = Literal["stat", "lstat", "read", "list", "write", "run", "digest", "inode"]
 LOGIN_VARIABLES = ("HOME", "LOGNAME", "USER", "LNAME", "USERNAME")
+_OWN_HOME = os.path.expanduser("~")
 
 
 class Login(NamedTuple):
@@ -29,7 +30,8 @@ class Login(NamedTuple):
     """The `LOGIN_VARIABLES`, as the process began with them."""
     defaults: dict[str, str]
     """What the standard library falls back on, by the last variable that it tries."""
-    has_a_home: bool
+    place_of_home: str
+    """Empty if it has none."""
     umask: int
     library_path: Sequence[tuple[str, str]] = ()
     """See `spelled_library_path`."""
@@ -51,6 +53,23 @@ class Standpoint(NamedTuple):
         """The user and the groups by which it opens files."""
         ids = {name: numbers for name, *numbers in map(str.split, self.rights)}
         return int(ids["Uid:"][-1]), {*map(int, ids["Gid:"][-1:] + ids["Groups:"])}
+
+    def is_a_guest(self) -> bool:
+        """Whether this process, which is not root, has another account on the very disks of that one.
+
+        On other disks an account's number means nothing: one person has several, as on a laptop and a rented machine.
+        """
+        if os.geteuid() in (0, self.account()[0]):
+            return False
+        theirs = {self.folder: self.place[0] if self.place else "", self.login.home: self.login.place_of_home}
+        return any(place and place == _place_at(path) for path, place in theirs.items())
+
+    def home_in_its_place(self) -> str:
+        """For programs here that cannot have that one's home. A second slash tells a tracer that "~" led there.
+
+        A guest gets an empty one, or it would run with the settings of the node's owner.
+        """
+        return f"{_OWN_HOME}/.cache/treefold/guests/{self.account()[0]}" if self.is_a_guest() else f"/{_OWN_HOME}"
 
     def has_the_rights_of(self, other: "Standpoint") -> bool:
         """Whether it is the same account, in the same groups or more."""
@@ -86,8 +105,14 @@ def _login(umask: int) -> Login:
     variables, defaults = {name: None if each is None else os.fsdecode(each) for name, each in values.items()}, {}
     if account := NameService.name_and_home(os.getuid()):
         defaults = {"HOME": account[1], "USERNAME": account[0]}
-    has_a_home = os.path.isdir(variables["HOME"] or defaults.get("HOME", ""))
-    return Login(variables, defaults, has_a_home, umask)
+    return Login(variables, defaults, _place_at(variables["HOME"] or defaults.get("HOME", "")), umask)
+
+
+def _place_at(folder: str) -> str:
+    with contextlib.suppress(OSError, ValueError):
+        if stat.S_ISDIR((status := os.stat(folder)).st_mode):
+            return place_of(status)
+    return ""
 
 
 def find(path: str, look: Look) -> Found:
