@@ -2,7 +2,6 @@
 
 import os
 import secrets
-import site
 import subprocess
 import sys
 import tempfile
@@ -55,34 +54,6 @@ def node(python=sys.executable, before=(), options=(), **variables):
 
 def call(*command, cwd=None, **variables):
     return subprocess.call(command, env=os.environ | variables, cwd=cwd, timeout=150)
-
-
-def python_for_all():
-    """Debian's, which any account may read, with this one's packages."""
-    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", "env"], check=True)
-    write("env/lib/python3.11/site-packages/all.pth", f"import site; site.addsitedir({site.getsitepackages()[0]!r})")
-    os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
-    return f"{HERE}/env/bin/python"
-
-
-def as_member(uid):
-    """An account with a group of its own, and one that all share."""
-    (home := HERE / f"home{uid}").mkdir(exist_ok=True)
-    os.chown(home, uid, uid)
-    return ["setpriv", f"--reuid={uid}", f"--regid={uid}", "--groups=54300", "env", f"HOME={home}"]
-
-
-def compare_under_another_account(code, home_mode):
-    """A refusal is right too."""
-    os.environ["TMPDIR"] = "/var/tmp"  # What lies in a node's temporary folder is not checked.
-    python = python_for_all()
-    node(python, as_member(54320))
-    for name in ("data", ".data"):
-        write(f"home54321/{name}/a.csv", "5")
-    os.chmod("home54321", home_mode)
-    job = write("work/job.py", code + COMPARE.replace("got != loop", "got != loop and 'Mismatch' not in str(got)"))
-    os.chown("work", 54321, 54300), os.chmod("work", 0o775)
-    return call(*as_member(54321), python, job, cwd="work")
 
 
 def mixes_builds(command):
