@@ -198,7 +198,7 @@ def _node(args: argparse.Namespace) -> int:
     key, machine = supervised.read_orders(0) if args.supervised else (find_key(), None)
     advertise, share = (machine.host, machine.share) if machine else (args.advertise, None)
     from treefold._engine.core.node.ledger import usable_bytes
-    from treefold._engine.node.daemon import run_node
+    from treefold._engine.node.command import run_node
     from treefold._engine.node.footprint import count_shared_pages
     from treefold._engine.node.on_demand import OnDemand
     from treefold._launch.slurm_job import own_machine, own_rack

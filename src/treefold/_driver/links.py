@@ -35,6 +35,7 @@ from treefold._engine.core.timings import (
     SETTLE_S,
     patience_under,
 )
+from treefold._engine.wire.account_keys import AccountRefused
 from treefold._engine.wire.addresses import join_address
 from treefold._engine.wire.control import Control
 from treefold._engine.wire.handshake import Connection, Credentials, OtherVersion
@@ -58,7 +59,7 @@ from treefold._system.under_run import note_caller
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 SILENCE = "it does not answer"
-_REFUSALS = ConnectionRefusedError, ssl.SSLCertVerificationError, OtherVersion
+_REFUSALS = ConnectionRefusedError, ssl.SSLCertVerificationError, OtherVersion, AccountRefused
 _WARN_AGAIN_S = 600.0
 Result = TypeVar("Result")
 
@@ -347,6 +348,8 @@ class Links:
                     f"the node at {seed} holds another cluster key. This process took key= if that was given, and "
                     f"otherwise all of {key_source()}"
                 )
+            if isinstance(error, AccountRefused):
+                return AuthenticationFailed(f"the node at {seed} refuses this key: {error}")
             if isinstance(error, OtherVersion):
                 return EnvironmentMismatch(f"the node at {seed} runs another release: {error}")
         if waited_s < (min(refused_s, timeout_s) if all_failed else timeout_s):

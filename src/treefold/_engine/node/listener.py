@@ -35,8 +35,13 @@ class Listener:
         on_driver: Callable[[Connection, Hello], None],
         on_request: Callable[[Channel, Request], None],
         on_shortage: Callable[[], None],
+        screen: Callable[[socket.socket], socket.socket | None] = lambda plain: plain,
     ) -> None:
-        """`welcome` is also told at which host the node was reached. All four are called on other threads."""
+        """`welcome` is also told at which host the node was reached. All are called on other threads.
+
+        `screen` has each connection before the handshake, and gives None if it has taken it over.
+        """
+        self._screen = screen
         self._listening, self._keys, self._welcome = listening, keys, welcome
         self._on_driver, self._on_request, self._on_shortage = on_driver, on_request, on_shortage
         self._mute: dict[int, tuple[socket.socket, float]] = {}
@@ -109,7 +114,9 @@ class Listener:
     def _greet(self, plain: socket.socket, handle: socket.socket) -> None:
         try:
             host = own_host(plain)
-            connection, hello = answer(plain, self._keys, lambda hello, secret: self._welcome(host, hello, secret))
+            if not (kept := self._screen(plain)):
+                return
+            connection, hello = answer(kept, self._keys, lambda hello, secret: self._welcome(host, hello, secret))
         except OSError as error:
             _log.info("refused a connection: %s", error)
             return

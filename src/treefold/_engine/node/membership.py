@@ -48,6 +48,12 @@ class Membership:
         self._given.add(seed)
         self._add_seed(seed)
 
+    def mirror(self, address: str, members: Members) -> None:
+        """For an account's node, which goes by the address and the list of its root node."""
+        with self._lock:
+            self.address, self._lists = address or self.address, {"": members}
+            self._listings.clear()
+
     @property
     def is_joining(self) -> bool:
         """Whether its first try with a given seed is still under way."""

@@ -13,6 +13,7 @@ from typing import Any
 from treefold._engine.core import ranges
 from treefold._engine.core.messages import Beat, DriverId, Failure, Goodbye, JobId, NodeId, Orders, Ping, ToNode
 from treefold._engine.core.node import commands as do
+from treefold._engine.core.node.allowances import Allowance
 from treefold._engine.core.node.commands import ValueId
 from treefold._engine.core.node.inspection import inspect
 from treefold._engine.core.node.scheduler import Scheduler
@@ -88,6 +89,7 @@ class Runtime:
         self._logger = Threads(1, "treefold-log") if _log.isEnabledFor(logging.INFO) else None
         self._trim_at, self._decide_at, self._on_left = 0.0, 0.0, on_left
         self._buffer_bytes = 0
+        self.on_decided: Callable[[], None] = lambda: None
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)
 
     def close(self) -> None:
@@ -113,6 +115,10 @@ class Runtime:
         if not self.scheduler.departure and self._logger and self.scheduler.jobs:
             self._logger.submit(_log.info, "is leaving, and first hands over its finished work")
         self.scheduler.leave(time.monotonic(), is_terminated=is_terminated)
+        self._owners.decide_soon()
+
+    def allow(self, allowance: Allowance) -> None:
+        self.scheduler.allow(allowance)
         self._owners.decide_soon()
 
     def cancel(self, call: JobId, by: str) -> None:
@@ -276,6 +282,7 @@ class Runtime:
         self._store.trim(for_blocks - pooled, self.scheduler.budget.unnamed_bytes())
         self._decide_at = self._loop.time() + self._undecided_s()
         self._tick_in_time()
+        self.on_decided()
 
     def _tick_in_time(self) -> None:
         measure_in_s = self.scheduler.budget.measure_in_s(_PROCESSORS) if self.scheduler.jobs else inf

@@ -1,9 +1,7 @@
 """Both ends prove the cluster key in mutual TLS 1.3, and agree inside it on the keys for the frames that follow."""
 
 import contextlib
-import datetime
 import functools
-import hashlib
 import os
 import socket
 import ssl
@@ -14,19 +12,16 @@ from dataclasses import dataclass, replace
 from typing import Literal, TypeVar
 
 import msgspec
-from cryptography import x509
-from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from treefold._engine.core.timings import HANDSHAKE_S
+from treefold._engine.wire.account_keys import Identity, identity_in
 from treefold._engine.wire.addresses import split_address
+from treefold._engine.wire.certificates import context, named, stretched, unsigned
 from treefold._engine.wire.frames import HEADER_BYTES, MOST_MESSAGE_BYTES, BadFrame, Cipher, decode, read_header
 from treefold._engine.wire.keys import bare_key
 from treefold._engine.wire.protocol import VERSION, Forwarded, Hello, Welcome
-from treefold._errors import AuthenticationFailed
-from treefold._system.libc import memfd_create
 
-LEAST_KEY_LENGTH = 32
 FORWARDING_ROUND_TRIPS = 4  # TCP, TLS, the greetings, and the answer
 RESEND_US = (20_000, 10_000)
 """A lost packet with none behind it waits for TCP's timer, which is otherwise 200 ms or more.
@@ -50,6 +45,8 @@ class NotForwarded(ConnectionError):
 class Credentials:
     client: ssl.SSLContext
     server: ssl.SSLContext
+    identity: Identity | None
+    """In a group's cluster, whoever dials proves this first."""
 
 
 @dataclass(frozen=True)
@@ -63,29 +60,13 @@ class Connection:
 @functools.lru_cache(maxsize=8)
 def credentials(key: str) -> Credentials:
     """Everyone who holds the key derives the same certificate, and trusts no other."""
-    if len(key := bare_key(key)) < LEAST_KEY_LENGTH:
-        raise AuthenticationFailed(f"the cluster key has {len(key)} characters and needs {LEAST_KEY_LENGTH} or more")
-    private = Ed25519PrivateKey.from_private_bytes(
-        hashlib.scrypt(key.encode(), salt=b"treefold cluster key", n=1 << 14, r=8, p=1, dklen=32)
+    identity = identity_in(key := bare_key(key))
+    seed = stretched(identity.shared_key if identity else key, b"treefold cluster key")
+    private, name = Ed25519PrivateKey.from_private_bytes(seed), named("treefold")
+    own = unsigned(name, name, private).sign(private, None)
+    return Credentials(
+        context(private, own, own, is_server=False), context(private, own, own, is_server=True), identity
     )
-    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "treefold")])
-    forever = datetime.datetime(1970, 1, 1), datetime.datetime(9999, 1, 1)
-    certificate = x509.CertificateBuilder(name, name, private.public_key(), 1, *forever).sign(private, None)
-    pem = serialization.Encoding.PEM
-    public_pem = certificate.public_bytes(pem)
-    contexts = Credentials(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
-    with open(memfd_create("treefold-key"), "wb", buffering=0) as file:  # ssl reads keys only from files
-        file.write(
-            public_pem + private.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-        )
-        for context in (contexts.client, contexts.server):
-            context.minimum_version = ssl.TLSVersion.TLSv1_3
-            context.check_hostname = False
-            context.verify_mode = ssl.CERT_REQUIRED
-            context.load_verify_locations(cadata=public_pem.decode())
-            context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
-    contexts.server.num_tickets = 0
-    return contexts
 
 
 def dial(
@@ -113,6 +94,8 @@ def connect(address: str, timeout_s: float) -> socket.socket:
 
 def _greet(plain: socket.socket, keys: Credentials, hello: Hello, timeout_s: float) -> tuple[Connection, Welcome]:
     plain.settimeout(timeout_s)
+    if keys.identity:
+        (plain := keys.identity.prove(plain)).settimeout(timeout_s)
     with plain, keys.client.wrap_socket(plain) as tls:
         _send(tls, hello)
         welcome = _receive(tls, Welcome)

@@ -59,6 +59,12 @@ class Admission:
         self._look_at, self._job_count = now + LOOK_AGAIN_S, len(jobs)
         return None
 
+    def _is_allowed(self, job: NodeJob, admitted_bytes: float) -> bool:
+        """Beside other accounts' jobs. A small one that has room does not wait for the root node's word."""
+        if job.needed_bytes <= min(SMALL_JOBS_SHARE * self._usable, self._budget.free_bytes()):
+            return True
+        return self._budget.least_bytes() + job.needed_bytes <= admitted_bytes
+
     def _fits(self, job: NodeJob, active: list[NodeJob], silent: list[NodeJob]) -> bool:
         """A job that is alone may always try. What a silent driver's job holds can go to disk."""
         own = self._ledger.unpinned_bytes(job.keys) + job.unnamed_bytes
@@ -75,6 +81,9 @@ class Admission:
         if earlier >= CALLERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
             tasks = min(max(other.all_tasks_bytes for other in active), MOST_TASKS_SHARE * self._usable)
             promised += int(tasks) + sum(each.waiting_bytes for each in (job, *active))
+        allowance = self._budget.allowance
+        if allowance.admitted_bytes < math.inf and not self._is_allowed(job, allowance.admitted_bytes):
+            return False
         if not active or promised <= self._usable:
             return True
         nbytes = own + job.working_bytes + job.waiting_bytes

@@ -9,6 +9,7 @@ from math import inf
 from operator import attrgetter
 
 from treefold._engine.core.messages import JobId
+from treefold._engine.core.node.allowances import Allowance
 from treefold._engine.core.node.commands import Spill, Task, ValueId
 from treefold._engine.core.node.job import NodeJob
 from treefold._engine.core.node.ledger import HEADROOM, Ledger, least_bytes
@@ -23,6 +24,7 @@ MOST_STOPPING_BYTES = 128 << 20
 LONGEST_PAUSE_S = 1.0  # a worker may never die, as on a hung disk
 NOISE_BYTES = 1 << 20
 SHORT_SHARE = 0.25
+SPARED_SHARE = 1 / 8  # no cache fills it while other accounts use the machine, since only its owner can evict that
 _PRIVATE_BYTES = attrgetter("private_bytes")
 
 
@@ -37,6 +39,7 @@ class MemoryBudget:
         self._store = store
         self._usable, self._ledger, self._workers, self._jobs = usable, ledger, workers, jobs
         self._interpreters = workers.interpreters
+        self.allowance = Allowance()
         self.spill: Spill | None = None
         """The one that is under way."""
         self._spilling_bytes = 0
@@ -47,18 +50,33 @@ class MemoryBudget:
         in_workers: int = sum(map(_PRIVATE_BYTES, self._workers.all.values()))
         return self._ledger.used_bytes + self._interpreters.used_bytes + in_workers
 
+    def held_bytes(self) -> int:
+        """What `reclaim` would leave."""
+        idle = self._interpreters.idle_bytes() + sum(map(_PRIVATE_BYTES, self._workers.idle()))
+        return self.used_bytes() - self._ledger.cached_bytes - idle
+
+    def least_bytes(self) -> int:
+        """Enough for one task of each admitted job."""
+        tasks = sum(max(job.working_bytes, job.task_bytes) for job in self._jobs.values() if job.admitted)
+        return self._ledger.pinned_bytes + self._ledger.value_bytes + self.unnamed_bytes() + tasks
+
+    @property
+    def _most_bytes(self) -> int:
+        return self._usable - self.allowance.held_elsewhere
+
     def unused_bytes(self) -> int:
-        return self._usable - self.used_bytes()
+        return self._most_bytes - self.used_bytes()
 
     def free_bytes(self) -> int:
         """What is neither used nor promised."""
         in_workers = sum([worker.expected_bytes for worker in self._workers.all.values()])
         promised = self._spilling_bytes + self.unnamed_bytes() + self.buffer_bytes() + in_workers
+        promised += self.allowance.promised_elsewhere
         return self._usable - self._ledger.used_bytes - self._interpreters.used_bytes - promised
 
     def unpinned_bytes(self) -> int:
         """What the running jobs' inputs leave."""
-        return self._usable - self._ledger.pinned_bytes
+        return self._usable - self._ledger.pinned_bytes - self.allowance.promised_elsewhere
 
     def lingering_bytes(self, job: NodeJob) -> int:
         """Of ended jobs' inputs, what stays until running tasks end and is of no use to this job."""
@@ -79,6 +97,9 @@ class MemoryBudget:
 
     def leave_room_for_reuse(self) -> None:
         """Freed results keep their pages only in free memory, and that saves more than old inputs do."""
+        if self.allowance.is_shared and (short := int(SPARED_SHARE * self._usable) - self.free_bytes()) > 0:
+            self._ledger.evict(short)
+            self.reclaim(-self.free_bytes())
         if self._ledger.cached_bytes:
             foldings = (job.folding for job in self._jobs.values() if job.folding.running)
             wanted = max((2 * each.slots * each.sizing.mapped_bytes for each in foldings), default=0)
@@ -108,7 +129,7 @@ class MemoryBudget:
         Several that grow are stopped early. One that grows alone is not, so the headroom has to last until it is seen.
         """
         busy = self._workers.busy.values()
-        for_one_s = (self._usable - self.used_bytes()) / ALLOCATION_RATE / STOPPING_TICKS
+        for_one_s = self.unused_bytes() / ALLOCATION_RATE / STOPPING_TICKS
         if for_one_s < SOONEST_S:
             rises = [worker.rise_bytes for worker in busy if not worker.ending]
             if any(rises) and sum(rise > NOISE_BYTES for rise in rises) <= 1:
@@ -226,14 +247,14 @@ class MemoryBudget:
 
     def is_far_from_full(self) -> bool:
         most_bytes = self.used_bytes() + len(self._workers.busy) * MOST_STOPPING_BYTES
-        return not self._has_paused and most_bytes <= self._usable
+        return not self._has_paused and most_bytes <= self._most_bytes
 
     def stop_overflow(self, now: float) -> tuple[WorkerState, str] | None:
         """Stop tasks until the rest fit. Returns a worker whose task can never fit here, and why."""
         if self.is_far_from_full():
             return None
-        self._interpreters.reclaim(self.used_bytes() + self._stopping_bytes() - self._usable)
-        if self.used_bytes() > self._usable:
+        self._interpreters.reclaim(self.used_bytes() + self._stopping_bytes() - self._most_bytes)
+        if self.unused_bytes() < 0:
             self._workers.end_all(lambda worker: worker.ending and worker.rise_bytes > NOISE_BYTES, patience_s=0)
         hopeless = self._stop_the_largest() if self._overflow() > 0 else None
         self._pause_growth(now)
@@ -255,7 +276,7 @@ class MemoryBudget:
         rising = [worker for worker in alive if worker.task and worker.rise_bytes > NOISE_BYTES]
         ahead = sum(min(STOPPING_TICKS * worker.rise_bytes, MOST_STOPPING_BYTES) for worker in rising)
         is_leaving = self._leaving_bytes() > 0
-        for worker in rising if is_leaving and self.used_bytes() + ahead > self._usable else ():
+        for worker in rising if is_leaving and self.used_bytes() + ahead > self._most_bytes else ():
             worker.paused_at = min(worker.paused_at, now)
         for worker in alive:
             worker.paused_at = worker.paused_at if is_leaving else inf
@@ -282,6 +303,7 @@ class MemoryBudget:
         had_it_all = not (others or culprit.bytes_before_task) and self._leaving_bytes() == culprit.private_bytes
         # A round may have begun since the task did, and its memory cannot be spilled.
         had_it_all &= not any(each.admitted and each.folding.shelf.is_in_striped_round for each in self._jobs.values())
+        had_it_all &= self.allowance.may_try
         is_too_large = sum(job.admit.buffer_sizes) + grown > self._usable and not culprit.task.is_divisible
         if culprit.is_frugal and (is_too_large or (had_it_all and culprit.promised_bytes >= self._usable)):
             return culprit, self.explain(job, culprit.task, grown + self._shared_bytes(job, culprit.task))
@@ -300,6 +322,8 @@ class MemoryBudget:
             f"{task.describe()} needs {format_size(nbytes)} or more beside"
             f" {format_size(sum(job.admit.buffer_sizes))} of inputs,"
             f" and the node has {format_size(self._usable)} for jobs"
+            + f", of which other accounts hold {format_size(self.allowance.held_elsewhere)}"
+            * self.allowance.is_shared
         )
 
     def lacks_room_for_python(self, job: NodeJob) -> str:
@@ -316,11 +340,11 @@ class MemoryBudget:
         """What is too much even once the workers that are ending have gone."""
         staying = (worker.python for worker in self._workers.all.values() if not worker.ending)
         leaving = self._leaving_bytes() + self._interpreters.leaving_bytes(staying)
-        return self.used_bytes() + self._stopping_bytes() - leaving - self._usable
+        return self.used_bytes() + self._stopping_bytes() - leaving - self._most_bytes
 
     def _overshoot(self) -> int:
         """What is too much until then."""
-        return self.used_bytes() + self._stopping_bytes() - int((1 + HEADROOM / 2) * self._usable)
+        return self.used_bytes() + self._stopping_bytes() - int((1 + HEADROOM / 2) * self._most_bytes)
 
     def _leaving_bytes(self) -> int:
         return sum(worker.private_bytes for worker in self._workers.all.values() if worker.ending)

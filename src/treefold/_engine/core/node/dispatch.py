@@ -219,6 +219,8 @@ class Dispatch:
             return False
         if not (step.for_round or self._budget.keeps_to_its_peak(job, step.kind, now)):
             return False
+        if step.kind == "map" and self._is_another_accounts_turn(job):
+            return False
         warm = self._workers.warm_for(job)
         # A used worker may be the cause of a failure.
         if warm and (job.folding.is_retry(step) or warm.is_frugal != job.need.is_frugal):
@@ -245,6 +247,14 @@ class Dispatch:
         self._workers.assign(worker := warm or self._workers.add(job, gpus, now), job, task, now)
         self._commands.append(StartTask(task, worker.id))
         return True
+
+    def _is_another_accounts_turn(self, job: NodeJob) -> bool:
+        budget, allowance = self._budget, self._budget.allowance
+        if self._workers.busy:
+            return allowance.cores < self._cores and self._cores - self._free_cores() + job.cores > allowance.cores
+        return (
+            not allowance.may_try and job.task_bytes > budget.free_bytes() + budget.used_bytes() - budget.held_bytes()
+        )
 
     def _start_add(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float) -> bool:
         nbytes = job.folding.peak.output_bytes(step)

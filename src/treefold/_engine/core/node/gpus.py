@@ -29,6 +29,8 @@ class Gpus:
 
     def __init__(self, count: int, usable: int, workers: WorkerTable) -> None:
         self._count, self._usable, self._workers = count, usable, workers
+        self.closed: frozenset[int] = frozenset()
+        """Those that are other accounts'."""
         self._wanting: list[NodeJob] = []
         self._calls_with_items: dict[str, int] = {}
         """With their priorities."""
@@ -64,7 +66,7 @@ class Gpus:
             return
         idle = [worker for worker in self._workers.idle() if worker.gpus]
         for worker in idle:
-            if not worker.gpu_call and now - worker.since >= GPU_TURN_S:
+            if self.closed.intersection(worker.gpus) or (not worker.gpu_call and now - worker.since >= GPU_TURN_S):
                 self._workers.end(worker)
         line = self._line() if idle else []
         for needy in (job for at, job in enumerate(line) if all(job.user != other.user for other in line[:at])):
@@ -130,7 +132,7 @@ class Gpus:
         return sum(w.gpu_share for w in self._holders() if self._users.get(w.gpu_call) == user and not w.ending)
 
     def _loads(self, holders: Iterable[WorkerState]) -> list[float]:
-        loads = [0.0] * self._count
+        loads = [float(device in self.closed) for device in range(self._count)]
         for worker in holders:
             for device in worker.gpus:
                 loads[device] += min(worker.gpu_share, 1)
