@@ -21,14 +21,24 @@ from treefold._python import collector
 from treefold._python.frames import callers
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._system.descriptors import is_open_as, open_paths
+from treefold._system.lifetimes import Lifetime, State
 
 _UNFED_S = 1.0  # Nothing shows that such a one has any output, and it may be a server that will never end.
 _STARTING_S = 1.0
-_fed: weakref.WeakSet[Any] = weakref.WeakSet()
-_watched: weakref.WeakSet[Any] = weakref.WeakSet()
-_signalled: set[int] = set()
-"""The processes and groups that user code has sent a signal to. How those end is its own affair."""
 _NAME_OF_A_DESCRIPTOR = re.compile(r"/(?:dev|proc/\w+)/fd/\d+")
+
+
+class _Pipes(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.fed: weakref.WeakSet[Any] = weakref.WeakSet()
+        self.watched: weakref.WeakSet[Any] = weakref.WeakSet()
+        self.signalled: set[int] = set()
+        """The processes and groups that user code has sent a signal to. How those end is its own affair."""
+
+
+_pipes = _Pipes()
 
 
 def watch_pipe(opened: Any) -> None:
@@ -38,17 +48,17 @@ def watch_pipe(opened: Any) -> None:
     def write(data: Any) -> int | None:
         file: Any = held()
         vars(file).pop("write", None)
-        _fed.add(file)
+        _pipes.fed.add(file)
         return io.FileIO.write(file, data)
 
     def fileno() -> int:
         file: Any = held()
         if not next(callers())[0].startswith("treefold."):
-            _fed.add(file)
+            _pipes.fed.add(file)
         return io.FileIO.fileno(file)
 
     vars(raw).update(write=write, fileno=fileno)
-    _watched.add(raw)
+    _pipes.watched.add(raw)
     _listen()
 
 
@@ -56,12 +66,14 @@ def watch_pipe(opened: Any) -> None:
 def _listen() -> None:
     def hear(event: str, arguments: tuple[Any, ...]) -> None:
         if event in ("os.kill", "os.killpg") and arguments[1]:
-            _signalled.add(abs(arguments[0]))
-        elif event in ("open", "os.system", "os.posix_spawn", "subprocess.Popen") and _watched:
+            _pipes.signalled.add(abs(arguments[0]))
+        elif event in ("open", "os.system", "os.posix_spawn", "subprocess.Popen") and _pipes.watched:
             for name in _NAME_OF_A_DESCRIPTOR.findall(repr(arguments[:2])):
                 with contextlib.suppress(OSError, ValueError, RuntimeError):  # Another thread may open or close one.
                     pipe = os.stat(name)
-                    _fed.update(each for each in _watched if not each.closed and is_open_as(each.fileno(), pipe))
+                    _pipes.fed.update(
+                        each for each in _pipes.watched if not each.closed and is_open_as(each.fileno(), pipe)
+                    )
 
     sys.addaudithook(hear)
 
@@ -92,7 +104,7 @@ class Pipeline:
 
     def may_have_output(self) -> bool:
         """Only the writes to a `Popen`'s own pipe are seen."""
-        return (not self._input or _raw_of(self._input) in _fed) and not self._is_ignored
+        return (not self._input or _raw_of(self._input) in _pipes.fed) and not self._is_ignored
 
     def files(self) -> dict[str, bool]:
         """Those that it has open for its output. With each: whether it writes at a position of its own."""
@@ -150,7 +162,7 @@ class Pipeline:
 
     def _failure(self) -> str:
         """A status that user code has collected is its own affair."""
-        if not self.may_have_output() or _signalled.intersection(self._all):
+        if not self.may_have_output() or _pipes.signalled.intersection(self._all):
             return ""
         collected = {each.pid: each.returncode for each in self._dropped}
         for process in self._all:

@@ -17,13 +17,16 @@ from treefold._shipping.pack.moment import environment
 from treefold._shipping.pack.packages import is_library_module
 from treefold._shipping.pack.settings import swap_variables
 from treefold._shipping.pack.working_folder import LOGIN_VARIABLES, Login
+from treefold._system.lifetimes import Lifetime, State
 from treefold._system.machine import is_the_nodes_own
 
 _PASS_THE_NAME_ON = ("collections", "_collections_abc", "collections.abc", "string")
 _WRITE_FOR_US = (*_PASS_THE_NAME_ON, "os")
 
 
-class _Reads:
+class _Reads(State):
+    lifetime = Lifetime.WORKER
+
     def __init__(self) -> None:
         self.fetch: Callable[[str], None] = lambda name: None
         self.settled: set[str] = set()

@@ -3,7 +3,7 @@
 import sys
 from typing import Any
 
-from treefold._shipping.loading.namespaces import imported
+from treefold._shipping.loading.namespaces import users_modules
 from treefold._shipping.pack import questions
 from treefold._shipping.pack.packages import is_library_module
 from treefold._shipping.pack.question import Ask
@@ -15,7 +15,7 @@ _LIST_NO_SUBCLASSES = ("builtins", "abc", "typing", "enum")
 def fetch_changed_classes(callers: Descriptions, ask: Ask) -> None:
     held, doubtful = list[tuple[str, str]](), list[tuple[str, str]]()
     for (module, name), description in callers.items():
-        kind: Any = imported.get(module, {}).get(name)
+        kind: Any = users_modules.imported.get(module, {}).get(name)
         if isinstance(kind, type) and not (description and description == describe_class(kind)):
             (held if _has_a_librarys_base(kind) else doubtful).append((module, name))
     for module, name in held + (ask(questions.HeldClasses(tuple(doubtful))) if doubtful else []):

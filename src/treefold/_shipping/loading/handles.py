@@ -4,7 +4,7 @@ import contextlib
 import os
 import weakref
 from collections.abc import Iterator
-from typing import Any, ClassVar
+from typing import Any
 
 from treefold._errors import InputChanged, JobError
 from treefold._libraries.c_libraries import OpenLibrary, load
@@ -13,23 +13,32 @@ from treefold._python.contexts import around_users_code
 from treefold._shipping.pack.mapped_files import TakesAnyStamp
 from treefold._shipping.pack.question import Ask
 from treefold._system.file_stamps import stamp_at, with_any_ctime
+from treefold._system.lifetimes import Lifetime, State
+
+
+class _AllHandles(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.of_all_jobs: weakref.WeakSet[Handles] = weakref.WeakSet()
+
+
+_handles = _AllHandles()
 
 
 class Handles:
-    _of_all_jobs: ClassVar[weakref.WeakSet["Handles"]] = weakref.WeakSet()
-
     def __init__(self, lack_of_state: type[JobError], ask: Ask) -> None:
         self._lack_of_state, self._ask = lack_of_state, ask
         self._opened: dict[OpenFile, tuple[Any, os.stat_result]] = {}
         self._linked: dict[str, str] = {}
         self._lacking_state: set[str] = set()
-        self._of_all_jobs.add(self)
+        _handles.of_all_jobs.add(self)
 
     def open(self, file: OpenFile) -> Any:
         """A node without the file sits out for its `OSError`, if another has it."""
         if file not in self._opened:
             # HDF5 would serve this job from what it has cached for an earlier one. A new worker has nothing cached.
-            cached = {path for other in self._of_all_jobs if other is not self for path in other._changed()}
+            cached = {path for other in _handles.of_all_jobs if other is not self for path in other._changed()}
             for path, stamp in [(file.path, file.stamp), *file.linked]:
                 if stamp and (path in cached or not self._is_the_callers(path, stamp)):
                     raise OSError(

@@ -15,43 +15,52 @@ from treefold._report.log_records import SentRecord
 from treefold._report.output import CAPTURES_WARNINGS, DISABLED, DISABLED_UP_TO, HANDLED
 from treefold._shipping.loading.rotating_logs import handle_in_turn
 from treefold._shipping.pack.packages import is_library_module, top_of
+from treefold._system.lifetimes import Lifetime, State
 
 _STAND_IN = logging.NullHandler()
 """It is on each logger that has a handler in the caller."""
 _SHORTCUTS = {("logging", name) for name in ("debug", "info", "warning", "error", "critical", "log")}
 """These give a bare root a console. The caller shows such records instead."""
-_callers: dict[tuple[logging.Logger, int], logging.Handler] = {}
-"""These handlers get no records here. They stay in place, since code that finds none may start the log anew."""
 _add_handler, _set_level = logging.Logger.addHandler, logging.Logger.setLevel
-_importing: set[int] = set()
-"""The threads that repeat an import of the caller's."""
-_applied_levels: dict[str, int] = {}
-_jobs_handlers: list[tuple[logging.Logger, logging.Handler]] = []
-_levels_before_the_job: dict[logging.Logger, int] = {}
-"""Of the loggers to which the job's own code has given another."""
-_send: Callable[[SentRecord], None]
+
+
+class _Logs(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.callers: dict[tuple[logging.Logger, int], logging.Handler] = {}
+        """These handlers get no records here. They stay in place, since code that finds none may start the log anew."""
+        self.importing: set[int] = set()
+        """The threads that repeat an import of the caller's."""
+        self.applied_levels: dict[str, int] = {}
+        self.jobs_handlers: list[tuple[logging.Logger, logging.Handler]] = []
+        self.levels_before_the_job: dict[logging.Logger, int] = {}
+        """Of the loggers to which the job's own code has given another."""
+        self.send: Callable[[SentRecord], None] = lambda record: None
+
+
+_logs = _Logs()
 
 
 def forward_logging(send: Callable[[SentRecord], None]) -> None:
     """Not by a handler, which a program could remove, or keep records from."""
-    global _send
-    _send, manager = send, logging.root.manager
+    _logs.send, manager = send, logging.root.manager
     get_logger = manager.getLogger
 
     def call_the_callers_too(logger: logging.Logger, record: logging.LogRecord) -> None:
-        if threading.get_ident() in _importing:
+        if threading.get_ident() in _logs.importing:
             return
         loggers = [*loggers_from(logger)]
         found = [(each, handler) for each in loggers for handler in each.handlers if handler is not _STAND_IN]
         handled_by = []
         for each, handler in found:
-            if record.levelno >= handler.level and (each, id(handler)) not in _callers:
+            if record.levelno >= handler.level and (each, id(handler)) not in _logs.callers:
                 handle_in_turn(handler, record)
                 handled_by.append(target_of(each, handler))
         try:
             sent = SentRecord.of(record)
             sent.context, sent.last_logger, sent.handled_by = log_contexts.capture(), loggers[-1].name, handled_by
-            sent.has_the_jobs_level = _source_of_the_level(logger) in _levels_before_the_job
+            sent.has_the_jobs_level = _source_of_the_level(logger) in _logs.levels_before_the_job
             send(sent)
         except Exception:
             _STAND_IN.handleError(record)
@@ -59,9 +68,9 @@ def forward_logging(send: Callable[[SentRecord], None]) -> None:
     def get_with_the_callers_level(name: str) -> logging.Logger:
         is_new = not isinstance(manager.loggerDict.get(name), logging.Logger)
         logger = get_logger(name)
-        if is_new and name in _applied_levels:
-            _set_level(logger, _applied_levels[name])
-        if is_new and HANDLED + name in _applied_levels and _is_the_jobs_call():
+        if is_new and name in _logs.applied_levels:
+            _set_level(logger, _logs.applied_levels[name])
+        if is_new and HANDLED + name in _logs.applied_levels and _is_the_jobs_call():
             logger.handlers.append(_STAND_IN)
         if is_new:
             _make_parents_with_levels()
@@ -78,21 +87,25 @@ def _add_and_note_a_handler(self: logging.Logger, hdlr: logging.Handler) -> None
     if self is logging.root and not _SHORTCUTS.isdisjoint(callers()):
         hdlr = _STAND_IN
     elif _is_the_jobs_call():
-        _jobs_handlers.append((self, hdlr))
+        _logs.jobs_handlers.append((self, hdlr))
     _add_handler(self, hdlr)
 
 
 def _set_and_note_a_level(self: logging.Logger, level: int | str) -> None:
     before = self.level
     _set_level(self, level)
-    if self.level != before and _is_the_jobs_call() and _levels_before_the_job.setdefault(self, before) == self.level:
-        del _levels_before_the_job[self]
+    if (
+        self.level != before
+        and _is_the_jobs_call()
+        and _logs.levels_before_the_job.setdefault(self, before) == self.level
+    ):
+        del _logs.levels_before_the_job[self]
 
 
 def _is_the_jobs_call() -> bool:
     """Not a library's, nor that of an import which the caller has made too."""
     module = next((name for name, _ in callers() if name != __name__ and top_of(name) != "logging"), "logging")
-    return threading.get_ident() not in _importing and not is_library_module(module)
+    return threading.get_ident() not in _logs.importing and not is_library_module(module)
 
 
 def _source_of_the_level(logger: logging.Logger) -> logging.Logger:
@@ -103,17 +116,17 @@ def _source_of_the_level(logger: logging.Logger) -> logging.Logger:
 
 def is_set_up_by_the_job() -> bool:
     """Whether its code has left a handler or a level, which would take or double the records of another job."""
-    _jobs_handlers[:] = [(logger, each) for logger, each in _jobs_handlers if each in logger.handlers]
-    return bool(_jobs_handlers or _levels_before_the_job)
+    _logs.jobs_handlers[:] = [(logger, each) for logger, each in _logs.jobs_handlers if each in logger.handlers]
+    return bool(_logs.jobs_handlers or _logs.levels_before_the_job)
 
 
 def forward_loguru() -> None:
-    loguru_files.leave_to_the_caller(_applied_levels, _send_unless_importing)
+    loguru_files.leave_to_the_caller(_logs.applied_levels, _send_unless_importing)
 
 
 def _send_unless_importing(record: logging.LogRecord) -> None:
-    if threading.get_ident() not in _importing:
-        _send(SentRecord.of(record))
+    if threading.get_ident() not in _logs.importing:
+        _logs.send(SentRecord.of(record))
 
 
 @contextlib.contextmanager
@@ -121,21 +134,21 @@ def leaving_logs_to_the_caller() -> Iterator[None]:
     """For an import that the caller has made too. That has had its records, and has its handlers and filters."""
     _add_handler(logging.root, _STAND_IN)  # `basicConfig` then does nothing.
     before = {each: (each.handlers[:], each.filters[:], each.propagate) for each in _loggers()}
-    thread = {threading.get_ident()} - _importing
-    _importing.update(thread)
+    thread = {threading.get_ident()} - _logs.importing
+    _logs.importing.update(thread)
     try:
         with loguru_files.noting_an_imports_sinks():
             yield
     finally:
-        _importing.difference_update(thread)
+        _logs.importing.difference_update(thread)
         for each in _loggers():
             handlers, each.filters, each.propagate = before.get(each, ([], [], True))
-            _callers.update({(each, id(new)): new for new in each.handlers if new not in handlers})
+            _logs.callers.update({(each, id(new)): new for new in each.handlers if new not in handlers})
             for old in handlers:  # `force=True` removes those of `setup` too.
                 if not is_the_console(getattr(old, "stream", None)):
                     _add_handler(each, old)
-            each.disabled &= DISABLED + each.name in _applied_levels  # `dictConfig` disables those that exist.
-        apply_logging_levels(dict(_applied_levels))
+            each.disabled &= DISABLED + each.name in _logs.applied_levels  # `dictConfig` disables those that exist.
+        apply_logging_levels(dict(_logs.applied_levels))
 
 
 def _loggers() -> list[logging.Logger]:
@@ -148,7 +161,7 @@ def apply_logging_levels(levels: dict[str, int]) -> None:
 
     It makes no logger that is not in use, because a library may want its own to be of another class.
     """
-    for name, level in (dict.fromkeys(_applied_levels, logging.NOTSET) | levels).items():
+    for name, level in (dict.fromkeys(_logs.applied_levels, logging.NOTSET) | levels).items():
         if name == DISABLED_UP_TO:
             if logging.root.manager.disable != level:
                 logging.disable(level)
@@ -156,21 +169,25 @@ def apply_logging_levels(levels: dict[str, int]) -> None:
             logging.captureWarnings(name in levels)
         else:
             logger = logging.root.manager.loggerDict.get(name) if name else logging.root
-            if isinstance(logger, logging.Logger) and logger.level != level and logger not in _levels_before_the_job:
+            if (
+                isinstance(logger, logging.Logger)
+                and logger.level != level
+                and logger not in _logs.levels_before_the_job
+            ):
                 _set_level(logger, level)  # Each change clears every logger's cache.
     for each in _loggers():
         if HANDLED + each.name not in levels:
             each.handlers[:] = [handler for handler in each.handlers if handler is not _STAND_IN]
         elif not each.handlers:
             each.handlers.append(_STAND_IN)
-    _applied_levels.clear()
-    _applied_levels.update(levels)
+    _logs.applied_levels.clear()
+    _logs.applied_levels.update(levels)
     _make_parents_with_levels()
     forward_loguru()
 
 
 def _make_parents_with_levels() -> None:
     """A logger's level holds for its children, but only once it is more than a placeholder."""
-    for name in _applied_levels:
+    for name in _logs.applied_levels:
         if isinstance(logging.root.manager.loggerDict.get(name), logging.PlaceHolder):
             logging.getLogger(name)

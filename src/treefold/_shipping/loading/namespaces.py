@@ -28,6 +28,7 @@ from treefold._shipping.pack.members import is_users_member
 from treefold._shipping.pack.packages import SCRIPT, SCRIPT_NAMES, is_library_module, is_user_module
 from treefold._shipping.pack.reach import MADE_BY_IMPORT, Setting, can_be_emptied, class_variables, label
 from treefold._shipping.pack.variables import Variables
+from treefold._system.lifetimes import Lifetime, State
 from treefold._values.sameness import are_same
 
 ABSENT: Any = object()
@@ -39,15 +40,27 @@ _WANT_NO_VALUES = (
 )
 """They ask for a module's `__dict__` only as a home for the functions that they make, or to find its file."""
 
-imported: dict[Space, dict[str, Any]] = {}
-"""What the import of each module gave."""
-_emptied: dict[str, tuple[types.ModuleType, dict[str, Any]]] = {}
-"""The modules that jobs fill, with what each holds between jobs."""
-_workers_own: dict[str, types.ModuleType] = {}
-"""The user's modules that the caller has not imported, and so has no values for."""
-_librarys_own: dict[str, set[str]] = {}
-"""The names that each library's module had when a job first held it."""
-_lock = threading.RLock()
+
+class _UsersModules(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.imported: dict[Space, dict[str, Any]] = {}
+        """What the import of each module gave."""
+        self.emptied: dict[str, tuple[types.ModuleType, dict[str, Any]]] = {}
+        """The modules that jobs fill, with what each holds between jobs."""
+        self.workers_own: dict[str, types.ModuleType] = {}
+        """The user's modules that the caller has not imported, and so has no values for."""
+        self.librarys_own: dict[str, set[str]] = {}
+        """The names that each library's module had when a job first held it."""
+        self.lock = threading.RLock()
+        self.importing: dict[str, int] = {}
+        """The caller's modules whose imports are under way, each with its thread."""
+        self.replaced: set[str] = set()
+        """Those that have left another object in `sys.modules`. It serves the imports under way, and no job."""
+
+
+users_modules = _UsersModules()
 
 
 class _Module(types.ModuleType):
@@ -63,10 +76,15 @@ class _Module(types.ModuleType):
     @property
     def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
         held = globals_of(self)
-        if _import_keeps_its_own() and held.get("__name__") in imported.keys() - _importing.keys():
-            return imported[held["__name__"]] | held  # For `import *`, which would fetch what is yet to be made.
+        if (
+            _import_keeps_its_own()
+            and held.get("__name__") in users_modules.imported.keys() - users_modules.importing.keys()
+        ):
+            return (
+                users_modules.imported[held["__name__"]] | held
+            )  # For `import *`, which would fetch what is yet to be made.
         if (asker := ".".join(next(callers()))).startswith(RESOLVE_HINTS):
-            with _lock:
+            with users_modules.lock:
                 job = Namespaces.current
                 for name in job.fetcher.hinted_names(job.space_of(self)) if job and not job.is_loading else ():
                     if name not in held:
@@ -95,17 +113,23 @@ class _Builtins(dict[str, Any]):
 
 def _missing(module: types.ModuleType, name: str | None) -> Any:
     """The value of a global that the module does not hold. None asks for all of them."""
-    with _lock:
+    with users_modules.lock:
         held, job = globals_of(module), Namespaces.current
         space = job.space_of(module) if job else held["__name__"]
-        as_imported = imported.get(space, {})
+        as_imported = users_modules.imported.get(space, {})
         is_sent = not (name or "").startswith("__") or name in as_imported
         is_the_imports = name in as_imported and _import_keeps_its_own(name, as_imported[name or ""])
         if job and not job.is_loading and is_sent and not is_the_imports:
             if (copy := job.fetcher.fetch_global(space, name)) is not ABSENT:
                 return copy
             as_imported = {}
-        elif job and not _importing and name and name not in held and _is_data(name, as_imported.get(name, _missing)):
+        elif (
+            job
+            and not users_modules.importing
+            and name
+            and name not in held
+            and _is_data(name, as_imported.get(name, _missing))
+        ):
             job.read_early[space, name] = as_imported[name]
         value = held.get(name or "", as_imported.get(name or "", sys.modules.get(f"{space}.{name}", ABSENT)))
         return value.resolve() if type(value).__name__ == "lazy_import" else value
@@ -113,7 +137,7 @@ def _missing(module: types.ModuleType, name: str | None) -> Any:
 
 def fetch_for_callers(names: Iterable[str]) -> None:
     """For a library that is about to look these up in their frames, where no miss can be noticed."""
-    if (job := Namespaces.current) and not job.is_loading and not _importing:
+    if (job := Namespaces.current) and not job.is_loading and not users_modules.importing:
         running = {*map(id, running_globals())}
         for module, name in itertools.product(
             (each for each in job.modules() if id(globals_of(each)) in running), names
@@ -141,13 +165,7 @@ def _is_data(name: str, value: Any) -> bool:
 def adopt_script() -> None:
     sys.modules.update(dict.fromkeys(SCRIPT_NAMES, script := _Module(SCRIPT)))
     globals_of(script)["__builtins__"] = vars(builtins)
-    _emptied[SCRIPT] = script, dict(globals_of(script))
-
-
-_importing: dict[str, int] = {}
-"""The caller's modules whose imports are under way, each with its thread."""
-_replaced: set[str] = set()
-"""Those that have left another object in `sys.modules`. It serves the imports under way, and a job brings its own."""
+    users_modules.emptied[SCRIPT] = script, dict(globals_of(script))
 
 
 @contextlib.contextmanager
@@ -156,40 +174,42 @@ def importing(module: types.ModuleType) -> Iterator[None]:
 
     Then the job keeps the globals that it holds, and the import finds its own values of the rest.
     """
-    with _lock:  # The lock is not held during the import, since the module may wait for a thread of its own.
+    with (
+        users_modules.lock
+    ):  # The lock is not held during the import, since the module may wait for a thread of its own.
         job = Namespaces.current
-        if is_alone := not _importing and bool(job and not (job.has_loaded and _has_other_threads())):
+        if is_alone := not users_modules.importing and bool(job and not (job.has_loaded and _has_other_threads())):
             assert job
             job.leave()
-            for name, (other, _) in _emptied.items():
-                globals_of(other).update(imported.get(name, {}))
-        _importing[module.__name__] = threading.get_ident()
+            for name, (other, _) in users_modules.emptied.items():
+                globals_of(other).update(users_modules.imported.get(name, {}))
+        users_modules.importing[module.__name__] = threading.get_ident()
     vars(module)["__builtins__"] = fallback = _Builtins(module)
     try:
         yield
         for name in vars(module).keys() & fallback.keys() - MADE_BY_IMPORT:  # A global hides the builtin.
             del fallback[name]
         if is_user_module(name := module.__name__):
-            _emptied[name] = sys.modules[name], {}
+            users_modules.emptied[name] = sys.modules[name], {}
             if Namespaces.current:
                 _empty(name)
         elif not hasattr(module, "__path__"):
-            _replaced.add(name)
-            if len(_importing) == 1:
+            users_modules.replaced.add(name)
+            if len(users_modules.importing) == 1:
                 raise NotSerializable(f"`{name}` replaces itself in sys.modules, so name it in an import statement")
     finally:
-        with _lock:
-            _importing.pop(module.__name__, None)
-            while _replaced and not _importing:
-                sys.modules.pop(_replaced.pop(), None)
+        with users_modules.lock:
+            users_modules.importing.pop(module.__name__, None)
+            while users_modules.replaced and not users_modules.importing:
+                sys.modules.pop(users_modules.replaced.pop(), None)
             if job and is_alone:
-                for name in _emptied:
+                for name in users_modules.emptied:
                     _empty(name)
                 job.enter()
 
 
 def is_in_an_import() -> bool:
-    return threading.get_ident() in _importing.values()
+    return threading.get_ident() in users_modules.importing.values()
 
 
 def _import_keeps_its_own(name: str | None = None, value: Any = ABSENT) -> bool:
@@ -211,10 +231,10 @@ def _has_other_threads() -> bool:
 
 
 def _empty(name: str) -> None:
-    module, rest = _emptied[name]
+    module, rest = users_modules.emptied[name]
     held = globals_of(module)
     if name != SCRIPT:
-        imported[name] = dict(held)
+        users_modules.imported[name] = dict(held)
         if can_be_emptied(module):
             module.__class__ = _Module
         rest |= {key: held[key] for key in held if key in MADE_BY_IMPORT or type(module) is not _Module}
@@ -224,7 +244,7 @@ def _empty(name: str) -> None:
 
 def note_workers_own(module: types.ModuleType) -> Variables:
     """Gives its variables, which are watched from now on."""
-    _workers_own[module.__name__] = module
+    users_modules.workers_own[module.__name__] = module
     variables = [*_variables_of(module.__name__, module), *_members_in([module])]
     if job := Namespaces.current:
         job.on_new_variables(variables)
@@ -236,9 +256,10 @@ class _Fetcher(Protocol):
     def hinted_names(self, space: Space) -> list[str | None]: ...
 
 
-class Namespaces:
+class Namespaces(State):
     """One job's values."""
 
+    lifetime = Lifetime.LOAD
     current: ClassVar["Namespaces | None"] = None
 
     def __init__(self, fetcher: _Fetcher, on_new_variables: Callable[[Variables], None]) -> None:
@@ -270,7 +291,7 @@ class Namespaces:
             if Namespaces.current:
                 Namespaces.current.leave()
             for name, held in self._globals.items():
-                globals_of(_emptied[name][0]).update(held)
+                globals_of(users_modules.emptied[name][0]).update(held)
             sys.modules.update(self._own_modules)
             self._swap_members()
             Namespaces.current = self
@@ -278,7 +299,7 @@ class Namespaces:
     def leave(self) -> None:
         if Namespaces.current is self:
             Namespaces.current = None
-            for name, (module, rest) in _emptied.items():
+            for name, (module, rest) in users_modules.emptied.items():
                 self._globals[name] = dict(held := globals_of(module))
                 held.clear()
                 held.update(rest)
@@ -314,8 +335,8 @@ class Namespaces:
             module = sys.modules.get(space) or __import__(space, fromlist=["__name__"])
             if self.is_loading and is_library_module(space):
                 self._libraries[space] = module
-                if space not in _librarys_own:
-                    _librarys_own[space] = {*globals_of(module)}
+                if space not in users_modules.librarys_own:
+                    users_modules.librarys_own[space] = {*globals_of(module)}
             return module
         if space not in self._unnamed:
             self._unnamed[space] = _Module("<unnamed>")
@@ -323,26 +344,26 @@ class Namespaces:
         return self._unnamed[space]
 
     def modules(self) -> Iterator[types.ModuleType]:
-        return itertools.chain((each for each, _ in _emptied.values()), self._unnamed.values())
+        return itertools.chain((each for each, _ in users_modules.emptied.values()), self._unnamed.values())
 
     def homes_left_empty(self) -> list[tuple[Space, str]]:
         """Where pickle would look for the functions and classes that the job has by `from module import name`."""
         found = []
-        for space, (module, _) in [*_emptied.items()]:
-            for name in imported.get(space, {}).keys() - globals_of(module).keys():
-                if id(imported[space][name]) in self._members or (space, name) in self._homes:
+        for space, (module, _) in [*users_modules.emptied.items()]:
+            for name in users_modules.imported.get(space, {}).keys() - globals_of(module).keys():
+                if id(users_modules.imported[space][name]) in self._members or (space, name) in self._homes:
                     found.append((space, name))
         return [*sorted(found)]
 
     def space_of(self, module: types.ModuleType) -> Space:
-        named = (name for name, (each, _) in _emptied.items() if each is module)
+        named = (name for name, (each, _) in users_modules.emptied.items() if each is module)
         return next(named, None) or next((token for token, each in self._unnamed.items() if each is module), 0)
 
     def function(self, code: types.CodeType, held: dict[str, Any], closure: Any) -> types.FunctionType:
         """One of the job's. It and those that it defines get Python's own builtins, unless it calls `eval` or such."""
         self.codes.add(code)
         self._homes.add((held.get("__name__"), code.co_qualname))
-        as_imported = imported.get(space := held.get("__name__", ""), {})
+        as_imported = users_modules.imported.get(space := held.get("__name__", ""), {})
         if self.is_loading and as_imported and globals_of(self.module(space)) is held:  # A `__reduce__` may name it.
             for name in (as_imported.keys() & mentions(code).globals) - held.keys():
                 held[name] = as_imported[name]
@@ -386,18 +407,20 @@ class Namespaces:
         sys.modules[name] = self._own_modules[name] = replacement
 
     def variables(self) -> Variables:
-        modules: dict[Any, Any] = {name: module for name, (module, _) in _emptied.items() if type(module) is _Module}
-        for space, module in (modules | _workers_own | self._own_modules | self._unnamed).items():
+        modules: dict[Any, Any] = {
+            name: module for name, (module, _) in users_modules.emptied.items() if type(module) is _Module
+        }
+        for space, module in (modules | users_modules.workers_own | self._own_modules | self._unnamed).items():
             yield from _variables_of(space, module)
         yield from _members_in(
-            each for each in (_workers_own | self._own_modules).values() if type(each) is types.ModuleType
+            each for each in (users_modules.workers_own | self._own_modules).values() if type(each) is types.ModuleType
         )
         yield from class_variables(owner for owner, _ in self._members.values() if isinstance(owner, type))
         for (space, module), name in itertools.product(self._libraries.items(), self._counted):
             if type(count := globals_of(module).get(name)) in (int, float):
                 yield label(space, name), count
         for space, module in self._libraries.items():
-            for name in self._collected - _librarys_own[space]:
+            for name in self._collected - users_modules.librarys_own[space]:
                 if type(held := globals_of(module).get(name)) in (list, dict, set) and held:
                     yield label(space, name), held
 

@@ -3,7 +3,6 @@
 import functools
 import os
 import pickle
-from typing import ClassVar
 
 from threadpoolctl import ThreadpoolController
 
@@ -16,15 +15,24 @@ from treefold._shipping.loading.umask import take_umask_of
 from treefold._shipping.pack.manifest import Manifest
 from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.settings import swap_variables, with_absences
+from treefold._system.lifetimes import Lifetime, State
 from treefold._system.machine import THREAD_VARIABLES
+
+
+class _Process(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.job: Manifest | None = None
+        """The one whose variables and settings it has."""
+        self.undo: dict[str, str | None] = {}
+
+
+_process = _Process()
 
 
 class JobVariables:
     """The caller's environment variables, as far as they have come."""
-
-    _in_force: ClassVar[Manifest | None] = None
-    """The job whose variables and settings the process has."""
-    _undo: ClassVar[dict[str, str | None]] = {}
 
     def __init__(self, manifest: Manifest, secrets: bytes, ask: Ask) -> None:
         variables, secret_settings = pickle.loads(secrets) if secrets else ({}, {})
@@ -38,32 +46,32 @@ class JobVariables:
 
     @property
     def are_in_force(self) -> bool:
-        return JobVariables._in_force is self._manifest
+        return _process.job is self._manifest
 
     def enter(self) -> None:
         finder.settings = self._manifest.settings
         reads.settled, reads.callers = self._settled, self._values
         if not self.are_in_force:
             libraries.forget()
-            swap_variables(JobVariables._undo)
+            swap_variables(_process.undo)
             reads.login = login = self._manifest.standpoint.login
             take_umask_of(self._manifest.standpoint)
             values = variables_of(self._manifest.standpoint) | self._library_path | self._values
-            JobVariables._undo = swap_variables(for_programs(login, values))
-            JobVariables._in_force = self._manifest
+            _process.undo = swap_variables(for_programs(login, values))
+            _process.job = self._manifest
 
     def add(self, variables: dict[str, str | None]) -> None:
         new = self._usable({name: value for name, value in variables.items() if name not in self._settled})
         self._values |= new
         self._settled |= new.keys()
-        JobVariables._undo = swap_variables(for_programs(self._manifest.standpoint.login, new)) | JobVariables._undo
+        _process.undo = swap_variables(for_programs(self._manifest.standpoint.login, new)) | _process.undo
 
-    @classmethod
-    def undo_those_of(cls, manifest: Manifest) -> None:
+    @staticmethod
+    def undo_those_of(manifest: Manifest) -> None:
         """They may be secrets."""
-        if cls._in_force is manifest:
-            swap_variables(cls._undo)
-            cls._in_force, cls._undo, reads.callers = None, {}, {}
+        if _process.job is manifest:
+            swap_variables(_process.undo)
+            _process.job, _process.undo, reads.callers = None, {}, {}
 
     def _usable(self, variables: dict[str, str | None]) -> dict[str, str | None]:
         return without_a_strangers_home(without_strangers(variables, self._manifest.settings, self._ask))

@@ -3,8 +3,11 @@
 import copyreg
 from typing import Any, ClassVar
 
+from treefold._system.lifetimes import Lifetime, State
 
-class Reducers:
+
+class Reducers(State):
+    lifetime = Lifetime.LOAD
     _in_force: ClassVar["Reducers | None"] = None
 
     def __init__(self) -> None:

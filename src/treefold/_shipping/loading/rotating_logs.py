@@ -14,10 +14,20 @@ import weakref
 from typing import Any
 
 from treefold._shipping.loading.other_files import unnoticed
+from treefold._system.lifetimes import Lifetime, State
 
 _LONGEST_WAIT_S, _SHORT_WAIT_S = 10.0, 0.05
-_gave_up: weakref.WeakSet[logging.Handler] = weakref.WeakSet()
-"""A paused worker must not stop the others, so these never wait long again."""
+
+
+class _Handlers(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.gave_up: weakref.WeakSet[logging.Handler] = weakref.WeakSet()
+        """A paused worker must not stop the others, so these never wait long again."""
+
+
+_handlers = _Handlers()
 
 
 def handle_in_turn(handler: Any, record: logging.LogRecord) -> None:
@@ -61,8 +71,10 @@ def _waits_for_the_lock(handler: Any) -> bool:
         try:
             fcntl.flock(handler.stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            if (waited_s := time.monotonic() - began) > (_SHORT_WAIT_S if handler in _gave_up else _LONGEST_WAIT_S):
-                _gave_up.add(handler)
+            if (waited_s := time.monotonic() - began) > (
+                _SHORT_WAIT_S if handler in _handlers.gave_up else _LONGEST_WAIT_S
+            ):
+                _handlers.gave_up.add(handler)
                 return False
             time.sleep(0.0002 + waited_s / 100)
         except OSError:  # Some file systems have no locks.
