@@ -12,6 +12,7 @@ from treefold._engine.core.messages import JobId
 from treefold._engine.core.tree import Span
 
 from .clock import Clock
+from .files import Files
 from .in_order import Loop
 from .network import Host, Network
 from .overlaps import Contacts, Overlaps
@@ -63,6 +64,7 @@ class Common(ABC):
         self.ended: dict[JobId, Any] = {}
         """The run of each job that is over, or None if its driver died."""
         self.contacts = Contacts(self.clock)
+        self.files = Files(self.contacts, self.specs)
         self.overlaps = Overlaps(self.clock, self.contacts, self.specs, self.ended)
 
     @abstractmethod

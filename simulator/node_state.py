@@ -7,7 +7,7 @@ from collections.abc import Callable, Generator, Hashable
 import msgspec
 
 from treefold._engine.core import ranges
-from treefold._engine.core.form import Form, Joinable
+from treefold._engine.core.form import Checking, Form, Joinable
 from treefold._engine.core.messages import DRIVER, Admit, DriverId, JobId, NodeId, Peer, Traffic
 from treefold._engine.core.node.commands import Task, ValueId, WorkerId
 from treefold._engine.core.node.scheduler import Scheduler
@@ -92,7 +92,8 @@ class NodeState(Host, ABC):
             form = msgspec.structs.replace(form, sample=frozenset(sample))
         if spec.kind == "gathered":  # but a few merges are for workers
             form = Form(size, joinable=Joinable() if is_joinable(bits) else None)
-        if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now, stand_ins=stand_ins):
+        checking = Checking(may_have_written=spec.writes)
+        if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now, checking, stand_ins):
             self.values[task.id] = bits
         self.decide_soon()
         return keep

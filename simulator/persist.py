@@ -45,7 +45,7 @@ class Custodian(Driver):
                     self.links[node].send(keep)
                 case Repair():
                     self.world.start_repair(command)
-                case CancelRepair():
+                case CancelRepair() if self.world.repairs[-1][0] in self.runs:
                     self.runs[self.world.repairs[-1][0]].end(Cancelled())
 
     def _adopt(self, link: Link) -> None:

@@ -1,8 +1,10 @@
 """Tries a seed, and says how to replay it if it fails."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 
 from .chains import FIRST_WITH_PERSIST, draw_chain
+from .files import is_a_writer
 from .needs import also_with_needs
 from .persist import ChainWorld
 from .scenario import (
@@ -34,6 +36,7 @@ def worlds_of(seed: int, **options) -> Iterator[World]:
     if FIRST_WITH_PERSIST <= seed < FIRST_WITH_OUT:
         return iter([ChainWorld(draw_chain(seed), **options)])
     drawn = draw_at_a_site(seed) if seed >= FIRST_WITH_SITES else draw(seed)
+    drawn = replace(drawn, jobs=[replace(job, writes=is_a_writer(seed, at)) for at, job in enumerate(drawn.jobs)])
     return (World(scenario, **options) for scenario in also_with_needs(drawn))
 
 

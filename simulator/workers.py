@@ -237,6 +237,7 @@ class Workers:
         (start, stop), is_map = task.span, task.kind == "map"
         if worker.killed or (is_map and spec.aperture and self._must_wait(worker, spec, operands)):
             return
+        node.world.files.began(node.id, worker, task)
         worker.is_hung, worker.item = task.kind in self.hanging, start if is_map else None
         if worker.is_hung:
             self.hanging.remove(task.kind)
@@ -294,6 +295,7 @@ class Workers:
             if task.doubted:
                 self._computed(worker, spec, 0, seconds)
                 return
+            self._node.world.files.finished(worker, (task.span[0], end))
             bits, *worker.later_bits = (reference(salt, *span, replaced) for span in cover(items[0], end, spec.count))
             if end < task.span[1]:
                 worker.task = self._scheduler.task_stopped(worker.id, end)
@@ -344,12 +346,18 @@ class Workers:
     def _raised(self, worker: Worker, exception: bytes) -> None:
         if not worker.killed:
             self._node.world.overlaps.ended(worker)
+            if worker.item is not None:
+                self._scheduler.item_cut(worker.id, worker.item, self._node.clock.now)
+            else:
+                self._node.world.files.spare(worker)
             worker.task, passing = None, "OSError" * (exception == MAY_PASS)
             self._scheduler.task_raised(worker.id, worker.item, exception, passing, self._node.clock.now)
             self._node.decide_soon()
 
     def _exited(self, worker: Worker) -> None:
         del self.processes[worker.id]
+        if self._scheduler.workers.all[worker.id].cuts_nothing or worker.item is None:
+            self._node.world.files.spare(worker)
         self._node.world.overlaps.ended(worker)
         self._scheduler.worker_exited(worker.id, worker.item, "died", self._node.clock.now)
         self._node.decide_soon()

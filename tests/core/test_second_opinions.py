@@ -14,7 +14,6 @@ from simulator.workers import Workers
 from tests.core.test_verdicts import play
 from treefold._engine.core.job.attempts import Attempts
 from treefold._engine.core.job.second_opinions import SecondOpinions
-from treefold._engine.core.node.evidence import Evidence
 from treefold._engine.core.node.folding import Folding
 
 
@@ -189,12 +188,6 @@ def test_a_sick_node_does_not_fail_the_job_while_a_witness_is_fetching_the_input
 
 def test_a_node_that_has_forgotten_the_job_leaves_a_probed_item_alone():
     assert not try_seed(120088285)
-
-
-def test_a_section_that_is_kept_for_probes_does_not_keep_the_last_one_from_being_dealt(monkeypatch):
-    mapped = Evidence.mapped
-    monkeypatch.setattr(Evidence, "mapped", lambda *given, has_written: mapped(*given, has_written=True))
-    assert not try_seed(308000036)
 
 
 @pytest.mark.parametrize("item_s", [1e-5, 1e-3])

@@ -83,6 +83,8 @@ class Link:
     names: set[str] = field(default_factory=set)
     """All the addresses at which it has answered."""
     is_leaving: bool = False
+    bug: str = ""
+    """As in `Stopping`."""
     unconfirmed_bytes: int = 0
     """Of the output that has come."""
     wants_redial: asyncio.Event = field(default_factory=asyncio.Event)
@@ -523,6 +525,7 @@ class Links:
             elif isinstance(message, Supply):
                 link.supply, link.facts.address = message, message.address or link.facts.address
             elif isinstance(message, Stopping):
+                link.bug = message.bug
                 self._forget_nodes_at(link.dialled, but=None)
                 link.wants_redial.set()
             else:

@@ -60,5 +60,5 @@ def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, pr
     need = CallsNeed(job.id, job.name, priority, admit.threads, admit.gpus, admit.count, admit.items_resumed)
     session.heads.add(job, need)
     session.witnesses.add(job, need, call.tally.called_at)
-    policy = replace(policy, agenda=check.agenda(), homes=homes, away_since={})
+    policy = replace(policy, agenda=check.agenda(), homes=homes, away_since={}, written=repair.series.written)
     launch(call, Launch(packed, admit, policy, check))

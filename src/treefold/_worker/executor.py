@@ -35,11 +35,7 @@ class Executor(ABC):
 
     @abstractmethod
     def take_notes(self) -> tuple[Checking, tuple[bytes, ...]]:
-        """The time that its checks took, and what it has cached."""
-
-    @abstractmethod
-    def has_written(self) -> bool:
-        """Whether it has emptied a file or run a program."""
+        """The time that its checks took, what it has written, and what it has cached."""
 
     @abstractmethod
     def items_cut_short(self, error: BaseException | None) -> list[int]:

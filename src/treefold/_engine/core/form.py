@@ -1,6 +1,7 @@
 """What the decisions know of a partial result."""
 
 from collections.abc import Iterable
+from enum import IntFlag
 from functools import reduce
 from operator import xor
 
@@ -68,14 +69,24 @@ def remade(old: dict[Span, Form], new: dict[Span, Form]) -> tuple[list[Span], li
     return found
 
 
+class Effects(IntFlag):
+    """What a map is seen to have done. A repeat that lacks any of a job's usual ones has skipped its work."""
+
+    EMPTIED_A_FILE = 1
+    RAN_A_PROGRAM = 2
+    WROTE = 4
+
+
 class Checking(Struct, frozen=True, array_like=True):
     """What the check of `fn` took of a task's time. That says nothing of what its items cost."""
 
     seconds: float = 0.0
     look_s: float = 0.0
     """The part that every further task will take too."""
-    has_written: bool = False
-    """What it found: the task has emptied a file, or run a program that may have."""
+    effects: int = 0
+    """What it found, as `Effects`."""
+    may_have_written: bool = True
+    """False if the kernel shows that it has written no file and started no program."""
 
 
 NOT_CHECKED = Checking()

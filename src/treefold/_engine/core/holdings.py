@@ -41,9 +41,11 @@ class Repair:
 
 @dataclass(frozen=True)
 class CancelRepair:
-    """`repaired` is still due."""
+    """`repaired` is still due. It can come a second time, if the repair loses its inputs while it is ending."""
 
     repair: Repair
+    has_lost_inputs: bool
+    """It then cannot map items that were cut short once more, and leaves them in `Series.unmended`."""
 
 
 Command = SendKeep | Repair | CancelRepair
@@ -73,6 +75,7 @@ class Holdings:
         self._repair: Repair | None = None
         self._served: list[Series] = []
         """Those that were wanted when it began."""
+        self._has_lost_inputs = False
         self.has_a_head = self.is_repair_cancelled = self._has_news = self._may_lack_copies = False
 
     # The caller's events
@@ -146,7 +149,7 @@ class Holdings:
                 if ranges.touching(left, parcel.span) and (source := self._source(series.holders[parcel], asker)):
                     found.append((parcel, source))
                     left = ranges.subtract(left, [parcel.span])
-            if left:
+            if left or ranges.intersect(items, series.unmended):
                 if series.users and series.id not in self._wanted:
                     self._wanted[series.id], self._has_news = series, True
                 return None
@@ -165,8 +168,10 @@ class Holdings:
         """It gives those that a final failure is for. They are tried again when they are next asked for."""
         assert self._repair
         served = self._served
-        series, digests, self._repair, self._served = self._repair.series, self._repair.digests, None, []
+        series, items, digests = self._repair.series, self._repair.items, self._repair.digests
+        self._repair, self._served = None, []
         if not (has_failed or self.is_repair_cancelled):
+            series.unmended = ranges.subtract(series.unmended, items)
             if digests:
                 self._go_by(series, bytes(digests))
             self._note_new_values(series)
@@ -257,38 +262,41 @@ class Holdings:
             commands += self._plan_repair(needs)
             self._keep_only(needs)
         keeps, self._keeps = self._keeps, defaultdict(Keep)
+        for keep in keeps.values():
+            keep.irreplaceable = [series.id for series in self.kept.values() if series.irreplaceable]
         return [*(SendKeep(node, keep) for node, keep in keeps.items()), *commands]
 
     def _needs(self, wanted: list[Series], *, counts_the_silent: bool = False) -> dict[Series, Ranges]:
         """What has to be mapped again for these. It has their parents too, even where nothing of those is lost."""
         nodes = None if counts_the_silent else self._nodes
-        needs = {series: series.missing(nodes) for series in wanted}
+        needs = {series: series.to_repair(nodes) for series in wanted}
         pending = {series.id: series for series in wanted}
         while pending:  # A child is younger than its parents.
             series = pending.pop(max(pending))
             needs[series] = series.with_a_sound_item(needs[series])
             for parent in series.parents if needs[series] else ():
-                lost = ranges.intersect(needs[series], parent.missing(nodes))
+                lost = ranges.intersect(needs[series], parent.to_repair(nodes))
                 needs[parent], pending[parent.id] = ranges.union(needs.get(parent, ()), lost), parent
         return needs
 
     def _plan_repair(self, needs: dict[Series, Ranges]) -> list[Command]:
         """The oldest goes first. One that has lost its own inputs would wait for the repair behind it."""
         if repair := self._repair:
-            lost = (ranges.intersect(repair.items, parent.missing(self._nodes)) for parent in repair.series.parents)
-            if self.is_repair_cancelled or (any(series.users for series in self._served) and not any(lost)):
+            lost = any(ranges.intersect(repair.items, each.to_repair(self._nodes)) for each in repair.series.parents)
+            is_wanted = any(series.users for series in self._served)
+            if self._has_lost_inputs or (not lost and (is_wanted or self.is_repair_cancelled)):
                 return []
-            self.is_repair_cancelled = True
-            return [CancelRepair(repair)]
+            self.is_repair_cancelled, self._has_lost_inputs = True, lost
+            return [CancelRepair(repair, lost)]
         served = [*self._wanted.values()]
         if waiting := self.awaiting_holders:  # They come last.
             others = [each for each in served if each not in waiting]
-            served = others or [each for each in served if each.missing(None)]
+            served = others or [each for each in served if each.to_repair(None)]
             needs = self._needs(served, counts_the_silent=not others)
         if not (oldest := min(filter(needs.get, needs), key=lambda series: series.id, default=None)):
             return []
         self._repair = Repair(oldest, needs[oldest], None if oldest.is_settled else bytearray(oldest.digests))
-        self._served, self.is_repair_cancelled = served, False
+        self._served, self.is_repair_cancelled, self._has_lost_inputs = served, False, False
         return [self._repair]
 
     def _keep_only(self, needs: dict[Series, Ranges]) -> None:

@@ -182,6 +182,8 @@ class Bequest(Struct, frozen=True, array_like=True):
     copies: list[Copy]
     notes: list[bytes]
     """As in `Status`. The heir passes them on."""
+    written: list[Span] = field(default_factory=list)
+    """As in `Work`. It passes those on too."""
 
 
 class MergeOrder(Struct, frozen=True, array_like=True):
@@ -197,10 +199,25 @@ class Probe(Struct, frozen=True, array_like=True):
 
     item: Span
     after: int
-    should_write: bool = False
-    """The job's items write files, so if it writes none it has skipped its work."""
-    until: int = 0
-    """It goes first, and whatever has succeeded, while `Work.probes` is lower."""
+    effects: int = 0
+    """The usual `Effects` of the job's items."""
+
+
+class Again(Struct, frozen=True, array_like=True):
+    """Finished items to map only for what they write, before any others. Their values are dropped."""
+
+    serial: int = 0
+    items: list[Span] = field(default_factory=list)
+
+
+class MappedAgain(Struct, frozen=True, array_like=True):
+    """What has come of the `Again` with that serial. After a failure the node maps no more of it."""
+
+    serial: int = 0
+    items: list[Span] = field(default_factory=list)
+    failure: str = ""
+    is_final: bool = False
+    """No further attempt would be spared it."""
 
 
 class Doubt(Struct, frozen=True, array_like=True):
@@ -241,8 +258,6 @@ class RetryPlan(Struct, array_like=True):
     """The serials of its own doubts whose stand-ins count."""
     searches: bool = False
     """Its doubts wait until `fn` has returned somewhere, so it maps on although it holds many."""
-    again: list[Span] = field(default_factory=list)
-    """Items to map only for what they write, once none is wanted. Their values are dropped, as a probe's is."""
 
 
 Sources = tuple[Peer | None, Peer | None]
@@ -306,6 +321,9 @@ class Orders(Message):
     """An item that is no longer wanted is killed once it has been idle for the first, or has run for the second."""
     moved: list[Span] = field(default_factory=list)
     """Unwanted items that it stops at once, since another node may be at them."""
+    again: Again = field(default_factory=Again)
+    items_write: bool | None = None
+    """Whether any node has items in `Work.written`. None until a map has returned."""
 
 
 class End(Message):
@@ -407,20 +425,18 @@ class Work(Struct, array_like=True):
     """How long its workers have waited for blocks. That is no part of any task's time."""
     spilled_bytes: int = 0
     """What it has put on disk for want of memory."""
-    mapped_again: list[Span] = field(default_factory=list)
-    """Of `RetryPlan.again`."""
+    again: MappedAgain = field(default_factory=MappedAgain)
+    written: list[Span] = field(default_factory=list)
+    """The items of the maps that may have written a file or started a program, and perhaps some between those."""
     first_maps: int = 0
     """The maps in which `fn` has returned, and for no item a second time."""
-    writing_maps: int = 0
-    """Those of them that have emptied a file or run a program."""
-    probes: int = 0
-    """Those that have returned."""
-    last_probe: Span | None = None
+    effects: dict[int, int] = field(default_factory=dict)
+    """How many of those have had each of the `Effects`."""
 
     @property
-    def mostly_writes(self) -> bool:
-        """And not only as a cache is filled."""
-        return 2 * self.writing_maps > self.first_maps
+    def usual_effects(self) -> int:
+        """And not only those of filling a cache."""
+        return sum(effect for effect, maps in self.effects.items() if 2 * maps > self.first_maps)
 
 
 class Running(Struct, frozen=True, array_like=True, gc=False):
@@ -454,7 +470,6 @@ class FailedAttempt(Struct, frozen=True, array_like=True):
     """As in `setup` or an import, so it earns no stand-in."""
     is_final: bool = False
     """No further attempt would be spared it. Only a job that is `in_order` outlives such a failure."""
-    has_written: bool = False
 
 
 class Cut(Struct, frozen=True, array_like=True):

@@ -51,3 +51,5 @@ class Keep(Message):
     may_leave_after: int = 0
     """It has nothing to hand over, unless it has sent a `Holds` with a higher serial."""
     asks_for_all: bool = False
+    irreplaceable: list[SeriesId] = field(default_factory=list)
+    """All those with values that a repair might not bring back."""

@@ -37,6 +37,10 @@ class Series:
     """Those that have had more than two holders."""
     stand_ins: Ranges = field(default_factory=list)
     """The items whose values `on_error` gave."""
+    written: Ranges = field(default_factory=list)
+    """Those that wrote a file or started a program."""
+    unmended: Ranges = field(default_factory=list)
+    """Those whose files a repair may have left cut short. Whoever next asks for their values waits for another."""
     irreplaceable: Ranges = field(default_factory=list)
     """Those that a repair might not bring back, and so need a second copy. Their children's are so too."""
     has_had_irreplaceable: bool = False
@@ -88,6 +92,13 @@ class Series:
         """The items whose values none of those has, or with None, no node at all."""
         held = (it.span for it, holders in self.holders.items() if nodes is None or any(n in nodes for n in holders))
         return ranges.subtract([(0, self.count)], ranges.union(held))
+
+    def put_off(self, items: Ranges) -> None:
+        """To insist on an irreplaceable value's repair could fail a call that finds it on a node."""
+        self.unmended = ranges.union(self.unmended, ranges.subtract(items, self.irreplaceable))
+
+    def to_repair(self, nodes: Container[NodeId] | None) -> Ranges:
+        return ranges.union(self.missing(nodes), self.unmended)
 
     def with_a_sound_item(self, items: Ranges) -> Ranges:
         """A job in which `fn` returns for no item cannot tell bad items from bad nodes."""

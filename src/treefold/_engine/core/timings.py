@@ -130,6 +130,8 @@ HANDSHAKE_S = 10.0
 REDIAL_S = 1.0
 RECONNECT_S = 2.0
 """A driver's connection may have been closed by a fault in the network, and not by its death."""
+MOST_ORPHANED_S = 5.0
+"""After that, a node keeps persisted values that a repair can bring back for no longer, however long a job has run."""
 SEEDS_REFUSE_S = 2.0
 """How long a new driver keeps dialling addresses that all fail, unless it was told to wait for nodes."""
 SETTLE_S = 0.5

@@ -123,7 +123,7 @@ class Node(Presence):
         self._listener.close()
         for client in self._runtime.clients.values():
             client.send(self._membership.everyone(0))  # It may know no other node.
-            client.send(Stopping())
+            client.send(Stopping(self.bug))
             client.close()
         self._membership.close(signs_off=bool(self._on_demand))
         self._peers.close()

@@ -8,6 +8,7 @@ import os
 import signal
 import socket
 import threading
+import traceback
 from collections.abc import Callable
 from typing import Any
 
@@ -31,6 +32,8 @@ class Presence(abc.ABC):
         self._port: int = listener.getsockname()[1]
         self._membership = Membership(Pool(dial), self._locate, size)
         self._finds_its_address = False
+        self.bug = ""
+        """As in `Stopping`."""
 
     @abc.abstractmethod
     def start(self) -> None:
@@ -103,10 +106,16 @@ def serve(
             await node.wait_until_joined(stopped)  # Whoever hears that it is ready may stop its seed at once.
             on_ready(address)
             await stopped.wait()
+            node.bug = _in_words(bugs[0]) if bugs else ""
         if bugs:
             raise bugs[0]
 
     asyncio.run(run())
+
+
+def _in_words(bug: BaseException) -> str:
+    places = traceback.extract_tb(bug.__traceback__)[-1:]
+    return ascii(bug)[:300] + "".join(f" in {it.name} ({os.path.basename(it.filename)}:{it.lineno})" for it in places)
 
 
 def _watch_for_the_end(stop_fd: int | None) -> tuple[asyncio.Event, list[BaseException]]:

@@ -11,7 +11,7 @@ import threading
 from collections.abc import Iterator
 
 from treefold._guards.checks import import_guard
-from treefold._guards.open_files.descriptors import Handle, descriptors, new_handles
+from treefold._guards.open_files.descriptors import Handle, descriptors, new_handles, without_maps
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.environ import give_to_programs, reads
 from treefold._shipping.loading.guard import NO_CHECK, Guard, Import, Task
@@ -74,7 +74,7 @@ def _noting_handles() -> Iterator[None]:
     try:
         yield
     finally:
-        for handle in new_handles(before, descriptors()):
+        for handle in without_maps(new_handles(before, descriptors())):
             with contextlib.suppress(OSError):
                 if handle.is_a_file() and handle.only_reads():
                     fcntl.flock(handle.fd, fcntl.LOCK_UN)

@@ -54,8 +54,8 @@ def is_new(fd: int, status: os.stat_result, before: Descriptors) -> bool:
     return not (fd in before and os.path.samestat(before[fd], status))
 
 
-def new_handles(before: Descriptors, now: Descriptors) -> list[Handle]:
-    """Sockets, and files of data. A memory map has nothing to lose, so its descriptors are left out."""
+def new_handles(before: Descriptors, now: Descriptors) -> dict[Handle, str]:
+    """Sockets, and files of data, with their paths."""
     new = {fd: status for fd, status in now.items() if is_new(fd, status, before)}
     handles = {}
     for fd, status in new.items():
@@ -64,6 +64,11 @@ def new_handles(before: Descriptors, now: Descriptors) -> list[Handle]:
             is_data = status.st_nlink and not path.startswith(_NOT_DATA)
             if stat.S_ISSOCK(status.st_mode) or (handle.is_a_file() and is_data):
                 handles[handle] = path
+    return handles
+
+
+def without_maps(handles: dict[Handle, str]) -> list[Handle]:
+    """A memory map has nothing to lose."""
     maps = memory_maps() if handles else []
     of_maps = {
         handle

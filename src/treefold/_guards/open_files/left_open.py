@@ -12,7 +12,7 @@ from typing import Any, ClassVar
 
 from treefold._errors import JobError
 from treefold._guards.open_files import exit_handlers, files
-from treefold._guards.open_files.descriptors import Descriptors, Handle, descriptors, is_new, new_handles
+from treefold._guards.open_files.descriptors import Descriptors, Handle, descriptors, is_new, new_handles, without_maps
 from treefold._guards.open_files.exit_handlers import has_a_librarys_close
 from treefold._guards.open_files.fed_programs import Pipeline, pipelines_fed_by
 from treefold._guards.open_files.held_back import (
@@ -45,6 +45,8 @@ class LeftOpen(Guard):
     def __init__(self, ignored: IgnoredFiles) -> None:
         self._ignored = ignored
         self._files: list[Handle] = []
+        self._writable: list[Handle] = []
+        """With sockets, and the files of memory maps."""
         self.new_outputs: list[Handle] = []
         """Those that the last task has left."""
         self._buffered: dict[Handle, HeldBack] = {}
@@ -59,6 +61,11 @@ class LeftOpen(Guard):
         self._files = [each for each in self._files if each.is_open()]
         self._pipelines = [each for each in self._pipelines if each.is_pending()]
         return bool(self._files or self._pipelines)
+
+    def has_a_way_out(self) -> bool:
+        """Whether items can write where the kernel counts nothing for now: to a buffer, a map or a server."""
+        self._writable = [each for each in self._writable if each.is_open()]
+        return bool(self._writable)
 
     def unfinished(self) -> str:
         """An output that may lack what finished items have written to it, or nothing."""
@@ -117,7 +124,9 @@ class LeftOpen(Guard):
     def _note(self, before: Descriptors, now: Descriptors) -> None:
         self._has_an_exit_handler |= bool(exit_handlers.guard.of_the_task)
         exit_handlers.guard.of_the_task.clear()
-        self._files += (new := [each for each in new_handles(before, now) if each.is_a_file()])
+        handles = new_handles(before, now)
+        self._writable += [each for each in handles if not each.only_reads()]
+        self._files += (new := [each for each in without_maps(handles) if each.is_a_file()])
         pipes = {fd for fd, status in now.items() if stat.S_ISFIFO(status.st_mode) and is_new(fd, status, before)}
         self._pipelines += pipelines_fed_by(pipes, self._ignored) if pipes else []
         if not all(each.only_reads() for each in new):

@@ -516,7 +516,7 @@ class SystemCallTracer:
         elif number == _AT_A_CALL and thread in self._interruptions.going_on:
             self._interruptions.at_the_call(thread, registers)
         elif is_entering and isinstance(dry := self._threads[thread] or self._guard_beside(thread), DryRun):
-            self._divert(thread, dry.diverted(thread, call, arguments))
+            self._divert(thread, dry.diverted(thread, call or dry.more_calls.get(code, ""), arguments))
         elif is_entering and call not in ("", "close") and self._refuses(thread, call, arguments):
             self._fail_the_call(thread)
         elif is_entering and call not in ("", "close") and (set_up := self._only_set_up_of(thread)):

@@ -18,7 +18,6 @@ if IS_SUPPORTED:
     from treefold._engine.supervision.tempfolder import RECORD
     from treefold._guards.tracing import tracing
     from treefold._guards.tracing.any_write import AnyWrite
-    from treefold._guards.tracing.dry_run import DryRun
 
 flushers: list[Callable[[], None]] = []
 """They empty the buffers of open files, so that each write reaches the kernel on its own side of the guard."""
@@ -60,25 +59,6 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
         flush_open_files()
         for path, _ in tracing.ask("end_guard", key, [], *outer):
             raise refusal(path) from None
-
-
-@around_users_code
-def as_a_dry_run(on_change: Callable[[], None]) -> Iterator[None]:
-    """`FileExistsError` says that it shows nothing. After a change, the worker may hold files that nobody else sees."""
-    key, folder = os.urandom(8), f"{tempfile.gettempdir()}/probe{os.urandom(4).hex()}"
-    flush_open_files()
-    try:
-        outer = tracing.ask("guard", (key, DryRun, *cache_places(), logs(), folder))
-    except OSError as error:
-        raise FileExistsError("no tracer can keep a probe from your files") from error
-    try:
-        yield
-    finally:
-        flush_open_files()
-        for path, is_refused in tracing.ask("end_guard", key, [], outer):
-            on_change()
-            if is_refused:
-                raise FileExistsError(path) from None
 
 
 def cache_places() -> tuple[dict[str, str], list[str]]:

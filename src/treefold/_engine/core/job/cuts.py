@@ -1,18 +1,17 @@
-"""The items that count, and whose last attempt may be one that was cut short. So may the files that they write."""
+"""The items that count and write files, and whose last attempt may be one that was cut short."""
 
 from treefold._engine.core import ranges
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.job.writers import Writers
 from treefold._engine.core.messages import DRIVER, NodeId, Status
 from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.stand_ins import StandInTable
 
-MOST_ONE_BY_ONE = 64
-
 
 class Cuts:
-    def __init__(self, roster: Roster, stand_ins: StandInTable, *, is_in_order: bool) -> None:
-        self._roster, self._stand_ins, self._is_in_order = roster, stand_ins, is_in_order
+    def __init__(self, roster: Roster, writers: Writers, stand_ins: StandInTable, *, is_in_order: bool) -> None:
+        self._roster, self._writers, self._stand_ins, self._is_in_order = roster, writers, stand_ins, is_in_order
         self._items: Ranges = []
         self._if_back: dict[NodeId, Ranges] = {}
         """They count only if that silent node returns."""
@@ -21,13 +20,19 @@ class Cuts:
         self._hangs: dict[int, str] = {}
         self._is_closed = False
 
+    @property
+    def are_possible(self) -> bool:
+        return self._writers.exist is not False
+
     def items(self) -> Ranges:
         """For any thread."""
+        if not self._writers.exist:
+            return []
         members, cut = dict(self._roster.members), [self._items]
         for lost in () if self._is_closed else (each for each in members.values() if not each.answers):
             cut += (items for node, items in [*lost.in_common.items()] if self._has_outlasted(node, lost))
         items = ranges.union(*cut)
-        return items and ranges.subtract(items, self._stand_ins.among(items))
+        return items and ranges.subtract(ranges.intersect(items, self._writers.items()), self._stand_ins.among(items))
 
     def _has_outlasted(self, node: NodeId, lost: Member) -> bool:
         other = self._roster.members.get(node)
@@ -36,12 +41,14 @@ class Cuts:
     def heard(self, member: Member, status: Status) -> None:
         """Before `member` is updated, so that another thread sees either the attempt or its cut."""
         earlier = member.heard.status
-        if not member.answers:  # What it has yet to begin comes after any cut.
+        if is_later := 0 < member.after_losses <= status.serial:
+            member.after_losses = 0
+        if is_later or not member.answers:  # What it has yet to begin comes after any cut.
             self.add(ranges.subtract(self._if_back.pop(member.id, []), status.unstarted))
             for lost in (each for each in self._roster.members.values() if member.id in each.in_common):
                 lost.in_common[member.id] = ranges.subtract(lost.in_common[member.id], status.unstarted)
-            if earlier and earlier.since != status.since:  # It has forgotten the job, and so its cuts.
-                self._note(member.in_common)
+        if not member.answers and earlier and earlier.since != status.since:  # It has forgotten the job and its cuts.
+            self._note(member.in_common)
         cuts = {*status.cuts}.difference(earlier.cuts if earlier else ())
         if items := ranges.union((cut.item, cut.item + 1) for cut in cuts):
             self._told[member] = ranges.union(self._told.get(member, []), items)
@@ -76,14 +83,6 @@ class Cuts:
         self._items = ranges.subtract(self._items, items)
         for lost in self._roster.members.values():
             lost.in_common = {node: ranges.subtract(each, items) for node, each in lost.in_common.items()}
-
-    def take_undelivered(self, on_their_way: Ranges) -> Ranges:
-        """Those that are mapped and can still be held back, unless they are too many to map one by one."""
-        items = ranges.subtract(self.items(), ranges.union(self._roster.goals.delivered, on_their_way))
-        if not 0 < ranges.size(items) <= MOST_ONE_BY_ONE:
-            return []
-        self.remove(items := ranges.intersect(items, self._roster.done()))
-        return items
 
     def has_any_on(self, member: Member) -> bool:
         return member in self._told

@@ -30,6 +30,8 @@ class Policy:
     stream_use: StreamUse = field(default_factory=StreamUse, compare=False)
     homes: dict[NodeId, Ranges] = field(default_factory=dict, compare=False)
     """Where persisted items have their values."""
+    written: Ranges = field(default_factory=list, compare=False)
+    """For a repair: the items that wrote a file or started a program in the first run."""
 
     def __post_init__(self) -> None:
         if type(self.retries) is not int or self.retries < 0:

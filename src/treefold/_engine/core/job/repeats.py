@@ -1,9 +1,11 @@
-"""A begun item runs to its end, even if it is no longer wanted. It may be rewriting what its first attempt wrote.
+"""A begun item that writes files runs to its end, even if it is no longer wanted. It may be rewriting a whole one.
 
-If it is cut short all the same, or its node is lost, the item is mapped once more before the job succeeds.
+If it is cut short all the same, or its node is lost, it is mapped once more: before `imap` yields it, or else before
+the job succeeds.
 """
 
 from collections import Counter
+from collections.abc import Callable
 from math import inf
 
 from treefold._engine.core import ranges
@@ -11,31 +13,55 @@ from treefold._engine.core.job.cuts import Cuts
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.roster import Roster
 from treefold._engine.core.job.standing import TERMS, Cause
-from treefold._engine.core.messages import RetryPlan
+from treefold._engine.core.messages import DRIVER, Again, NodeId, Peer, RetryPlan
 from treefold._engine.core.ranges import Ranges
-from treefold._engine.core.timings import ABSENCE_S, NO_NODES_S, OUTAGE_S, PATIENCE_S, RETRY_S, STOP_S
+from treefold._engine.core.timings import ABSENCE_S, BLOCKED_S, NO_NODES_S, OUTAGE_S, PATIENCE_S, RETRY_S, STOP_S
+from treefold._errors import JobError
 
 
 class Repeats:
-    def __init__(self, roster: Roster, cuts: Cuts, retries: int) -> None:
-        self._roster, self._cuts, self._retries = roster, cuts, retries
+    def __init__(self, roster: Roster, cuts: Cuts, retries: int, could_use: Callable[[NodeId], bool]) -> None:
+        self._roster, self._cuts, self._retries, self._could_use = roster, cuts, retries, could_use
         self._awaited: list[Member] = []
         """Once the job needs no more items: the nodes that may still be at some."""
+        self._mending: dict[Member, None] = {}
+        """Those that have been ordered to map items again."""
         self._needs_items, self._is_called_off = True, False
-        self._failures = Counter[Member]()
+        self._failures, self._delays = Counter[Member](), Counter[Member]()
+        self._unable: set[Member] = set()
         self._retry_at, self._failing_since, self._why = 0.0, inf, ""
-        self.loss = ""
-        """Why the job must fail, once all repeats have ended."""
+        self._fetched = -1, 0.0
+        """While no node can map: the bytes of the inputs that nodes have received, and since when that is so."""
+        self.is_put_off = False
+        """A later job is to map the `unmended` items, since this one has lost its inputs."""
+        self.error: JobError | None = None
+
+    @property
+    def are_all_that_is_left(self) -> bool:
+        return bool(self._mending) and not ranges.subtract(self._roster.goals.dealt, self._roster.done())
 
     def hold_up_the_end(self, now: float) -> bool:
         """For any thread."""
-        return bool(self._may_run_on(now) or self._cuts.items())
+        return bool(self._may_run_on(now) or self.unmended())
+
+    def unmended(self) -> Ranges:
+        """For any thread, and so it looks at the cuts twice: an item may be going either way."""
+        return ranges.union(self._cuts.items(), *(each.to_map_again for each in [*self._mending]), self._cuts.items())
 
     def _may_run_on(self, now: float) -> list[Member]:
         members = [*self._roster.members.values()]
         return [each for each in members if (each.answers or now - each.heard.at < PATIENCE_S) and _may_map(each)]
 
-    def under_way(self) -> Ranges:
+    def mend_before_delivery(self, on_their_way: Ranges, allowances_s: tuple[float, float], now: float) -> Ranges:
+        """Gives the undelivered items whose files are not to be read yet."""
+        self._review(allowances_s, now)
+        if cut := ranges.subtract(self._cuts.items(), ranges.union(self._roster.goals.delivered, on_their_way)):
+            in_hand = ranges.union(*(each.may_be_mapping for each in self._roster.members.values() if each.answers))
+            cut = ranges.intersect(cut, self._roster.done())
+            self._map_again(ranges.subtract(cut, in_hand), now)
+        return ranges.union(cut, self._under_way(), *(each.to_map_again for each in self._mending))
+
+    def _under_way(self) -> Ranges:
         """The finished, undelivered items that a node that answers may be mapping again, other than as a probe."""
         if not any(each.may_share_items for each in self._roster.members.values()):
             return []
@@ -55,7 +81,7 @@ class Repeats:
         if self._needs_items:
             moved = ranges.subtract(unwanted, self._roster.done())
         else:
-            moved = ranges.intersect(unwanted, ranges.union(*(each.ordered.retry_plan.again for each in others)))
+            moved = ranges.intersect(unwanted, ranges.union(*(each.ordered.again.items for each in others)))
         if was_away and self._needs_items:  # Two may both be repeating what a third has finished.
             repeated = ranges.union(*(each.repeating for each in others if each.answers))
             self._cuts.add(twice := ranges.subtract(ranges.intersect(member.repeating, repeated), moved))
@@ -74,83 +100,119 @@ class Repeats:
 
     def have_ended(self, allowances_s: tuple[float, float], now: float) -> bool:
         for member in self._awaited:
-            if _is_lost(member, now):
+            if self._is_lost(member, now):
                 self._cuts.add(member.may_have_begun)
-                self._cuts.put_back(ranges.subtract(member.ordered.retry_plan.again, member.heard.work.mapped_again))
-                self._order_again(member, [])
-            elif member.ordered.retry_plan.again and self._roster.is_up_to_date(member):
-                self._review(member, allowances_s, now)
+        self._review(allowances_s, now)
         woken = (each for each in self._may_run_on(now) if each.heard.runs_a_map)
-        awaited = dict.fromkeys((*self._awaited, *woken))
-        self._awaited = [each for each in awaited if not _is_lost(each, now) and self._is_at_work(each)]
-        if self._awaited or self.loss or not (items := self._cuts.items()):
+        awaited = dict.fromkeys((*self._awaited, *woken, *self._mending))
+        self._awaited = [each for each in awaited if not self._is_lost(each, now) and self._is_at_work(each)]
+        if self._awaited or self.error or self.is_put_off or not (items := self._cuts.items()):
             return not self._awaited
-        if now >= self._retry_at:
-            self._map_again(items, now)
+        self._map_again(items, now)
         return False
+
+    def _is_lost(self, member: Member, now: float) -> bool:
+        if self._needs_items:
+            return not member.answers
+        patience_s = max(ABSENCE_S * self._cuts.are_possible, member.patience_s)
+        return Cause.GONE in member.causes or now - member.quiet_since > patience_s
 
     def _is_at_work(self, member: Member) -> bool:
         """The node itself stops an item that hangs. A worker that it cannot stop is not waited for."""
         is_mapping = any(task.is_map and task.stopping_s < STOP_S for task in member.heard.running)
-        return is_mapping or bool(member.ordered.retry_plan.again) or not self._roster.is_up_to_date(member)
+        return is_mapping or member in self._mending or not self._roster.is_up_to_date(member)
 
-    def _review(self, member: Member, allowances_s: tuple[float, float], now: float) -> None:
-        """Takes its items back, once it has mapped them or will not."""
-        status, (idle_s, busy_s) = member.heard.status, allowances_s
+    def _review(self, allowances_s: tuple[float, float], now: float) -> None:
+        """Takes each node's items back, once it has mapped them or will not."""
+        for member in [*self._mending]:
+            left = member.to_map_again
+            if not left or self.is_put_off or self._is_lost(member, now) or self._gives_up(member, allowances_s, now):
+                self._cuts.put_back(left)
+                self._order_again(member, [])
+
+    def _gives_up(self, member: Member, allowances_s: tuple[float, float], now: float) -> bool:
+        status, left, (idle_s, busy_s) = member.heard.status, member.to_map_again, allowances_s
         assert status
-        if left := ranges.subtract(member.ordered.retry_plan.again, status.work.mapped_again):
-            hangs = any(not it.stopping_s and (it.idle_s >= idle_s or it.item_s >= busy_s) for it in status.running)
-            if hangs or (status.awaits_items and not status.running and status.quiet_s >= NO_NODES_S):
-                self.loss = self._cuts.explain(left[0][0])
-            elif _can_map(member) and not status.failed:
-                return
+        outcome = status.work.again
+        if outcome.serial != member.ordered.again.serial:
+            return not _can_map(member)
+        own = [it for it in status.running if it.is_map and not it.stopping_s and ranges.touching(left, it.span)]
+        is_stuck = not status.running and status.quiet_s >= BLOCKED_S
+        if any(it.idle_s >= idle_s or it.item_s >= busy_s for it in own) or (is_stuck and status.awaits_items):
+            self._fail(left)
+        elif outcome.failure:
             self._failures[member] += 1
+            self._unable.update([member] * outcome.is_final)
             self._retry_at, self._failing_since = now + RETRY_S, min(self._failing_since, now)
-            self._why = f". Its last attempt {status.failed[0].text}" if status.failed else ""
-            self._cuts.put_back(left)
-        self._order_again(member, [])
+            self._why = f". Its last attempt {outcome.failure}"
+        elif is_stuck and not self._delays[member]:  # Other jobs have its cores, and another node may be free.
+            self._delays[member] += 1
+        elif _can_map(member):
+            return False
+        return True
 
     def _map_again(self, items: Ranges, now: float) -> None:
-        members = [each for each in self._roster.members.values() if each.heard.status]
-        present = [each for each in members if not _is_lost(each, now)]
-        may_be_an_outage = self._retries and not self._is_called_off and now < self._failing_since + OUTAGE_S
-        able = [it for it in present if _can_map(it) and (may_be_an_outage or self._failures[it] <= self._retries)]
-        may_answer = not (present or self._is_called_off) and any(Cause.GONE not in each.causes for each in members)
-        if not (able or may_answer):
-            self.loss = self._cuts.explain(items[0][0]) + self._why
-        if not (able := [*filter(self._roster.is_up_to_date, able)]):
+        if not items or now < self._retry_at:
             return
-        fewest = min(map(self._doubts, able))
-        able = [each for each in able if self._doubts(each) == fewest]
+        members = [each for each in self._roster.members.values() if each.heard.status]
+        present = [each for each in members if not self._is_lost(each, now) and self._could_use(each.id)]
+        may_be_an_outage = self._retries and not self._is_called_off and now < self._failing_since + OUTAGE_S
+        untried = [it for it in present if may_be_an_outage or self._failures[it] <= self._retries]
+        untried = [each for each in untried if each not in self._unable]
+        if able := [*filter(_can_map, untried)]:
+            self._fetched = -1, now
+        elif not self._awaits_a_node(present, untried, now):
+            self._fail(items)
+        fewest = min(map(self._doubts, able), default=None)
+        if not (able := [it for it in able if self._doubts(it) == fewest and it not in self._mending]):
+            return
         most = -(-ranges.size(items) // len(able))
         shares = [(at, min(at + most, stop)) for start, stop in items for at in range(start, stop, most)]
-        self._awaited = able[: len(shares)]
-        self._cuts.remove(items)
-        for at, member in enumerate(self._awaited):
+        for at, member in enumerate(able[: len(shares)]):
             self._order_again(member, ranges.union(shares[at :: len(able)]))
+        self._cuts.remove(items)
         self._roster.touched.update(each.id for each in members if each.may_have_begun)  # in case it wakes
 
-    def _doubts(self, member: Member) -> tuple[int, bool, bool]:
-        return self._failures[member], bool(member.causes) or member.is_doubted, self._cuts.has_any_on(member)
+    def _awaits_a_node(self, present: list[Member], untried: list[Member], now: float) -> bool:
+        """One may answer again, be started again, or get the inputs. Nothing else sees to those in a finished job."""
+        if self._is_called_off or (present and not untried):
+            return False
+        members = self._roster.members.values()
+        if self._needs_items or (not present and any(each.causes.keys() <= {Cause.SILENT} for each in members)):
+            return True
+        lacking = next((it for it in untried if it.heard.state == "admitted" and not it.heard.has_inputs), None)
+        if lacking and lacking.ordered.sources != (sources := (Peer(DRIVER), Peer(DRIVER))):
+            lacking.ordered.sources = sources
+            self._roster.touched.add(lacking.id)
+        received = sum(each.heard.status.traffic.model_received for each in members if each.heard.status)
+        if received != self._fetched[0]:
+            self._fetched = received, now
+        return now < self._fetched[1] + NO_NODES_S
+
+    def _fail(self, items: Ranges) -> None:
+        self.error = JobError(self._cuts.explain(items[0][0]) + self._why)
+
+    def _doubts(self, member: Member) -> tuple[int, ...]:
+        is_doubted = bool(member.causes) or member.is_doubted
+        return self._failures[member], self._delays[member], is_doubted, self._cuts.has_any_on(member)
 
     def _order_again(self, member: Member, items: Ranges) -> None:
-        failed = [each.serial for each in member.heard.status.failed] if member.heard.status else []
-        member.ordered.retry_plan = RetryPlan(max([member.ordered.retry_plan.acknowledged, *failed]), again=items)
+        member.ordered.again = Again(member.ordered.again.serial + 1, items)
         self._roster.touched.add(member.id)
+        if items:
+            self._mending[member] = None
+        else:
+            del self._mending[member]
 
 
 def _may_map(member: Member) -> bool:
     heard, in_force = member.heard, [orders for orders, _ in member.ordered.in_force]
     if not (heard.status and (heard.may_map or heard.runs_a_map)) or Cause.GONE in member.causes:
         return False
-    has_trials = any(orders.retry_plan.probe or orders.retry_plan.asked for orders in in_force)
+    has_trials = any(orders.retry_plan.asked or orders.again.items for orders in in_force)
     known = in_force[0].wanted if in_force and in_force[0].serial <= heard.acknowledged else []
     has_new_items = any(ranges.subtract(orders.wanted, known) for orders in in_force)
     return heard.runs_a_map or bool(heard.status.unstarted) or has_trials or has_new_items
-
-
-def _is_lost(member: Member, now: float) -> bool:
-    return Cause.GONE in member.causes or now - member.quiet_since > max(ABSENCE_S, member.patience_s)
 
 
 def _can_map(member: Member) -> bool:

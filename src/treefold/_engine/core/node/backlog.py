@@ -92,14 +92,13 @@ class Backlog:
         self.queue = retried + ([] if self.retry_plan.only_retried else self._in_order(ranges.subtract(free, retried)))
         if is_held or len(self.failed) >= MOST_UNACKNOWLEDGED:
             self.queue = []
-        goes_first = self.retry_plan.probe and self.retry_plan.probe.until
-        if probe and not self.failed and (goes_first or not self.queue):
-            self.queue.insert(0, probe)
+        if probe and not (self.failed or self.queue):
+            self.queue.append(probe)
         self.queue[:0] = asked
 
-    def queue_again(self, begun: Ranges) -> None:
-        if not (self.is_closed or self.failed):
-            self.queue = ranges.subtract(self.retry_plan.again, begun)
+    def put_first(self, items: Ranges) -> None:
+        if not self.is_closed:
+            self.queue = items + ranges.subtract(self.queue, items)
 
     def next_span(self, most_items: int) -> Span:
         start, stop = self.queue[0]

@@ -46,8 +46,8 @@ class Bequeathing:
         is_merging = job.folding.running and now < self._began_at + 2 * LAST_RESULTS_S  # which leaves fewer pieces
         if now < self._offer_at or is_merging or not (copies := self._copies()):
             return None
-        self._offer_at = inf
-        return OfferPieces(job.id, self._heirs[self._turn % len(self._heirs)], Bequest(copies, [*job.notes]))
+        self._offer_at, bequest = inf, Bequest(copies, [*job.notes], job.folding.work.written)
+        return OfferPieces(job.id, self._heirs[self._turn % len(self._heirs)], bequest)
 
     def _copies(self) -> list[Copy]:
         """None of a piece with stand-ins that the driver has not heard of, since `bad_items` would lack them."""

@@ -1,12 +1,13 @@
 """What a node's finished maps show: where `fn` has returned, and which values are `on_error`'s."""
 
 from collections import deque
+from itertools import pairwise
 from math import inf
 
 from msgspec.structs import replace
 
 from treefold._engine.core import ranges
-from treefold._engine.core.form import Form
+from treefold._engine.core.form import Effects, Form
 from treefold._engine.core.messages import Orders, Probe, Work
 from treefold._engine.core.node.steps import Step
 from treefold._engine.core.stand_ins import StandIns
@@ -14,6 +15,7 @@ from treefold._engine.core.timings import MOST_SKIPPED_S, SKIPPED_S
 from treefold._engine.core.tree import Span, length
 
 MOST_SOUND_RANGES = 8  # a probe needs only one item
+MOST_WRITTEN_RANGES = 32  # Every status has them.
 MOST_REMEMBERED = 256  # of the failed maps and items
 _CANNOT_REPEAT = ("raised FileExistsError", "raised FileNotFoundError")
 
@@ -23,7 +25,8 @@ class Evidence:
         """`maker` is empty for a job without `on_error`."""
         self.maker, self._work = maker, work
         self.unheard: list[StandIns] = []
-        self._probes_should_write = False
+        self._usual_effects = 0
+        """By the last probe's orders."""
         self._may_come_again = deque[Span](maxlen=MOST_REMEMBERED)
         """The maps in which `fn` has both returned and failed."""
         self._skipped = 0
@@ -39,33 +42,41 @@ class Evidence:
 
     def obey(self, orders: Orders) -> None:
         if probe := orders.retry_plan.probe:
-            self._probes_should_write = probe.should_write
+            self._usual_effects = probe.effects
         if orders.delivered:  # one of those is a probe's last resort
             self._work.sound = ranges.subtract(self._work.sound, orders.delivered) or self._work.sound[:1]
         maker, heard = orders.stand_ins_heard
         if maker == self.maker:
             del self.unheard[: max(len(self.unheard) - (self._work.maps_with_stand_ins - heard), 0)]
 
-    def mapped(self, step: Step, form: Form, stand_ins: StandIns | None, *, has_written: bool) -> Form:
+    def mapped(self, step: Step, form: Form, stand_ins: StandIns | None, effects: int) -> Form:
         """Gives the form that its partial is to have."""
         work, returned, sound = self._work, length(step.span), [step.span]
         if stand_ins:
             items = stand_ins.sound_items()
             returned, sound = len(items), [(item, item + 1) for item in items[:MOST_SOUND_RANGES].tolist()]
         if returned and step.is_probe:
-            self.probed(step, has_skipped=self._probes_should_write and not has_written)
+            self.returned(step, 1, has_skipped=bool(self._usual_effects & ~effects))
         elif returned:
             is_a_repeat = any(start < step.span[1] and step.span[0] < stop for start, stop in self._may_come_again)
-            has_worked = has_written and not stand_ins  # An item that failed may be the one that wrote.
-            self.returned(step, returned, has_skipped=is_a_repeat and work.mostly_writes and not has_worked)
+            lacking = work.usual_effects & ~(0 if stand_ins else effects)  # An item that failed may have had them.
+            self.returned(step, returned, has_skipped=is_a_repeat and bool(lacking))
             work.first_maps += not is_a_repeat
-            work.writing_maps += has_written and not is_a_repeat
+            for effect in map(int, Effects(effects)) if effects and not is_a_repeat else ():
+                work.effects[effect] = work.effects.get(effect, 0) + 1
             work.sound = ranges.union(work.sound, sound)
             del work.sound[MOST_SOUND_RANGES:-1]  # The last will be delivered last.
         if stand_ins and not step.is_probe:
             self._may_come_again += [step.span] * bool(returned)
             self._note_failures(stand_ins.items())
         return replace(form, makers=((*step.span, self.maker),)) if self.maker else form
+
+    def wrote(self, items: ranges.Ranges) -> None:
+        written = ranges.union(self._work.written, items)
+        while len(written) > MOST_WRITTEN_RANGES:
+            gaps = ((left[1], right[0]) for left, right in pairwise(written))
+            written = ranges.union(written, [min(gaps, key=length)])
+        self._work.written = written
 
     def failed(self, step: Step, item: int, text: str) -> None:
         self._items_errors.update(filter(text.startswith, _CANNOT_REPEAT))
@@ -77,14 +88,11 @@ class Evidence:
 
     def has_found_its_output(self, step: Step, failure: str) -> bool:
         """That excuses a probe, unless it could convict a sound item that a failed task has had to map again."""
-        return any(map(failure.startswith, {*_CANNOT_REPEAT} - self._items_errors))
-
-    def probed(self, step: Step, *, has_skipped: bool) -> None:
-        self._work.probes, self._work.last_probe = self._work.probes + 1, step.span
-        self.returned(step, 1, has_skipped=has_skipped)
+        was_not_tried = failure.partition(":")[0].endswith(".NoDryRun")
+        return was_not_tried or any(map(failure.startswith, {*_CANNOT_REPEAT} - self._items_errors))
 
     def lacks(self, probe: Probe) -> bool:
-        return probe.after >= max(self._work.last_mapped, self._skipped) or self._work.probes < probe.until
+        return probe.after >= max(self._work.last_mapped, self._skipped)
 
     def returned(self, step: Step, items: int, *, has_skipped: bool = False) -> None:
         self._work.returned += items

@@ -9,7 +9,19 @@ import msgspec
 from treefold._engine.core import ranges
 from treefold._engine.core.form import Checking, Form, making_of
 from treefold._engine.core.joining import join_siblings
-from treefold._engine.core.messages import Admit, Copy, Doubt, FailedAttempt, NodeId, Opinion, Orders, Work, WorkKind
+from treefold._engine.core.messages import (
+    Admit,
+    Again,
+    Copy,
+    Doubt,
+    FailedAttempt,
+    MappedAgain,
+    NodeId,
+    Opinion,
+    Orders,
+    Work,
+    WorkKind,
+)
 from treefold._engine.core.node.apart import Apart
 from treefold._engine.core.node.backlog import Backlog
 from treefold._engine.core.node.commands import Command, Task, ValueId
@@ -66,6 +78,7 @@ class Folding:
         self._awaits_maps = True
         self._most_side_bytes = SIDE_BYTES
         self._probe: Span | None = None
+        self._again = Again()
         self.gives_up_merges = False
         """Its partials then become pieces, for a round to merge."""
         self.timings: list[tuple[int, int, float]] = []
@@ -75,7 +88,8 @@ class Folding:
     def obey(self, orders: Orders) -> None:
         self.backlog.obey(orders)
         self.evidence.obey(orders)
-        self.work.mapped_again = ranges.intersect(self.work.mapped_again, orders.retry_plan.again)
+        if orders.again.serial != self._again.serial:
+            self._again, self.work.again = orders.again, MappedAgain(orders.again.serial)
         self.shelf.serve_the_told(self.evidence.untold())
         self._want_copies(orders.copies)
         if orders.round != self.shelf.round:
@@ -154,6 +168,8 @@ class Folding:
         step, remainder = self.running.pop(task.id), None
         seconds = max(seconds, checking.seconds)  # Only the first leaves out waits for a stream, which may overlap.
         self.work.busy_s += seconds
+        if step.kind == "map" and checking.may_have_written and not task.is_dry:
+            self.evidence.wrote([step.span])
         if step.opinion:
             has_returned = self.doubts.answer(step.opinion, stand_ins, self._ledger.new_id())
             self.evidence.returned(step, has_returned)
@@ -175,7 +191,7 @@ class Folding:
                 remainder = Task(self._ledger.reserve(task.job, 0), task.job, "map", rest, (), replaced=task.replaced)
                 self.running[remainder.id] = replace(step, span=rest, is_remainder=True)
             self.work.items += 0 if stand_ins else length(step.span)
-            form = self.evidence.mapped(step, form, stand_ins, has_written=checking.has_written)
+            form = self.evidence.mapped(step, form, stand_ins, checking.effects)
         else:
             form = with_makers_of(step.operands, form)
         form = with_making(step, form, f"{self._maker} {task.id}")
@@ -185,25 +201,14 @@ class Folding:
         if step.kind == "merge" and 4 * form.side_bytes > 3 * side_bytes(step.operands):  # `op` only gathers them
             self._most_side_bytes = max(self._most_side_bytes, 8 * form.side_bytes)
         if step.is_probe:
-            if self.is_mapped_again(step.span) and not stand_ins:
-                self.work.mapped_again = ranges.union(self.work.mapped_again, [step.span])
-            elif (
-                stand_ins and task.is_dry and self.evidence.has_found_its_output(step, f"raised {stand_ins.errors[0]}")
-            ):
-                self.evidence.probed(step, has_skipped=True)
-            elif stand_ins:
-                text = f"raised {stand_ins.errors[0]}"
-                self.backlog.failed.append(
-                    FailedAttempt(
-                        self._ledger.new_id(),
-                        task.id,
-                        step.span,
-                        "probe",
-                        "raised",
-                        text,
-                        has_written=checking.has_written,
-                    )
-                )
+            failure = f"raised {stand_ins.errors[0]}" if stand_ins else ""
+            if step.again:
+                self._end_again(step, failure)
+            elif failure and self.evidence.has_found_its_output(step, failure):
+                self.evidence.returned(step, 1, has_skipped=True)
+            elif failure:
+                serial = self._ledger.new_id()
+                self.backlog.failed.append(FailedAttempt(serial, task.id, step.span, "probe", "raised", failure))
             self._drop_value_of(task)
             return remainder
         if self.shelf.drivers_merge.owns(step):
@@ -246,7 +251,6 @@ class Folding:
         exception: bytes = b"",
         *,
         is_final: bool = False,
-        has_written: bool = False,
     ) -> None:
         """`item` is the one that `fn` was on, if any."""
         step = self.running[task.id]
@@ -256,8 +260,12 @@ class Folding:
             self.doubts.opinions[step.opinion] = Opinion("broke", item if is_known else None)
             self.interrupted(task)
             return
+        if step.again:
+            self._end_again(step, text, is_final=is_final)
+            self.interrupted(task)
+            return
         if task.is_dry and self.evidence.has_found_its_output(step, text):
-            self.evidence.probed(step, has_skipped=True)
+            self.evidence.returned(step, 1, has_skipped=True)
             self.interrupted(task)
             return
         span = (item, item + 1) if is_known and item is not None else step.span
@@ -268,7 +276,7 @@ class Folding:
             self.evidence.failed(step, span[0], text)
         serial = self._ledger.new_id()
         self.interrupted(
-            task, FailedAttempt(serial, task.id, span, work, kind, text, exception, item is None, is_final, has_written)
+            task, FailedAttempt(serial, task.id, span, work, kind, text, exception, item is None, is_final)
         )
 
     def count_spills(self) -> None:
@@ -315,7 +323,8 @@ class Folding:
             most = self.sizing.most_items(task_s, ranges.size(self.backlog.unstarted))
             span = self.backlog.next_span(int(min(most, self.pages.most_items(span[0]))))
             is_probe = span == self._probe and not ranges.contains(self.backlog.unstarted, span)
-            step = Step("map", span, is_probe=is_probe or self.is_mapped_again(span))
+            again = self._again.serial * ranges.contains(self._left_to_map_again(), span)
+            step = Step("map", span, is_probe=is_probe or bool(again), again=again)
         return step if self._may_start(span) and not self.awaits_items() else None
 
     def is_retry(self, step: Step) -> bool:
@@ -323,7 +332,7 @@ class Folding:
         if step.kind == "map":
             plan = self.backlog.retry_plan
             follows_only_doubts = self._admit.has_on_error and not plan.acknowledged  # Those end no worker.
-            return (step.is_probe and not follows_only_doubts) or step.span in plan.retried
+            return (step.is_probe and not (step.again or follows_only_doubts)) or step.span in plan.retried
         return step.span in self.backlog.failed_merges
 
     def is_copying(self) -> bool:
@@ -355,8 +364,7 @@ class Folding:
             task = replace(task, replaced=tuple(replaced))
         if step.kind == "add" and self._apart.concerns(step.operands[0].form):
             task = replace(task, is_sampled=True)
-        probe = self.backlog.retry_plan.probe
-        if step.is_probe and not (self.is_mapped_again(step.span) or (probe and probe.until)):
+        if step.is_probe and not step.again:
             task = replace(task, is_dry=True)
         if step.opinion:
             return replace(task, doubted=self.backlog.retry_plan.asked[step.opinion])
@@ -378,9 +386,10 @@ class Folding:
         step, backlog = self.running[task.id], self.backlog
         if step.opinion:
             return step.opinion not in backlog.retry_plan.asked
+        if step.again:
+            return step.again != self._again.serial
         if step.is_probe:
-            probe = backlog.retry_plan.probe
-            return not ((probe and probe.item == step.span) or self.is_mapped_again(step.span))
+            return not (backlog.retry_plan.probe and backlog.retry_plan.probe.item == step.span)
         if step.kind == "map":
             return not ranges.contains(backlog.wanted, step.span)
         if ranges.contains(backlog.delivered, step.span) and not self.shelf.drivers_merge.owns(step):
@@ -389,10 +398,15 @@ class Folding:
             step.for_round or ranges.intersect([step.span], backlog.wanted)
         )
 
-    def is_mapped_again(self, span: Span) -> bool:
-        return bool(ranges.touching(self.backlog.retry_plan.again, span))
-
     # Internals
+
+    def _left_to_map_again(self) -> Ranges:
+        return [] if self.work.again.failure else ranges.subtract(self._again.items, self.work.again.items)
+
+    def _end_again(self, step: Step, failure: str, *, is_final: bool = False) -> None:
+        if step.again == (so_far := self.work.again).serial:
+            items = so_far.items if failure else ranges.union(so_far.items, [step.span])
+            self.work.again = MappedAgain(step.again, items, so_far.failure or failure, so_far.is_final or is_final)
 
     def _due_items(self) -> Span | None:
         """A map of its own items is cut to the pages at hand. A witness's has the span that another node chose."""
@@ -441,8 +455,9 @@ class Folding:
         asked = [span for span in self.doubts.unanswered() if span not in under_way]
         begun = ranges.union(self.shelf.pieces, self._unpaired, self.doubts.held, under_way, coming, asked)
         self.backlog.refill(begun, self._probe, asked, is_held=self.doubts.are_too_many)
-        if self.backlog.retry_plan.again:
-            self.backlog.queue_again(ranges.union(self.work.mapped_again, under_way))
+        if again := self._left_to_map_again():
+            mapping = (step.span for step in self.running.values() if step.kind == "map")
+            self.backlog.put_first(ranges.subtract(again, ranges.union(mapping)))
 
     def _settle(self, span: Span, partials: tuple[Partial, ...]) -> None:
         above = self.backlog.parent(span)

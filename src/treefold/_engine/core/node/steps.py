@@ -34,6 +34,9 @@ class Step:
     for_round: bool = False
     """Its result is a piece, and so are its operands or they have been fetched."""
     is_probe: bool = False
+    """Its value is dropped."""
+    again: int = 0
+    """The serial of the `Again` that it is for. Any other probe changes no file."""
     opinion: int = 0
     """The number of the one that it is to give. Like a probe, it then has no value to keep."""
     is_remainder: bool = False

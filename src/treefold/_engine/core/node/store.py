@@ -30,6 +30,7 @@ class _Account:
     """Whether those are all."""
     told: int = 0
     may_leave_after: int = 0
+    irreplaceable: list[SeriesId] = field(default_factory=list)
 
 
 class Store:
@@ -47,7 +48,8 @@ class Store:
         return account.parcels if (account := self._accounts.get(driver)) else {}
 
     def has_irreplaceable(self, driver: DriverId) -> bool:
-        return any(parcel.is_irreplaceable for parcel in self.parcels(driver))
+        account = self._accounts.get(driver) or _Account()
+        return any(parcel.is_irreplaceable or parcel.series in account.irreplaceable for parcel in account.parcels)
 
     def at_hand(self, driver: DriverId, admit: Admit, page: int) -> list[Parcel] | None:
         """Those of a page's items, unless the driver has to be asked."""
@@ -107,6 +109,7 @@ class Store:
 
     def obey(self, driver: DriverId, keep: Keep) -> None:
         account = self._accounts.setdefault(driver, _Account())
+        account.irreplaceable = keep.irreplaceable
         self.lacks(driver, keep.drop)
         if keep.asks_for_all:
             account.untold |= dict.fromkeys(account.parcels, True)

@@ -229,10 +229,12 @@ class WorkerTable:
         item = self.item_of(worker.id)
         is_anothers = bool(ranges.touching(moved, worker.task.span if item is None else (item, item + 1)))
         if (job := worker.job) and (is_anothers or not worker.is_dismissed):
-            if not (worker.ending or worker.has_unfinished_output):
+            if not (worker.ending or worker.has_unfinished_output or worker.task.is_dry):
                 # A race, or a move away from a slow stream, would gain nothing if the loser were always waited for.
-                only_if_writing = is_anothers or job.admit.speculates or job.is_fetching
+                only_if_writing = is_anothers or job.admit.speculates or job.is_fetching or not job.may_write
                 may_be_writing = self.stop_after_item(worker.id, only_if_writing)
+                if only_if_writing and may_be_writing:  # The attempt that counts may have found its output and skipped.
+                    job.folding.evidence.wrote([worker.task.span])
                 worker.cuts_nothing = only_if_writing and not may_be_writing
                 worker.is_dismissed = may_be_writing and not (is_anothers or worker.is_overdue)
             if not worker.is_dismissed:

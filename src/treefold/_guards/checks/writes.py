@@ -1,0 +1,78 @@
+"""Whether a task has written files or run programs. The kernel's counts show compiled code's writes too."""
+
+import contextlib
+import functools
+import io
+import os
+import resource
+import sys
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from treefold._engine.core.form import Effects
+from treefold._guards.checks.left_programs import has_a_child
+from treefold._python.contexts import around_users_code
+from treefold._shipping.loading.guard import Guard, Task
+from treefold._system.lifetimes import Lifetime
+
+
+class _Counts(NamedTuple):
+    """They include those of the children that have been waited for."""
+
+    written_bytes: int
+    """By system calls, and not to the node."""
+    dirtied_bytes: int
+    """Also through a map, but only on a disk."""
+
+
+class Writes(Guard):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self._descriptor, self._sent_bytes = -1, 0
+        self.effects = Effects(0)
+        """Of the last task."""
+        self.shows_none = False
+        """Whether that has certainly written nothing. Where the kernel keeps no count, it may have."""
+
+    def install(self) -> None:
+        with contextlib.suppress(OSError):
+            self._descriptor = os.open("/proc/self/io", os.O_RDONLY)
+        for stream in (sys.__stdout__, sys.__stderr__):
+            buffer = getattr(stream, "buffer", None)
+            if isinstance(raw := getattr(buffer, "raw", buffer), io.FileIO):
+                vars(raw)["write"] = functools.partial(self._print, raw)
+
+    def note_sent(self, nbytes: int) -> None:
+        """To the node."""
+        self._sent_bytes += nbytes
+
+    @around_users_code
+    def computing(self, task: Task) -> Iterator[None]:
+        before, faults = self._counts(), _programs_faults()
+        yield
+        after, has_run = self._counts(), _programs_faults() != faults
+        self.shows_none = before is not None and before == after and not (has_run or has_a_child())
+        self.effects = Effects.RAN_A_PROGRAM if has_run else Effects(0)
+        # A program's bytes may have gone only into a pipe.
+        if before and after and (before.dirtied_bytes != after.dirtied_bytes if has_run else before != after):
+            self.effects |= Effects.WROTE
+
+    def _print(self, raw: io.FileIO, data: Any) -> int:
+        self.note_sent((nbytes := io.FileIO.write(raw, data)) or 0)
+        return nbytes
+
+    def _counts(self) -> _Counts | None:
+        with contextlib.suppress(OSError, LookupError, ValueError):  # User code may have closed it.
+            words = os.pread(self._descriptor, 512, 0).split()
+            counts = dict(zip(words[::2], map(int, words[1::2]), strict=True))
+            if counts[b"rchar:"]:  # It has read its task, so only a sandbox gives 0.
+                return _Counts(counts[b"wchar:"] - self._sent_bytes, counts[b"write_bytes:"])
+        return None
+
+
+def _programs_faults() -> int:
+    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+
+
+guard = Writes()
