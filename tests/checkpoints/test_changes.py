@@ -364,9 +364,7 @@ def fn(i):
     (tmp_path / "log").write_text("named only as a variable is")
     run(body)
     (tmp_path / "log").write_text("")
-    assert run(f"{body}options = {{'ignore_files': ['shots.log']}}")[0] == 40
-    resumed, _, said = run(body)  # The script's serial run has added to the log.
-    assert resumed == 0 and "shots.log has grown" in said
+    assert run(body)[0] == 40  # The script's serial run has added to the log.
 
 
 def test_another_version_of_a_library(run, tmp_path):

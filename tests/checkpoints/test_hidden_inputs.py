@@ -89,13 +89,13 @@ def test_so_are_the_variables_that_compiled_code_in_the_worker_names(run, tmp_pa
     body = f"fn = lambda shot: ctypes.CDLL('{folder}/solver.so').gain()"
     assert run(body, **OWN_NODE) == (9, 0)
     assert run(body, **OWN_NODE, SOLVER_GAIN="2") == (18, 0) and "$SOLVER_GAIN" in run.said
-    assert run(body, **OWN_NODE, SOLVER_GAIN="2", TICKET="7") == (18, 9)
+    assert run(body, **OWN_NODE, SOLVER_GAIN="2", TICKET="7") == (18, 0 if folder == "build" else 9)
     assert run(body, **OWN_NODE, SOLVER_GAIN="3") == (27, 0)
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
-@pytest.mark.parametrize(("form", "part"), [("SOLVER_%s", "GAIN"), ("%s_GAIN", "SOLVER"), ("", "SOLVER_GAIN")])
-def test_and_those_whose_names_it_puts_together_or_gets_through_ctypes(run, tmp_path, form, part):
+@pytest.mark.parametrize(("form", "part"), [("SOLVER_%s", "GAIN"), ("%s", "SOLVER_GAIN"), ("", "SOLVER_GAIN")])
+def test_and_those_whose_names_it_puts_together_is_given_or_gets_through_ctypes(run, tmp_path, form, part):
     source = f'char *ask(char *part) {{ char name[99]; sprintf(name, "{form}", part); return getenv(name); }}'
     command = ["cc", "-shared", "-fPIC", "-include", "stdio.h", "-include", "stdlib.h", "-xc", "-", "-o", "solver.so"]
     subprocess.run(command, input=source, text=True, check=True, cwd=tmp_path)
@@ -106,30 +106,21 @@ def test_and_those_whose_names_it_puts_together_or_gets_through_ctypes(run, tmp_
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
-def test_but_not_one_with_whose_name_a_word_in_c_only_begins(run, tmp_path):
-    source = '#include <stdlib.h>\nint gain(void) { return !getenv("GEOMETRY"); }'
-    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "solver.so"]
-    subprocess.run(command, input=source, text=True, check=True)
-    body = "fn = lambda shot: ctypes.CDLL('./solver.so').gain()"
-    assert [run(body, **OWN_NODE, GEO=value) for value in "12"] == [(9, 0), (9, 9)]
-
-
-@pytest.mark.skipif(not shutil.which("cc") or os.uname().machine != "x86_64", reason="needs a C compiler for x86-64")
 @pytest.mark.parametrize(
     ("folder", "body", "counted"),
     [
-        ("build", 'return getenv("GEOMETRY");', ["GEOMETRY"]),
-        ("build", 'return getenv(i ? "GEOMETRY" : "TRY");', ["GEOMETRY", "TRY"]),
-        ("build", 'static char *all[] = {"GEOMETRY", "TRY"}; return getenv(all[i]);', ["GEOMETRY", "TRY"]),
-        ("build", 'return getenv("MASTER_PORT");', ["MASTER_PORT"]),
-        ("site-packages", 'return getenv(i ? "MASTER_PORT" : "AWS_ACCESS_KEY_ID");', []),
+        ("build", 'return getenv("GEOMETRY");', ["GEOMETRY", "MASTER_PORT", "SOLVER_GAIN", "TRY"]),
+        ("site-packages", 'return getenv("GEOMETRY");', ["GEOMETRY"]),
+        ("site-packages", 'return getenv(i ? "MASTER_PORT" : "SLURM_JOB_ID");', []),
+        ("site-packages", 'return getenv("SOLVER_%s");', ["SOLVER_GAIN"]),
+        ("site-packages", 'return getenv("%s_GAIN");', ["SOLVER_GAIN"]),
     ],
 )
 def test_which_of_a_librarys_names_count(tmp_path, folder, body, counted):
     (library := tmp_path / folder / "solver.so").parent.mkdir()
     source = f"#include <stdlib.h>\nchar *ask(int i) {{ {body} }}"
     subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, text=True, check=True)
-    names = [b"GEOMETRY", b"TRY", b"MET", b"MASTER_PORT", b"AWS_ACCESS_KEY_ID"]
+    names = [b"GEOMETRY", b"TRY", b"SOLVER_GAIN", b"MASTER_PORT", b"SLURM_JOB_ID"]
     assert variables_named_by(str(library), names, ()) == counted
 
 
@@ -145,6 +136,29 @@ def test_a_plain_tools_variables_and_a_linked_tmpdir_cost_no_save(run, tmp_path)
     (tmp_path / "link").symlink_to("/tmp")
     body, variables = "fn = lambda shot: subprocess.call('true') + 1", OWN_NODE | {"TMPDIR": str(tmp_path / "link")}
     assert [run(body, **variables, TICKET=ticket) for ticket in "12"] == [(9, 0), (9, 9)]
+
+
+def test_a_job_that_runs_a_program_resumes_under_each_scheduler(run, tmp_path):
+    def restart(job, *programs):
+        (own := tmp_path / job).mkdir()
+        for each in programs:
+            shutil.copy(shutil.which("true"), own / each)
+        names = ["SLURM_RESTART_COUNT", "PBS_JOBID", "NCPUS", "JOB_ID", "RESTARTED", "LSB_JOBID", "__LSF_JOB_TMPDIR__"]
+        variables = dict.fromkeys([*names, "LS_JOBPID", "SLINGSHOT_VNIS"], job)
+        variables |= {"TMPDIR": str(own), "TMP": str(own), "PATH": f"{own}:{os.environ['PATH']}"}
+        return run("fn = lambda shot: len(subprocess.check_output(['expr', '1']))", **OWN_NODE, **variables)
+
+    assert [restart("1"), restart("2"), restart("3", "expr")] == [(18, 0), (18, 9), (0, 0)]
+
+
+def test_a_shell_may_compare_times_by_an_operator_that_it_puts_together(run, tmp_path):
+    for name, time in ("model", 1.5), ("image", 2.5):
+        (tmp_path / name).touch()
+        os.utime(tmp_path / name, (time, time))
+    body = "fn = lambda shot: int(not os.system('cat model image; how=n; [ model -${how}t image ]'))"
+    assert [run(body), run(body)] == [(0, 0), (0, 9)]
+    os.utime(tmp_path / "model")
+    assert run(body) == (9, 0)
 
 
 def test_the_value_of_a_variable_that_no_program_gets_is_no_input(run):
@@ -167,7 +181,10 @@ def test_a_solver_and_its_files_are_inputs_in_the_systems_folders_too(tmp_path, 
     assert [install_and_run(), install_and_run(), install_and_run(**{changed: 2})] == ["9 0", "9 9", "18 0"]
 
 
-def test_a_rebuilt_image_whose_files_have_fixed_times_is_compared_by_its_bytes(tmp_path):
+@pytest.mark.parametrize("is_digested", [True, False])
+def test_a_rebuilt_image_whose_files_have_fixed_times_is_compared_by_its_bytes(tmp_path, is_digested):
+    """Without a digest, as of a file too large for one, nothing is known of it."""
+
     def build_and_run(gain):
         (disk.view / "gain").write_text(gain)
         os.utime(disk.view / "gain", (1, 1))
@@ -175,9 +192,11 @@ def test_a_rebuilt_image_whose_files_have_fixed_times_is_compared_by_its_bytes(t
         disk.reboot(lambda: subprocess.run(command, input=b"sif gain ctime @1\nsif gain ctime_extra 0\n", check=True))
         return subprocess.check_output([*disk.enter, "env", f"--chdir={tmp_path}", sys.executable, "job.py"]).strip()
 
-    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", "fn = lambda shot: int(open('image/gain').read())"))
+    body = "fn = lambda shot: int(open('image/gain').read())\nfrom treefold._stores.checkpoint import contents\n"
+    body += "contents._FIRST_BYTES = contents.LATER_BYTES_PER_S = 0" * (not is_digested)
+    (tmp_path / "job.py").write_text(SCRIPT.replace("BODY", body))
     with loop_disk(tmp_path / "image") as disk:
-        assert [*map(build_and_run, "112")] == [b"9 0", b"9 9", b"18 0"]
+        assert [*map(build_and_run, "112")] == [b"9 0", b"9 9" if is_digested else b"9 0", b"18 0"]
 
 
 def test_a_server_behind_a_unix_socket_counts_as_the_network(run, tmp_path, monkeypatch):

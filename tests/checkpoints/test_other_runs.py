@@ -106,7 +106,7 @@ def test_nor_of_one_that_an_earlier_task_held_as_a_lock(tmp_path):
     (later := Task(path)).made.begin_task("later", "earlier")
     with earlier.open() as file:
         fcntl.flock(file, fcntl.LOCK_EX)
-        earlier.made.closing(os.getpid(), file.fileno())
+        earlier.made.locking(os.getpid(), file.fileno(), only_tries=True)
     with path.open() as callers, later.open() as items:
         assert os.path.sameopenfile(callers.fileno(), items.fileno())
 
@@ -120,12 +120,11 @@ def after_a_lost_run(call, monkeypatch):
     return task
 
 
-def locking(lock):
+def locking(lock, mode="w", flags=0):
     def fn(shot):
-        with open("out", "w") as file:
-            lock(file, fcntl.LOCK_EX)
+        with open("out", mode) as file, contextlib.suppress(BlockingIOError):
+            lock(file, fcntl.LOCK_EX | flags)
             file.write("held")
-            lock(file, fcntl.LOCK_UN)
         return shot
 
     return fn
@@ -139,13 +138,14 @@ def test_nor_of_one_that_the_caller_has_open(call, after_a_lost_run):
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
-def test_nor_of_one_that_items_have_locked_and_another_program_has_open(call, after_a_lost_run, lock):
-    call(locking(lock))
+@pytest.mark.parametrize("how", [("w", 0), ("w", fcntl.LOCK_NB), ("w+", fcntl.LOCK_NB)])
+def test_nor_of_one_that_items_have_locked_and_another_program_has_open(call, after_a_lost_run, lock, how):
+    call(locking(lock, *how))
     after_a_lost_run.open().close()
     with open("out") as file:
         program = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=file)
     with program:
-        assert call(locking(lock))[0] == 6
+        assert call(locking(lock, *how))[0] == 6
         assert os.path.samefile(f"/proc/{program.pid}/fd/1", "out")
 
 

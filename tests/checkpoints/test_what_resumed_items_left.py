@@ -5,14 +5,12 @@ import contextlib
 import ctypes
 import errno
 import fcntl
-import gzip
 import itertools
 import logging
 import operator
 import os
 import socket
 import socketserver
-import sqlite3
 import subprocess
 import tempfile
 import threading
@@ -74,6 +72,20 @@ def test_a_finished_call_whose_file_has_grown_resumes_only_if_that_is_ignored(ca
     assert call(round_(0), ignore_files=["rows"])[1]
     with pytest.raises(treefold.InputChanged, match=r"this job reads \S+/rows"):
         call(rows)
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_that_is_so_only_once_another_call_of_any_kind_has_begun(call, cluster, goes_on):
+    call(round_(0))
+    if goes_on:
+        cluster.map_reduce(round_(1), max, [0])
+    restart()
+    round_("of another program")(0)
+    with pytest.raises(treefold.InputChanged, match="rows has grown") if goes_on else contextlib.nullcontext():
+        assert call(round_(0)) == (0, True)
+        call(abs)
+        restart()
+        assert call(round_(0)) == (0, True)
 
 
 def test_a_call_that_ended_in_its_last_merges_is_unfinished_so_its_file_may_have_grown(call, monkeypatch):
@@ -329,12 +341,20 @@ def temporary(_):
     return path
 
 
-@pytest.mark.parametrize("form", [Path, os.fsencode, np.array])
-def test_temporary_files_count_if_a_value_has_their_paths(call, form):
-    def fn(shot):
-        return [form(temporary(shot))]
+FORMS = {
+    "a path": (Path, os.fsdecode),
+    "an array": (np.array, str),
+    "base32": (lambda path: base64.b32encode(path.encode()), lambda text: base64.b32decode(text).decode()),
+    "numbers": (lambda path: np.frombuffer(path.encode(), np.uint8), lambda array: array.tobytes().decode()),
+}
 
-    paths = [os.fsdecode(each.item() if form is np.array else each) for each in call(fn)[0]]
+
+@pytest.mark.parametrize("form", FORMS)
+def test_temporary_files_count_if_a_value_may_have_their_paths(call, form):
+    def fn(shot, encode=FORMS[form][0]):
+        return [encode(temporary(shot))]
+
+    paths = [*map(FORMS[form][1], call(fn)[0])]
     restart()
     assert call(fn)[1]
     restart()
@@ -343,46 +363,51 @@ def test_temporary_files_count_if_a_value_has_their_paths(call, form):
         call(fn)
 
 
-def note_in_a_database(note, path):
-    for statement in ("create table notes (path)", f"insert into notes values ('{path}')"):
-        with contextlib.closing(sqlite3.connect(note, isolation_level=None)) as database:
-            database.execute(statement)
-
-
-def note_amid_bulk_data(note, path):
-    with open(note, "wb") as file:
-        if note == "note0":
-            file.truncate(65 << 20)
-            os.pwrite(file.fileno(), path.encode(), 9 << 20)
-
-
 NOTES = {
-    "gzip": lambda note, path: Path(note).write_bytes(gzip.compress(9 * path.encode())),
-    "compressed arrays": lambda note, path: np.savez_compressed(note, [path] * 9),
-    "a database": note_in_a_database,
-    "bulk data": note_amid_bulk_data,
-    "text": lambda note, path: Path(note).write_text(path),
-    "hexadecimal": lambda note, path: Path(note).write_text(path.encode().hex()),
-    "base64": lambda note, path: Path(note).write_bytes(base64.b64encode(path.encode())),
-    "UTF-16": lambda note, path: Path(note).write_text(path, "utf-16"),
+    "a file": lambda note, path: Path(note).write_bytes(base64.b32encode(path.encode())),
     "a row": lambda note, path: subprocess.run(f"echo {path} >>notes", shell=True),
-    "an array": lambda note, path: np.save(note, path),
     "a link": lambda note, path: os.symlink(path, note),
-    "nothing": lambda note, path: Path(note).write_text("done"),
+    "a print": lambda note, path: print(path),
+    "a record": lambda note, path: logging.getLogger("qc").warning(path),
+    "nothing": lambda note, path: None,
 }
 
 
-@pytest.mark.parametrize("how", NOTES)
-def test_other_temporary_files_are_litter_unless_an_output_leads_to_them(call, how):
-    def fn(shot, note=NOTES[how]):
-        note(f"note{shot}", path := temporary(shot))
-        return Path(f"log{shot}").write_text(path) and 1
+@pytest.mark.parametrize("how", [*NOTES, "a cache"])
+def test_or_if_anything_else_has_left_the_workers(call, cluster, how):
+    note = NOTES.get(how, NOTES["a file"])
 
-    call(fn, ignore_files=["log*"])
+    def fn(shot):
+        folder = tempfile.mkdtemp(prefix="torchinductor_" if how == "a cache" else "work")
+        Path(folder, f"{token}-{shot}").write_text("shot")
+        note(f"note{shot}", folder)
+        return 1
+
+    token, parents = os.urandom(8).hex(), cluster.map_reduce(lambda _: tempfile.gettempdir(), max, [0])
+    call(fn)
     restart()
-    os.remove(image := f"{Path('log0').read_text()}/image")
-    with contextlib.nullcontext() if how == "nothing" else pytest.raises(treefold.InputChanged, match=image):
-        assert call(fn, ignore_files=["log*"]) == (4, True)
+    (image,) = Path(parents).parents[1].glob(f"tf*/*/*/{token}-0")
+    image.unlink()
+    if how not in ("nothing", "a cache"):
+        with pytest.raises(treefold.InputChanged, match=f"{image}.*ignore_files="):
+            call(fn)
+    assert call(fn, ignore_files=[image] * (how not in ("nothing", "a cache"))) == (4, True)
+
+
+@pytest.mark.parametrize("place", ["done/.shot", "../done"])
+def test_an_empty_folder_counts_if_it_is_hidden_or_elsewhere_and_its_call_has_finished(call, tmp_path, place):
+    (tmp_path / "job/done").mkdir(parents=True)
+    os.chdir(tmp_path / "job")
+
+    def fn(shot):
+        return os.mkdir(f"{place}{shot}") or 1
+
+    call(fn)
+    call(abs)
+    restart()
+    os.rmdir(f"{place}2")
+    with pytest.raises(treefold.InputChanged, match=os.path.abspath(f"{place}2")):
+        call(fn)
 
 
 @contextlib.contextmanager

@@ -296,6 +296,13 @@ class Links:
 
     def check_output(self, call: str, *, has_ended: bool) -> None:
         """A node that is only silent has lost nothing. One that seems to have gone has until the call's end."""
+        anew = Counter(file for told in [*self._outputs.values()] for file in told.written_anew.get(call, ()))
+        for file in (file for file, count in anew.items() if count > 1):
+            raise ImpureFunction(
+                f"the programs that fn fed in two workers or calls have each written {file.partition(chr(0))[2]} anew "
+                "as they ended, or tried to. Let them append, put os.getpid() into its name, or list it in "
+                "ignore_files=."
+            )
         for node, told in [*self._outputs.items()]:
             unfinished = told.unfinished.get(call) if has_ended else None
             if what := told.lost.get(call) or (node in self._ended and unfinished):
@@ -306,13 +313,6 @@ class Links:
                 )
             if unfinished:
                 raise JobError(f"fn left {unfinished} open, which is incomplete until its node answers again")
-        anew = Counter(file for told in [*self._outputs.values()] for file in told.written_anew.get(call, ()))
-        for file in (file for file, count in anew.items() if count > 1):
-            raise ImpureFunction(
-                f"the programs that fn fed in two workers or calls have each written {file.partition(chr(0))[2]} anew "
-                "as they ended, so it lacks rows. Let them append, put os.getpid() into its name, or list it in "
-                "ignore_files=."
-            )
 
     def ask_for_a_sign_of_life(self, links: list[Link]) -> None:
         """A node without a job says nothing unasked."""

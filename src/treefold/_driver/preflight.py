@@ -13,6 +13,7 @@ from treefold._engine.wire.pool import in_background
 from treefold._errors import JobTimeout
 from treefold._report.model import Progress
 from treefold._report.progress import Sink
+from treefold._stores.checkpoint.script import script
 
 Result = TypeVar("Result")
 _QUIET_S = 0.5  # nodes nearly always answer sooner
@@ -26,6 +27,7 @@ class Preflight:
         self._job = call.job
         self._thread: int | None = None
         self._error: Exception | None = None
+        script.note_another_call()
 
     @contextlib.contextmanager
     def waiting_for(self, what: str, items: int, nodes: int) -> Iterator[None]:

@@ -22,6 +22,11 @@ def is_made_on_first_use(path: str) -> bool:
     return bool(_OF_A_FIRST_USE.search(path))
 
 
+def is_a_librarys_temporary_file(path: str) -> bool:
+    """Of one in a worker's own $TMPDIR: whether it lies in a cache, or in the folder of `multiprocessing`."""
+    return any(f"/{each}" in path for each in (*_IN_TEMP_FOLDERS, "pymp-"))
+
+
 def cache_starts(folders: dict[str, str], temp_folders: Iterable[str]) -> Iterator[str]:
     """The beginnings of their real paths. `folders` are those that the `VARIABLES` name."""
     for name, folder in folders.items():

@@ -17,6 +17,8 @@ LATER_BYTES_PER_S = 50e6
 """How fast a long job has its large files digested, in case their times should change."""
 _PIECE_BYTES = 4 << 20
 _NETWORKED = ("nfs", "nfs4", "lustre", "gpfs", "ceph", "beegfs", "wekafs")
+_OF_STORES = {"fuse.s3fs", "fuse.gcsfuse", "fuse.rclone", "mountpoint-s3", "blobfuse2"}
+"""The kinds of their mounts, or their sources."""
 _WITH_ONE_LOCK = ("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay", "ceph")
 _SHARING_LOCKS = {"lustre": {"flock"}} | {kind: {"local_lock=none", "local_lock=posix"} for kind in ("nfs", "nfs4")}
 """The options of a mount, as the kernel shows them, with which its server keeps the locks."""
@@ -39,6 +41,18 @@ def is_in_memory(status: os.stat_result) -> bool:
     """A write through a memory map does not move such a file's times."""
     device = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
     return any(mount[2] == device and source[0] in ("tmpfs", "ramfs", "hugetlbfs") for mount, source in _mounts())
+
+
+def has_fixed_times(status: os.stat_result) -> bool:
+    """As the builder of an image gives them to every file, whatever it holds."""
+    return status.st_mtime_ns == status.st_ctime_ns and not status.st_ctime_ns % 10**9
+
+
+def is_stamped_by_a_server(status: os.stat_result) -> bool:
+    """Lustre and object stores keep only whole seconds, but those are of the last write."""
+    device = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
+    kinds = (source[:2] for mount, source in _mounts() if mount[2] == device)
+    return any(kind in _NETWORKED or {kind, name} & _OF_STORES for kind, name in kinds)
 
 
 def locks_reach_all_users(status: os.stat_result) -> bool:

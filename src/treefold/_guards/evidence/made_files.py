@@ -43,6 +43,8 @@ from treefold._system.file_stamps import LATER_BYTES_PER_S, digest_at, digest_of
 
 _HEAD_BYTES = 1 << 16
 """A shorter file is digested whole, since another item may have written its header."""
+_LEAST_DATA_BYTES = 256
+"""Every file of HDF5's or SQLite's is longer. A lock's file holds a host and a process id at most."""
 _FIRST_BYTES = 1 << 30
 """How much of its outputs a new worker may digest. It earns more as it ages."""
 
@@ -82,6 +84,8 @@ class MadeFiles:
         """How far the task had written those that it has made or emptied, when it last closed them."""
         self._locks: set[str] = set()
         """Those that it has locked, and closed without writing. Other tasks empty them too, and destroy nothing."""
+        self._tried: set[str] = set()
+        """Those whose locks it has tried, and that may yet turn out to hold data."""
         self._let_go: dict[str, tuple[str, str]] = {}
         """The times and bytes of those that it has taken over, when it last had them open."""
         self._inodes: dict[str, int] = {}
@@ -123,15 +127,18 @@ class MadeFiles:
                 self._locks.discard(real)
                 if "lock:" in rest and int(flags, 8) & os.O_WRONLY and not self._written_to[real]:
                     self._locks.add(real)
-                    never_replace(real)
                 if self._earlier_job(real) and not _has_another_hold(thread, descriptor, real):
                     times = _times_once_written(real)
                     self._let_go[real] = times, self._whole_content(real, times)
 
-    def locking(self, real: str) -> None:
-        """It may wait for that lock, or gives it up. HDF5 and SQLite, whose files hold data, only try theirs."""
-        if real in self._signatures.cut:
-            never_replace(real)
+    def locking(self, thread: int, descriptor: int, *, only_tries: bool) -> None:
+        """Other programs may have a lock's file open. But HDF5 and SQLite lock files of data, which they read too."""
+        if (real := path_of(thread, descriptor)) in self._signatures.cut:
+            with contextlib.suppress(FileNotFoundError):
+                if only_tries and os.lstat(f"/proc/{thread}/fd/{descriptor}").st_mode & stat.S_IRUSR:
+                    self._tried.add(real)
+                else:
+                    never_replace(real)
 
     def _earlier_job(self, real: str) -> str:
         return job if (job := self._signatures.taken_over.get(real, "")) != self._signatures.job else ""
@@ -188,6 +195,10 @@ class MadeFiles:
         """No later call names a file that stays open, so it is looked at after every task."""
         still_open = dict(sorted(_open_for_writing(thread))) if self._changed else {}
         events, kept = [], dict[str, _File]()
+        while self._tried:
+            with contextlib.suppress(OSError):
+                if os.path.getsize(real := self._tried.pop()) < _LEAST_DATA_BYTES:
+                    never_replace(real)
         self._signatures.end_task()
         self._last_digest = "", "", ""  # A write within one tick of the clock moves no times.
         for real, is_emptied in self._changed.items():

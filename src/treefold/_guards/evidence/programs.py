@@ -30,9 +30,6 @@ class Dates:
         self._lookers = defaultdict[str, set[int]](set)
         self.looks: dict[str, Event] = {}
 
-    def executed(self, thread: int, program: str) -> None:
-        pass
-
     def looked(self, thread: int, path: str) -> None:
         self._lookers[path].add(thread)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import functools
 import os
 import re
@@ -26,7 +27,6 @@ from treefold._guards.evidence.states import (
     FILLED,
     FOLDER,
     FOLDERS_TIME,
-    IN_MEMORY,
     LEFT,
     LISTINGS,
     MISSING,
@@ -36,6 +36,7 @@ from treefold._guards.evidence.states import (
     SPECIAL,
     TEMPORARY,
     TIMED,
+    UNDATED,
     VARIABLES,
     Event,
     contents_before_a_link,
@@ -52,7 +53,8 @@ from treefold._guards.evidence.whereabouts import (
 )
 from treefold._guards.tracing.late_cut import LateCut
 from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
-from treefold._system.file_stamps import is_in_memory, with_any_ctime
+from treefold._libraries.cache_folders import is_a_librarys_temporary_file
+from treefold._system.file_stamps import has_fixed_times, is_in_memory, is_stamped_by_a_server, with_any_ctime
 
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
@@ -74,6 +76,8 @@ _HOWS = {
     "moved": "rename renameat renameat2",
 }
 _HOW = {call: how for how, calls in _HOWS.items() for call in calls.split()}
+_LOCKING = {fcntl.F_SETLK: True, fcntl.F_OFD_SETLK: True, fcntl.F_SETLKW: False, fcntl.F_OFD_SETLKW: False}
+"""With whether it only tries."""
 _MODE_OF_MKSTEMP = 0o600
 _CLOCK_TICK_S = 0.05
 _DESCRIPTOR, _NO_FOLLOW = re.compile(r"/proc/\w+/fd/\d+"), 0x100
@@ -85,8 +89,6 @@ class Recorder:
         self._temporary, self._made_temporary = (temporary[0], entry_of(temporary[0])), set[str]()
         temporary += tuple(map(entry_of, temporary))
         self._log, self._worker, self._passing = log, worker, ("/proc/", "/dev/std", *temporary)
-        self._littered = ""
-        """The name of the node's folder of $TMPDIRs, once the worker has left a file there."""
         self._installed, self._updated = InstalledFiles(temporary, self._note_once), UpdatedFiles(self._write)
         self._seen: set[tuple[object, ...]] = set()
         self._unwatched: set[int] = set()
@@ -109,7 +111,7 @@ class Recorder:
         """Those that this task has looked at, by their inodes."""
         self._pipes = defaultdict[str, set[str]](set)
         """How the worker has used each named pipe."""
-        self._devices: dict[int, bool] = {}
+        self._devices: dict[int, tuple[bool, bool]] = {}
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
         self._effects, self._targets, self._late_cut = [], [], None
@@ -123,8 +125,11 @@ class Recorder:
             self._named(thread, call, arguments)
         elif call == "close":
             self._made.closing(thread, arguments[0])
-        elif call in ("flock", "fcntl"):
-            self._made.locking(path_of(thread, arguments[0]))
+        elif call == "flock":
+            self._made.locking(thread, arguments[0], only_tries=bool(arguments[1] & fcntl.LOCK_NB))
+        elif call == "fcntl":
+            if arguments[1] in _LOCKING:
+                self._made.locking(thread, arguments[0], only_tries=_LOCKING[arguments[1]])
         elif call == "ftruncate":
             self._effects += self._made.cutting(path_of(thread, arguments[0])).effects
         elif call == "mmap":
@@ -174,7 +179,6 @@ class Recorder:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             self._note("read", program := os.readlink(f"/proc/{thread}/exe"))
             self._pythons.executed(thread, program)
-            self._dates.executed(thread, program)
             for how, name in variables_of(thread, program):
                 self._note_once(how, name)
 
@@ -331,9 +335,9 @@ class Recorder:
         for event in (each for each in self._markers.end_task() if not f"{each.name}/".startswith(self._passing)):
             self._write(event)
         while self._made_temporary:
-            if is_of_a_file(state := look_at(real := self._made_temporary.pop())[0]):
-                self._littered = PurePath(self._temporary[0]).name
-                self._write(Event(TEMPORARY, real, f"{state}\0{self._littered}"))
+            state = look_at(real := self._made_temporary.pop())[0]
+            if is_of_a_file(state) and not is_a_librarys_temporary_file(real):
+                self._write(Event(TEMPORARY, real, state))
         self._own.end_task()
         self._write(Event("wrote", TASK_ENDED))
 
@@ -434,17 +438,19 @@ class Recorder:
 
     def _write(self, event: Event) -> None:
         os.write(self._log, event.line())
-        if event.how == "read" and is_of_a_file(event.state) and self._is_in_memory(event.real):
-            self._write(event._replace(how=IN_MEMORY))
+        if event.how == "read" and is_of_a_file(event.state) and self._may_keep_its_times(event.real):
+            self._write(event._replace(how=UNDATED))
 
-    def _is_in_memory(self, path: str) -> bool:
+    def _may_keep_its_times(self, path: str) -> bool:
+        """Through a change: in memory, or if an image's builder has set them."""
         try:
             status = os.stat(path)
         except OSError:
             return False
         if status.st_dev not in self._devices:
-            self._devices[status.st_dev] = is_in_memory(status)
-        return self._devices[status.st_dev]
+            self._devices[status.st_dev] = is_in_memory(status), is_stamped_by_a_server(status)
+        in_memory, is_stamped = self._devices[status.st_dev]
+        return in_memory or (has_fixed_times(status) and not is_stamped)
 
 
 def _is_fresh(path: str) -> bool:

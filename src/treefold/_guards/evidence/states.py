@@ -56,19 +56,19 @@ ADDED = "added"
 REMOVED = "removed"
 """The real path of a file or folder that a task has removed, with the times of its folder, which say when."""
 TEMPORARY = "temporary"
-"""A file that a task has left in a worker's $TMPDIR. The state is its own, a NUL and the name of the node's folder."""
-LEADS_TO = "leads to"
-"""The real path of an output that has a path in a $TMPDIR. The state is the name of the node's folder of those."""
+"""A file that a task has left in a worker's $TMPDIR."""
 TAKEN_OVER = "taken over"
 """The real path of an output that another job had signed, whose worker may be alive.
 
 The state is that job's id, a NUL, and the file's times after the task's last write.
 """
+SET_UP = "set up"
+"""A path that a cached call or `setup` has changed. The state is a number: see `_system/file_changes`."""
 JOB = "job"
 """The id of one that has been run for the call."""
 MARKER = "marker"
 """The real path of an empty folder that a task has made. The state is `FOLDER` if a task has found or used it."""
-OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY, LEADS_TO, TAKEN_OVER, MARKER)
+OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY, TAKEN_OVER, MARKER)
 LOGGED = "logged"
 """The real path of a file to which the caller has written workers' records or prints. The state is an `Addition`."""
 REMOTE = "remote"
@@ -91,8 +91,8 @@ TIMED = "timed"
 """The user's code has taken a `stat` apart without naming a field."""
 FOLDERS_TIME, ATTRIBUTES = "folder's time", "attributes"
 """The user's code has taken a folder's mtime, or asked for extended attributes."""
-IN_MEMORY = "in memory"
-"""Said of a file that was read, if a write through a map need not move its times."""
+UNDATED = "undated"
+"""Said of a file that was read, if it could change and keep its times."""
 PACKAGE = "package"
 """An installed one, of which some process has used a file. Only the worker can tell its version."""
 PLUG_INS = "plug-ins"
@@ -119,7 +119,7 @@ class PythonSetup(Protocol):
 
 class Use(NamedTuple):
     how: str
-    """One of `LISTINGS`, `OUTPUTS`, `BLANK`, `REWRITTEN`, `DENIED`, `TIMED`, `IN_MEMORY`, "read", "looked",
+    """One of `LISTINGS`, `OUTPUTS`, `BLANK`, `REWRITTEN`, `DENIED`, `TIMED`, `UNDATED`, "read", "looked",
     "dated" (another process looked), `FOLDERS_TIME`, `ATTRIBUTES`, "link", `OUTPUTS_LINK`, "variable", "library",
     `PLUG_INS`, `REMOTE`, `FOUND`, `INSTALLED`, `VARIABLES`, `COMPILED`, and "unwatched", whose name says why.
 
@@ -317,7 +317,10 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
             return " ".join(variables_named_by(name, variables, python.prefixes if python else prefixes()))
         if how == VARIABLES:
             return " ".join(sorted(each for each in map(os.fsdecode, variables) if not is_a_sessions_variable(each)))
-        return MISSING if (value := variables.get(os.fsencode(name))) is None else _digest(value)
+        value = variables.get(os.fsencode(name))
+        if value and name == "PATH":
+            value = _without_the_jobs_folder(value, variables.get(b"TMPDIR"))
+        return MISSING if value is None else _digest(value)
     if how == FOUND and look_at(name)[1] != entry_of(name.rstrip("/")):
         return A_LINK
     if how in (FOUND, INSTALLED):
@@ -352,6 +355,16 @@ def state_of(how: str, name: str, python: PythonSetup | None = None) -> str:
         counted = (each for each in theirs if how == "listed" or _is_a_module(f"{name}/{each}"))
         return _digest(b"\0".join(sorted(map(os.fsencode, counted))))
     return OUT_OF_REACH
+
+
+def _without_the_jobs_folder(path: bytes, temp_folder: bytes | None) -> bytes:
+    """Grid Engine puts each job's own $TMPDIR on the search path. Only the names of the programs there count."""
+    folders = path.split(b":")
+    if temp_folder and temp_folder in folders:
+        with contextlib.suppress(OSError), os.scandir(temp_folder) as entries:
+            programs = sorted(each.name for each in entries if each.is_file() and each.stat().st_mode & 0o111)
+            folders = [b"\0".join(programs) if each == temp_folder else each for each in folders]
+    return b":".join(folders)
 
 
 def entry_of(path: str) -> str:

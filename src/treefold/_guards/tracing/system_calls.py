@@ -102,9 +102,9 @@ _UNIX, _INTERNET, _LONGEST_ADDRESS_BYTES = 1, (2, 10), 110
 SHIELDED: _Table = {"recvmsg": (47, 212), "recvmmsg": (299, 243), "sendmmsg": (307, 269), "splice": _WRITE["splice"]}
 """A tracer could not go on with these once a signal had cut them short."""
 _AT_EMPTY_PATH, WAIT_FOR_ALL = 0x1000, 0x100
-_PASSES_WITH = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20), "flock": (1, 4)}
-"""An argument, and the flag in it with which the call is `fstat`, maps plain memory, or only tries a lock."""
-_WAIT_FOR_A_LOCK = 7
+_PASSES_WITH = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20)}
+"""An argument, and the flag in it with which the call is `fstat`, or maps plain memory."""
+_TRY_A_LOCK = 6
 
 PR_SET_NO_NEW_PRIVS, _SET_FILTER, _ALL_THREADS = 38, 1, 1
 _KEEP_SPECULATING = 4  # Before Linux 5.16, a filter would otherwise slow all arithmetic.
@@ -176,10 +176,10 @@ def stop_at_changes(request: int) -> None:
 
 
 def stop_at_closes() -> None:
-    """And at `ftruncate` and the calls that may wait for a lock, beside those of `install_filter`."""
-    machine, equals = MACHINES[os.uname().machine], 0x15
+    """And at `ftruncate` and the calls that may take a lock, beside those of `install_filter`."""
+    machine, is_at_least = MACHINES[os.uname().machine], 0x35
     calls = _numbers(machine, _CLOSE | _LOCK | _those_of(_WRITE, "ftruncate"))
-    _install(machine, _stopping_at(machine, calls, {"fcntl": (1, equals, _WAIT_FOR_A_LOCK)}))
+    _install(machine, _stopping_at(machine, calls, {"fcntl": (1, is_at_least, _TRY_A_LOCK)}))
 
 
 def stop_at_changes_of_modes() -> None:

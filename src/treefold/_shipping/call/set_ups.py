@@ -1,11 +1,14 @@
 """The caller's record of what workers' set-ups have done to files. See `_guards/checks/set_ups`."""
 
+import os
 import time
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from pathlib import PurePath
 from typing import Any, NamedTuple
 
+from treefold._errors import ImpureFunction
 from treefold._python.lru_caches import uncleared_since
 from treefold._shipping.pack.cache_entries import CACHE
 from treefold._shipping.pack.questions import SetUpEnds
@@ -79,6 +82,27 @@ class SetUpRecord:
         self._makers: dict[tuple[str, str], Writer] = {}
         self._repeated: set[tuple[str, str]] = set()
         self._fates = defaultdict[tuple[str, str], int](int)
+        self._of_resumed_items: set[str] = set()
+
+    def fates(self) -> list[tuple[str, int]]:
+        """Of the paths that set-ups have changed."""
+        return [(path, fate) for (path, _), fate in self._fates.items()]
+
+    def resume(self, outputs: set[str], fates: Iterable[tuple[str, int]]) -> None:
+        """With the files that an earlier run's saved tasks have left, and its `fates`. Set-ups may renew their own."""
+        fates = [*fates]
+        own = {path for path, fate in fates if fate & MADE} - {path for path, fate in fates if fate & WRITTEN}
+        folders = {*map(os.path.dirname, outputs := outputs - own)}
+        self._of_resumed_items |= {*outputs, *folders, *(str(it) for each in folders for it in PurePath(each).parents)}
+
+    def _spare_resumed_items(self, path: str) -> None:
+        """The error voids the save, so the next run maps them again."""
+        if path in self._of_resumed_items:
+            raise ImpureFunction(
+                f"a cached function or setup has run again after the restart, and wiped what resumed items had left in "
+                f"{path}. Prepare the output in the script, unless it is there. If it may be lost, list it in "
+                "ignore_files=."
+            )
 
     def earlier(self, call: SetUpCall, items: range = range(0)) -> _History:
         """As earlier calls left it, unless the entry has gone, so that a loop would run the set-up again too."""
@@ -111,6 +135,7 @@ class SetUpRecord:
     def end(self, told: SetUpEnds) -> Runs:
         """A run asks until it need not wait. It is wary if it could have overwritten, or has seen a new file."""
         call, run, has_returned = told.call, told.run, told.has_returned
+        self._spare_resumed_items(told.overwritten)
         if not told.has_begun and self.begin(call, told.runner, run).is_a_repeat:
             self._first_runs[call].late.add(run)
         runs, now = self._first_runs[call], time.monotonic()
@@ -134,6 +159,8 @@ class SetUpRecord:
         self.earlier(call, writer.items)
         paths = self._paths[call]
         for path, disk, how in news:
+            if how & DESTROYED:
+                self._spare_resumed_items(path)
             self._fates[path, disk] |= how
             paths[path] = paths.get(path, 0) | how
             if how & (MADE | DESTROYED) and self._makers.setdefault((path, disk), writer).is_a_rival_of(writer):

@@ -1,10 +1,7 @@
 """What a job's workers have used outside the job, and whether it is all as it was. See `_guards/evidence/states`."""
 
-import bisect
-import itertools
 import os
 import queue
-import re
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Collection, Container, Iterable
@@ -15,6 +12,7 @@ from treefold._engine.core import ranges
 from treefold._engine.core.tree import Span
 from treefold._errors import InputChanged
 from treefold._guards.evidence.states import (
+    ADDED,
     AT_THE_END,
     ATTRIBUTES,
     BLANK,
@@ -29,10 +27,8 @@ from treefold._guards.evidence.states import (
     FOLDER,
     FOLDERS_TIME,
     FOUND,
-    IN_MEMORY,
     INSTALLED,
     JOB,
-    LEADS_TO,
     LEFT,
     LOGGED,
     MADE,
@@ -45,10 +41,12 @@ from treefold._guards.evidence.states import (
     PROGRAM,
     REMOTE,
     REWRITTEN,
+    SET_UP,
     SPECIAL,
     TAKEN_OVER,
     TEMPORARY,
     TIMED,
+    UNDATED,
     UNSIGNED,
     UPDATED,
     VARIABLES,
@@ -64,7 +62,7 @@ from treefold._report.words import first_few
 from treefold._report.written_files import WrittenFiles
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._stores.checkpoint.callers_copies import CALLERS, CallersCopies, flush_maps, has_the_same_content
-from treefold._stores.checkpoint.contents import FileContents, StatesOnNodes, contents_among, cost_of
+from treefold._stores.checkpoint.contents import FileContents, StatesOnNodes, contents_among
 from treefold._stores.checkpoint.earlier_workers import EarlierWorkers
 from treefold._stores.checkpoint.left_files import LeftFiles
 from treefold._stores.checkpoint.skipped_writes import SkippedWrites
@@ -98,9 +96,9 @@ _DOUBTS = {
 _SPOILT = "changed after its item had written it, as when a paused worker of an earlier run wakes"
 _EXPOSED = "has a further hard link, so an earlier run's worker that had begun it could not be shut out"
 _VOUCHED_FOR = Use("unwatched", "the run that saved had same_inputs=True", SPECIAL)
-_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, IN_MEMORY, JOB, LOGGED, OUTPUTS_LINK, PROGRAM, REMOTE, REWRITTEN, TIMED}
-_FIXED_TIMES, _MOST_REREAD_BYTES = re.compile(r"\d+ (0|\d+0{9}) \1\b"), 4 << 30
-_OF_A_FILE = ("read", "looked", "dated", IN_MEMORY)
+_KNOWN_WAYS = {*_WORDS, *OUTPUTS, BYTES, DATE, JOB, LOGGED, OUTPUTS_LINK, PROGRAM, REMOTE, REWRITTEN, SET_UP, TIMED}
+_KNOWN_WAYS |= {UNDATED}
+_OF_A_FILE = ("read", "looked", "dated", UNDATED)
 
 
 class Obstacle(NamedTuple):
@@ -120,7 +118,9 @@ class DataFiles:
         self._of_failures = defaultdict[int, list[Use]](list)
         self._of_tasks: queue.SimpleQueue[tuple[Span, list[Use]]] = queue.SimpleQueue()
         self._known = {Use("read", working_folder, FOLDER)}  # Every worker looks for it, and few jobs need it.
-        self._working_folder = os.path.realpath(working_folder)
+        self._hidden_at_home = os.path.realpath(os.path.expanduser("~")).rstrip("/") + "/."
+        here = os.path.realpath(working_folder)
+        self._in_sight = (f"{here}/",) * here.startswith(self._hidden_at_home)
         self._sealed: list[FileList] = []
         self._open = _empty()
         self._contents = FileContents(states_on_nodes)
@@ -129,9 +129,9 @@ class DataFiles:
         self.earlier_workers = EarlierWorkers(states_on_nodes)
         self._ignored, self._left_files = ignored, LeftFiles(states_on_nodes, self._contents, ignored)
         self._written_files = None if is_vouched_for else WrittenFiles()
-        self._temporary: dict[str, deque[tuple[Span, list[Use]]]] = {}
-        """What tasks have left in each node's folder of $TMPDIRs."""
-        self._named_folders: set[str] = set()
+        self._temporary = deque[tuple[Span, list[Use]]]()
+        """What tasks have left in their $TMPDIRs. It is litter for as long as nothing could have told of its paths."""
+        self.may_have_told_paths = False
         self._syncer, self._unsynced_logs = Syncer(), dict[str, OSError]()
         self.added_to: set[str] = set()
         """The files that may not grow once all items are done."""
@@ -144,13 +144,12 @@ class DataFiles:
         """From any thread. What a task has made counts once any of it is saved, since a repeat may rewrite it."""
         self.news.put(([use for use in uses if use.how == REWRITTEN or use.state == UPDATED], None))  # It is said once.
         self.skipped_writes.note(uses)
-        for _, path, both in (use for use in uses if use.how == TEMPORARY):
-            state, _, folder = both.partition("\0")
-            if not self._ignored.matches(path):
-                self._temporary.setdefault(folder, deque()).append((task, [Use(LEFT, path, state)]))
-        self._named_folders.update(self._temporary)
+        if left := [use._replace(how=LEFT) for use in uses if use.how == TEMPORARY]:
+            self._temporary.append((task, left))
         self.earlier_workers.note(uses, task)
-        made = [use for use in uses if use.how in OUTPUTS and use.how not in (TEMPORARY, LEADS_TO, TAKEN_OVER)]
+        made = [use for use in uses if use.how in OUTPUTS and use.how not in (TEMPORARY, TAKEN_OVER)]
+        if any(use.how in (LEFT, ADDED, REMOTE) for use in uses):
+            self.may_have_told_paths = True
         versions = {(use.name, use.state) for use in made}  # Their digests go with them, so that no node takes another.
         digests = {use for use in uses if use.how == BYTES and (use.name, use.state.partition("\0")[0]) in versions}
         inputs = [use for use in uses if use.how not in (*OUTPUTS, REWRITTEN) and use not in digests]
@@ -172,12 +171,6 @@ class DataFiles:
                     f"To map the items again, remove {entry}."
                 )
 
-    def note_value(self, texts: Iterable[str]) -> None:
-        """Of one that is to be saved. What items leave in $TMPDIR is litter, unless a value or output leads there."""
-        if folders := self._temporary.copy().keys() - self._named_folders:
-            pattern = re.compile(f"/({'|'.join(map(re.escape, folders))})/")
-            self._named_folders.update(each for text in texts for each in pattern.findall(text))
-
     def lists(
         self,
         bad_items: Container[int],
@@ -195,9 +188,8 @@ class DataFiles:
             (uses if failed_item is None else self._of_failures[failed_item]).extend(new)
         for item in [item for item in self._of_failures if item in bad_items]:
             uses += self._of_failures.pop(item)
-        for left in map(self._temporary.get, self._named_folders.copy()):
-            while left:
-                self._of_tasks.put(left.popleft())
+        while self._temporary and (self.may_have_told_paths or (self._written_files and self._written_files.has_any)):
+            self._of_tasks.put(self._temporary.popleft())
         saved = ranges.union(done)
         for task, made in [self._of_tasks.get() for _ in range(self._of_tasks.qsize())]:
             if ranges.touching(saved, task):
@@ -225,6 +217,12 @@ class DataFiles:
             self.earlier_workers.adopt(_uses_in(lists))
             self.skipped_writes.adopt([*_uses_in(lists)], entry)
 
+    def left_for_set_ups(self, lists: list[FileList]) -> tuple[set[str], list[tuple[str, int]]]:
+        """A save's outputs, and what its set-ups had done."""
+        outputs = {name for how, name, state in _uses_in(lists) if how in (LEFT, ADDED) and is_of_a_file(state)}
+        fates = [(name, int(state)) for how, name, state in _uses_in(lists) if how == SET_UP]
+        return {path for path in outputs if not self._ignored.matches(path)}, fates
+
     def programs_to_keep(self, lists: list[FileList]) -> dict[str, bytes]:
         """The builds that have made a save, if any node still has them. Else no node could take part."""
         programs = _builds_among(_uses_in(lists))
@@ -241,8 +239,7 @@ class DataFiles:
     def obstacle(self, lists: list[FileList], *, is_finished: bool = False) -> Obstacle | None:
         """For a save whose inputs are the same, as far as anybody can tell."""
         uses = [] if self._is_vouched_for else [*_uses_in(lists)]
-        markers = [] if is_finished else self._left_files.lost_markers(uses)  # What followed a call may remove them.
-        if paths := self._left_files.some_changed(uses) or markers:
+        if paths := self._left_files.some_changed(uses) or self._left_files.lost_markers(uses):
             return Obstacle(
                 f"what the saved items left in {first_few(paths)} has changed or is gone",
                 "put that back, or list it in ignore_files=[...] if nothing needs it: it will not be written again"
@@ -332,7 +329,7 @@ class DataFiles:
     def _first_changed_under_its_times(self, uses: Collection[Use], differing: _States) -> tuple[str, str] | None:
         """Of those that have the same times, which is no evidence in memory, nor if an image's builder has set them."""
         then = contents_among(uses)
-        marked = [*(use for use in uses if use.how == IN_MEMORY), *_with_fixed_times(uses, then)]
+        marked = (use for use in uses if use.how == UNDATED)
         versions = [
             Use(BYTES, name, state) for _, name, state in marked if state in differing.get(("read", name), {state})
         ]
@@ -364,9 +361,9 @@ class DataFiles:
         return next((use for use, now in now_of if not _is_same(use[0], then[use], now)), None)
 
     def _is_for_the_script(self, marker: Use) -> bool:
-        """Libraries leave empty folders in hidden places, and on disks that the next machine lacks."""
-        is_in_sight = "/." not in marker.name
-        return is_in_sight and FOLDER in (marker.state, state_of(LEFT, marker.name))
+        """Libraries leave empty folders among the hidden ones at home, and on disks that only a node has."""
+        is_hidden = marker.name.startswith(self._hidden_at_home) and not marker.name.startswith(self._in_sight)
+        return not is_hidden and FOLDER in (marker.state, state_of(LEFT, marker.name))
 
     def _add(self, uses: Iterable[Use]) -> list[Use]:
         """It gives the new ones."""
@@ -404,13 +401,6 @@ def _uses_in(lists: list[FileList]) -> Iterable[Use]:
 def _builds_among(uses: Iterable[Use]) -> dict[str, str]:
     """Those that a node can be asked for. A second word stands for the packages of a script's own Python."""
     return {use.name: use.state for use in uses if use.how == PROGRAM and " " not in use.state}
-
-
-def _with_fixed_times(uses: Iterable[Use], digested: Container[Use]) -> list[Use]:
-    """Lustre has only whole seconds too, so it gives no more than a restart can afford to read."""
-    reads = (use for use in uses if use.how == "read" and _FIXED_TIMES.match(use.state))
-    files = sorted((use for use in reads if use._replace(how=BYTES) in digested), key=cost_of)
-    return files[: bisect.bisect([*itertools.accumulate(map(cost_of, files))], _MOST_REREAD_BYTES)]
 
 
 def _without_looks_at_outputs(uses: Collection[Use], ignored: set[str]) -> Iterable[Use]:

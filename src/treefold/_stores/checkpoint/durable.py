@@ -11,14 +11,13 @@ import enum
 import fractions
 import functools
 import itertools
-import json
 import math
 import pathlib
 import re
 import struct
 import sys
 import types
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container
 from typing import Any
 
 import numpy as np
@@ -42,7 +41,7 @@ from treefold._values.window import Window, window_of
 FindClass = Callable[[str, str], type | None]
 """By its module and its qualified name."""
 
-_LARGEST_JSON_INT = 1 << 53
+_LARGEST_JSON_INT, _SHORTEST_PATH = 1 << 53, 12
 _COLLECTIONS: dict[str, Any] = {kind.__name__: kind for kind in (tuple, list, set, frozenset)}
 _MAPPINGS: dict[str, Any] = {kind.__name__: kind for kind in (dict, collections.Counter, collections.OrderedDict)}
 _FACTORIES = {kind.__name__: kind for kind in (int, float, list, set, dict)}
@@ -89,7 +88,8 @@ class Encoded:
         self._find_class, self._originals, self._path = find_class, originals, list[Any]()
         self.arrays: list[Array] = []
         """The bytes of each. It begins at the next multiple of `ALIGNMENT`."""
-        self._offset, self._bytes = 0, list[bytes]()
+        self._offset, self.may_hold_a_path = 0, False
+        """In any encoding."""
         self.version = 1
         """The lowest that has all its forms."""
         self._stored: dict[int, tuple[int, Any]] = {}
@@ -102,12 +102,6 @@ class Encoded:
             self._path.clear()
             raise self._refusal("contains itself, or is nested too deeply") from None
         self._lay_out()
-
-    def texts(self) -> Iterator[str]:
-        """They hold all the value's text, as far as that is ASCII."""
-        yield json.dumps(self.tree)
-        yield from (each.decode("latin-1") for each in self._bytes)
-        yield from (str(array.tolist()) for array, _ in self._unplaced if array.dtype.kind in "SU")
 
     def _lay_out(self) -> None:
         """Arrays whose memory overlaps are stored as views of one stretch, since `op` may write through either."""
@@ -138,12 +132,15 @@ class Encoded:
 
     def _new_form(self, value: Any) -> Any:
         kind: Any = type(value)
+        if kind in (str, bytes, pathlib.PosixPath):
+            text = value.decode("latin-1") if kind is bytes else str(value)
+            self.may_hold_a_path |= "/" in text or len(text) >= _SHORTEST_PATH
+        elif isinstance(value, np.ndarray | np.generic):
+            self.may_hold_a_path |= value.dtype.kind in "SUV" or value.dtype.char in "bB"
         if kind is str and not value.isascii() and _TWO_SURROGATES.search(value):
             return ["str", value.encode(errors="surrogatepass").hex()]
         if value is None or kind in (bool, str) or (kind is int and abs(value) < _LARGEST_JSON_INT):
             return value
-        if kind is bytes:
-            self._bytes.append(value)
         if kind in _TEXTS:
             return [_TEXTS[kind][0], _TEXTS[kind][1](value)]
         if kind is np.ndarray:

@@ -37,6 +37,10 @@ class KeptOutput:
         self._pieces: list[Content | _OnDisk] = []
         self._held_bytes, self._fleeting = 0, set[Content]()
 
+    @property
+    def has_any(self) -> bool:
+        return bool(self._pieces or self.transcript.lines)
+
     def store(self, entry: Entry) -> list[str]:
         """The names of its files. It may raise `OSError`."""
         self._seal()

@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from treefold._guards.evidence.signatures import is_running_here, this_machine
 from treefold._python.main_frame import MainFrame
-from treefold._stores.checkpoint.folder import ENDED, EXITED, GIVEN_UP_S, NEEDED_BY, CheckpointFolder, Entry
+from treefold._stores.checkpoint.folder import ENDED, EXITED, GIVEN_UP_S, NEEDED_BY, RETURNED, CheckpointFolder, Entry
 
 _ARRAY_TASKS = dict.fromkeys(("SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "JOB_COMPLETION_INDEX"), "")
 _ARRAY_TASKS |= {"SGE_TASK_ID": "undefined", "LSB_JOBINDEX": "0"}
@@ -37,6 +37,8 @@ class _Script:
     def forget(self) -> None:
         self.finished: set[Path] = set()
         """The entries whose results it has been given."""
+        self.returned: list[Path] = []
+        """Those of them that no other call has followed yet."""
         self.passed: set[Path] = set()
         """Further entries of those very calls, as one that was locked and so resumed into a copy."""
         self.facts: dict[Path, tuple[float, dict[str, str]]] = {}
@@ -61,6 +63,13 @@ class _Script:
     def run(self) -> str:
         """Its name in the entries that it needs: those of its script, its arguments and its process."""
         return f"{self._name}-{this_machine()}-{os.getpid()}-{self._token}"
+
+    def note_another_call(self) -> None:
+        """Of any kind. Its items may add to the files of those that have returned."""
+        returned, self.returned = self.returned, []
+        for path in returned:
+            with contextlib.suppress(OSError):
+                Entry(path).set_flag(RETURNED)
 
     def begin_call(self) -> None:
         self.is_cut_short, self._main = True, MainFrame()

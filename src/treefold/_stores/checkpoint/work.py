@@ -99,8 +99,9 @@ class _Match:
         return ranges.size(ranges.union(part.span for part in self.parts()))
 
     def is_finished(self) -> bool:
-        """A call that stopped in its last merges, or as it wrote to `out=`, has all its items, but never returned."""
-        return self.size() == self.count and (self.entry.has_flag(RETURNED) or self.newest.count != self.count)
+        """A call may have all its items, and its script never have gone on to another."""
+        has_gone_on = self.entry.has_flag(RETURNED) or self.newest.count != self.count
+        return self.size() == self.count and has_gone_on
 
     def is_outdated(self) -> bool:
         return next(self.entry.indexes([]), None) != self.saves[0]
@@ -163,8 +164,7 @@ class FinishedWork(Parts[Stored]):
 
     def note_return(self) -> None:
         script.passed.update(self._adopted, self._written)
-        with contextlib.suppress(OSError):
-            Entry(self.path).set_flag(RETURNED)
+        script.returned.append(self.path)
 
     def doubtful_jobs(self) -> set[str]:
         """Earlier runs of this one whose entries are still held, which does not show that their callers live."""
