@@ -681,15 +681,36 @@ def test_unless_fn_has_ended_that(cluster):
     assert cluster.map_reduce(search, max, [3]) == 3
 
 
-def test_or_has_given_up_on_the_call():
-    def with_a_limit(shot):
-        pool = multiprocessing.pool.ThreadPool(1)
-        first, _ = (pool.apply_async(threading.Event().wait) for _ in range(2))
-        first.wait(0.01)
-        return next(multiprocessing.pool.ThreadPool(1).imap(threading.Event().wait, [0, None])) or shot
+def read_the_first(pool, save):
+    next(pool.imap(save, range(2)))
 
-    with treefold.Cluster.local(1, 1) as cluster:
-        assert cluster.map_reduce(with_a_limit, max, [3]) == 3
+
+def read_it_in_time(pool, save):
+    pool.imap(save, range(2)).next(timeout=100)
+
+
+def give_up(pool, save):
+    pool.map_async(save, range(2)).wait(0)
+
+
+@pytest.mark.parametrize("use", [read_the_first, read_it_in_time, give_up])
+def test_however_little_of_it_fn_has_waited_for(cluster, tmp_path, use):
+    def save(part):
+        time.sleep(part / 2)
+        (tmp_path / f"image{part}").touch()
+
+    cluster.map_reduce(lambda _: use(multiprocessing.pool.ThreadPool(1), save), max, [0])
+    assert (tmp_path / "image1").exists()
+
+
+def test_and_a_call_that_never_ends_is_refused():
+    def with_a_limit(shot):
+        vars(sys.modules["treefold._guards.checks.background_work"])["LONGEST_WAIT_S"] = 0.1
+        multiprocessing.pool.ThreadPool(1).apply_async(threading.Event().wait).wait(0.01)
+        return shot
+
+    with treefold.Cluster.local(1, 1) as cluster, pytest.raises(treefold.JobError, match="or end its pool"):
+        cluster.map_reduce(with_a_limit, max, [3])
 
 
 def test_also_through_an_event_loop(cluster, tmp_path):

@@ -1,8 +1,11 @@
 """Output that is left to an exit handler, or to a fed program's end, is whole or refused."""
 
 import atexit
+import contextlib
+import csv
 import functools
 import os
+import pwd
 import shutil
 import socket
 import subprocess
@@ -57,6 +60,71 @@ def test_so_is_a_librarys_object_that_keeps_rows_for_one(one_worker, tmp_path):
         one_worker.map_reduce(fn, max, ["row"])
 
 
+KEEPING = """
+import atexit, pathlib
+rows = []
+@atexit.register
+def finish():
+    if rows:
+        pathlib.Path(rows[0]).write_text("row")
+"""
+
+
+def test_and_one_whose_import_has_left_the_handler_in_an_earlier_call(tmp_path):
+    def fn(shot):
+        if "keeping" not in vars(csv):
+            exec(KEEPING, vars(csv).setdefault("keeping", {"__name__": "csv"}))
+        vars(csv)["keeping"]["rows"] += [f"{tmp_path}/rows"] * shot
+        return os.getpid()
+
+    with treefold.Cluster.local(1, 1) as cluster:
+        assert cluster.map_reduce(fn, max, [0]) == cluster.map_reduce(fn, max, [0])
+        with pytest.raises(treefold.JobError, match="finish` to run at exit"):
+            cluster.map_reduce(fn, max, [1])
+    assert os.listdir(tmp_path) == []
+
+
+@pytest.mark.parametrize("how", ["connects", "sends", "writes"])
+def test_and_a_handler_that_turns_to_a_server(one_worker, how):
+    def fn(shot):
+        if how == "connects":
+            atexit.register(socket.create_connection, address)
+        else:
+            own = socket.create_connection(address)
+            atexit.register(lambda: own.sendall(b"row") if how == "sends" else os.write(own.fileno(), b"row"))
+        return shot
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+        with pytest.raises(treefold.JobError, match="to run at exit"):
+            one_worker.map_reduce(fn, max, [0])
+        server.setblocking(False)
+        with contextlib.suppress(*[BlockingIOError] * (how == "connects")), server.accept()[0] as connection:
+            connection.setblocking(False)
+            with contextlib.suppress(BlockingIOError):
+                assert how != "connects" and connection.recv(9) == b""
+
+
+def test_but_not_one_that_only_closes_its_connection(one_worker):
+    def fn(shot):
+        own = socket.create_connection(address)
+        atexit.register(lambda: (pwd.getpwuid(0), own.close()))
+        return shot
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+        assert one_worker.map_reduce(fn, max, [7]) == 7
+
+
+def test_rows_that_a_library_keeps_with_no_way_out_never_reach_the_script(one_worker):
+    def fn(shot):
+        vars(csv).setdefault("kept_rows", []).append(shot)
+        return shot
+
+    assert one_worker.map_reduce(fn, max, [7]) == 7
+    assert "kept_rows" not in vars(csv)
+
+
 def test_the_trial_of_a_handler_changes_nothing(one_worker, tmp_path):
     def fn(shot):
         volume = np.memmap(tmp_path / "volume", "u1", "r+")
@@ -64,18 +132,14 @@ def test_the_trial_of_a_handler_changes_nothing(one_worker, tmp_path):
         atexit.register(os.chmod, tmp_path / "volume", 0)
         atexit.register(os.kill, pid, 9)
         atexit.register(volume.fill, 0)
-        atexit.register(socket.create_connection, address)
         return shot
 
     (tmp_path / "volume").write_text("image")
-    with subprocess.Popen("cat", stdin=subprocess.PIPE) as program, socket.create_server(("127.0.0.1", 0)) as server:
-        pid, address = program.pid, server.getsockname()
+    with subprocess.Popen("cat", stdin=subprocess.PIPE) as program:
+        pid = program.pid
         assert one_worker.map_reduce(fn, max, range(2), ignore_files=[tmp_path / "volume"]) == 1
         with pytest.raises(treefold.JobError, match="fill` to run at exit"):
             one_worker.map_reduce(fn, max, range(2))
-        server.setblocking(False)
-        with pytest.raises(BlockingIOError):
-            server.accept()
     assert program.returncode == 0 and (tmp_path / "volume").stat().st_mode & 0o400
     assert (tmp_path / "volume").read_text() == "image"
 

@@ -45,6 +45,20 @@ def test_two_items_may_not_write_back_one_part(cluster, path, part_of, options):
         cluster.map_reduce(at_once(path, part_of, **options), max, range(2))
 
 
+def test_the_second_is_stopped_before_it_writes(cluster, path):
+    def fn(shot):
+        with fits.open(path, mode="update") as units:
+            units[1].data[shot] = 1
+            path.with_name(f"read{shot}").touch()
+            wait_until(path.with_name("written" if shot else "read1").exists)
+        path.with_name("written").touch()
+        return shot
+
+    with pytest.raises(treefold.ImpureFunction, match="at the same time"):
+        cluster.map_reduce(fn, max, range(2))
+    assert fits.getdata(path, 1).tolist() == [1, 0, 0, 0]
+
+
 def test_they_may_share_a_map_or_each_have_a_unit(cluster, path):
     cluster.map_reduce(at_once(path, lambda units, shot: units[1 + shot].data.fill(1) or units[0].data), max, range(2))
     assert [fits.getdata(path, each).sum() for each in range(3)] == [2, 4, 4]

@@ -11,6 +11,7 @@ import numpy as np
 
 from treefold._libraries.row import WorkerFacts
 from treefold._system.file_changes import WHOLE_FILE
+from treefold._system.turns import in_turn
 
 _MAPPED, _PIECE_BYTES = -2, 1 << 20
 
@@ -31,17 +32,21 @@ def tell_of_write_backs(fits: Any, worker: WorkerFacts) -> None:
             flush(units)
             return
         places = [] if file.compression else [place for unit in units for place in _written_back(fits, file, unit)]
-        before = [checksum() for _, checksum in places]
-        flush(units)
-        if file in resized:
-            tell({WHOLE_FILE: True})
-            return
-        file.flush()
-        parts = {start: checksum() != old for (start, checksum), old in zip(places, before, strict=True)}
-        tell(parts | {_MAPPED: False})
+        with in_turn("update", os.path.realpath(file.name)):
+            tell(dict.fromkeys((_MAPPED, *(start for start, _ in places)), False))  # It may refuse before the loss.
+            before = [checksum() for _, checksum in places]
+            flush(units)
+            if file in resized:
+                tell({WHOLE_FILE: True})
+                return
+            file.flush()
+            parts = {start: checksum() != old for (start, checksum), old in zip(places, before, strict=True)}
+            tell(parts | {_MAPPED: False})
 
     @functools.wraps(resize)
     def resize_and_note(units: Any) -> None:
+        if tell := tellers.get(units._file):
+            tell({WHOLE_FILE: False})
         resized.add(units._file)
         resize(units)
 

@@ -18,7 +18,7 @@ from treefold._errors import JobError
 from treefold._guards.checks import import_guard, leftovers
 from treefold._guards.open_files import files
 from treefold._guards.open_files.descriptors import Descriptors
-from treefold._guards.open_files.exit_trial import output_of
+from treefold._guards.open_files.exit_trial import A_SERVER, output_of
 from treefold._guards.tracing.system_calls import forbid_removals
 from treefold._libraries.writers import SAVERS, TO_OPEN_FILES
 from treefold._python import collector
@@ -50,6 +50,8 @@ class ExitHandlers(Guard):
         self.writers: list[str] = []
         self.to_try: dict[tuple[str, frozenset[str]], tuple[Callable[[], object], Iterator[int]]] = {}
         """The job's latest handler with each name and code, and a count of the tasks since its first."""
+        self.of_libraries: dict[functools.partial[object], bool] = {}
+        """Those that name a way to write a file. With each: whether an import has left it, for later jobs too."""
 
     def install(self) -> None:
         register, unregister = atexit.register, atexit.unregister
@@ -67,15 +69,16 @@ class ExitHandlers(Guard):
                     self.writers.append(_name_of(function))
                 elif names & {*TO_OPEN_FILES, "commit"}:
                     self.in_doubt.setdefault(_name_of(function), set()).update(names)
-            elif not (importing and importing.is_callers and is_the_users(next(callers())[0])) and (
-                names := _writing_names_of(function)
-            ):
-                _try_later(functools.partial(function, *arguments, **options), names)
+            elif not is_the_users(next(callers())[0]) and _may_write_a_file(function):
+                in_the_task = itertools.takewhile(lambda each: each[0] != "treefold._worker.worker", callers())
+                is_an_imports = any(code == "<module>" for _, code in in_the_task)
+                self.of_libraries[functools.partial(function, *arguments, **options)] = is_an_imports
             return register(function, *arguments, **options)
 
         def forget_and_unregister(function: Any, /) -> None:
             for key in [key for key, (handler, _) in self.to_try.items() if getattr(handler, "func", None) == function]:
                 del self.to_try[key]
+            self.of_libraries = {each: how for each, how in self.of_libraries.items() if each.func != function}
             unregister(function)
 
         vars(atexit)["unregister"] = functools.update_wrapper(forget_and_unregister, unregister)
@@ -85,6 +88,7 @@ class ExitHandlers(Guard):
     def after_unloading(self) -> bool:
         self.in_doubt.clear()
         self.to_try.clear()
+        self.of_libraries = {each: True for each, is_an_imports in self.of_libraries.items() if is_an_imports}
         return True
 
 
@@ -96,12 +100,12 @@ def _try_later(handler: functools.partial[object], names: set[str]) -> None:
     guard.to_try[key] = handler, tasks
 
 
-def _writing_names_of(function: Any) -> set[str]:
-    """Those in the class of a library's method. Its object may hold rows until exit. Most only end threads."""
+def _may_write_a_file(function: Any) -> bool:
+    """By the names in a library's function, or in its method's class. Most only end threads."""
     kinds = type(function.__self__).__mro__ if isinstance(function, types.MethodType) else ()
     methods = [each for kind in kinds for each in vars(kind).values() if isinstance(each, types.FunctionType)]
     methods += [function] * isinstance(function, types.FunctionType)
-    return {name for each in methods for name in names_in(each.__code__)} & {*SAVERS, "open", "File"}
+    return any(not {*SAVERS, "open", "File"}.isdisjoint(names_in(each.__code__)) for each in methods)
 
 
 def _note_cached(_: Any, value: Any) -> None:
@@ -140,19 +144,24 @@ def refuse_writers(left_open: Descriptors, ignored: IgnoredFiles) -> None:
     if guard.writers:
         leftovers.guard.serve_no_other_job()
         raise JobError(
-            f"fn has left `{guard.writers[0]}` to run at exit. It may write files, and workers run no exit handler of "
-            "yours, so that output would be lost. Drop the handler, and write in each item or return the values."
+            f"fn has left `{guard.writers[0]}` to run at exit. It may write to a file or a server, and workers run no "
+            "exit handler, so that output would be lost. Drop it, and write in each item or return the values."
         )
 
 
 def _those_that_write_when_tried(ignored: IgnoredFiles) -> Iterator[str]:
-    """One may have nothing to write at first, so it is tried again at ever longer intervals."""
+    """One may have nothing to write yet. So the user's is tried at ever longer intervals, and a library's always."""
     for key, (handler, tasks) in [*guard.to_try.items()]:
         if next(tasks) in _TRIED_AFTER:
             if (path := output_of(handler, ignored.matches)) is None:
                 guard.to_try[key] = handler, itertools.repeat(0)
-            elif path and not ignored.matches(path):
+            elif path == A_SERVER or (path and not ignored.matches(path)):
                 yield key[0]
+    for handler in {_name_of(each): each for each in guard.of_libraries}.values():
+        if (path := output_of(handler, ignored.matches)) is None:
+            guard.of_libraries.pop(handler, None)
+        elif path and path != A_SERVER and not ignored.matches(path):  # A library may only say goodbye.
+            yield _name_of(handler)
 
 
 def _opens_a_file_to_write(names: set[str]) -> bool:

@@ -14,15 +14,14 @@ from typing import Any
 
 from treefold._errors import JobError
 from treefold._guards.checks import files_read, import_guard, rival_writers
-from treefold._guards.open_files import write_backs
+from treefold._guards.open_files import whole_records, write_backs
 from treefold._guards.open_files.descriptors import is_new
 from treefold._guards.open_files.fed_programs import watch_pipe
 from treefold._guards.tracing import write_guard
-from treefold._python.appended_files import drop_half_a_row, holding_back
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
 from treefold._python.references import total_references
-from treefold._shipping.loading.guard import Guard, Task
+from treefold._shipping.loading.guard import NO_CHECK, Guard, Task
 from treefold._system import spared_locks
 from treefold._system.libc import flush_c_streams
 from treefold._system.lifetimes import Lifetime
@@ -43,7 +42,7 @@ class OpenFiles(Guard):
         builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
         if "bz2" in sys.modules:  # It has kept the plain one.
             vars(sys.modules["bz2"])["_builtin_open"] = _open_for_bz2
-        write_guard.flushers.append(flush_all)
+        write_guard.buffers.flushers.append(flush_all)
         spared_locks.close_only_when_told()
         make = vars(tempfile)["_mkstemp_inner"]
 
@@ -64,16 +63,6 @@ class OpenFiles(Guard):
         for name, error in self.failures:
             raise JobError(f"fn left {name} open, and what items wrote to it could not be flushed: {error}") from error
 
-    @around_users_code
-    def computing(self, task: Task) -> Iterator[None]:
-        try:
-            yield
-        except BaseException as error:
-            for file in [*self.written] if task.is_retried(error) else ():
-                with contextlib.suppress(OSError, ValueError):
-                    drop_half_a_row(file)
-            raise
-
 
 guard = OpenFiles()
 
@@ -87,17 +76,14 @@ class _TrackedOpen:
         else:
             if "w" in mode:
                 rival_writers.before_emptying(file)
-                write_backs.before_emptying(file)
-            if sorted(mode) == [*"+br"] and not (arguments or options):
-                opened = io.BufferedRandom(write_backs.Updated(file, "r+"))
-            else:
+            with write_backs.guard.replacing(file) if "w" in mode else NO_CHECK:
                 opened = _open(file, mode, *arguments, **options)
-            write_backs.after_opening(file, opened.fileno(), only_reads=not opened.writable())
+            write_backs.guard.after_opening(file, opened)
             if "r" in mode and "+" in mode:
                 rival_writers.after_opening_to_update(file, opened.fileno())
         given = dict(zip(("buffering", "encoding", "errors", "newline"), arguments, strict=False)) | options
         if "a" in mode and given.get("buffering", -1) == -1:
-            opened = holding_back(opened, given.get("newline"))
+            opened = whole_records.guard.watch(opened, given.get("newline"))
         if opened.writable():
             guard.written.add(opened)
             if type(file) is int and next(callers())[0] == "subprocess":

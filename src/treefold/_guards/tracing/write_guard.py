@@ -12,6 +12,7 @@ from treefold._errors import JobError
 from treefold._libraries.cache_folders import VARIABLES
 from treefold._python.contexts import around_users_code
 from treefold._system.environment import VARIABLES_AT_START
+from treefold._system.lifetimes import Lifetime, State
 from treefold._system.platform import IS_SUPPORTED, NO_GUARD
 
 if IS_SUPPORTED:
@@ -19,8 +20,16 @@ if IS_SUPPORTED:
     from treefold._guards.tracing import tracing
     from treefold._guards.tracing.any_write import AnyWrite
 
-flushers: list[Callable[[], None]] = []
-"""They empty the buffers of open files, so that each write reaches the kernel on its own side of the guard."""
+
+class _Buffers(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.flushers: list[Callable[[], None]] = []
+        """They empty the buffers of open files, so that each write reaches the kernel on its own side of the guard."""
+
+
+buffers = _Buffers()
 
 
 class Unguarded(JobError):
@@ -75,7 +84,7 @@ def lift() -> None:
 
 
 def flush_open_files() -> None:
-    for flush in flushers:
+    for flush in buffers.flushers:
         flush()
 
 

@@ -7,13 +7,14 @@ it vouches for, and no fault can skip it.
 import contextlib
 import types
 from collections.abc import Callable, Collection, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from importlib.machinery import ModuleSpec
 from typing import NamedTuple
 
 from treefold._engine.supervision.protocol import Compute
 from treefold._python.contexts import around_users_code
 from treefold._shipping.pack.cache_refusals import Cached
+from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._shipping.pack.modules import ModuleFile
 from treefold._shipping.pack.packages import Builds
 from treefold._shipping.pack.question import Ask
@@ -62,6 +63,8 @@ class Task:
     """Whether the worker began with another call."""
     is_shared: bool
     """Whether the worker has another job too."""
+    ignored_files: IgnoredFiles = field(default_factory=IgnoredFiles)
+    """The executor fills it in."""
     copied_folder: str = ""
     """The caller's working folder, if this node may have only a copy. The outermost guard fills it in."""
 

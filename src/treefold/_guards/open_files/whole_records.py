@@ -1,0 +1,76 @@
+"""What an item appends to a file stays whole, or the job says why it has not. See `_python/appended_files`."""
+
+import contextlib
+import os
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+from treefold._engine.core.position import NO_ITEM
+from treefold._errors import JobError
+from treefold._guards.checks.rival_writers import RivalWriters
+from treefold._ops.bad_items import summary_of
+from treefold._python.appended_files import Appending, buffer_of, drop_half_a_row, holding_back
+from treefold._python.contexts import around_users_code
+from treefold._shipping.loading.guard import Guard, Task
+from treefold._shipping.loading.other_files import unnoticed
+from treefold._system.lifetimes import Lifetime
+
+_SPLIT = (
+    "another worker has appended to {} between an item's array and what that item wrote next, since numpy flushes "
+    "after each array. Write them with file.write(array.tobytes()). If each is a record by itself, call file.flush() "
+    "after it, or list the file in ignore_files=."
+)
+
+
+class WholeRecords(Guard):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self._files: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._appending = Appending()
+
+    def watch(self, file: Any, newline: str | None) -> Any:
+        """It has just been opened to append. This gives the file to use in its place."""
+        if buffer_of(file := holding_back(file, newline, self._appending)):
+            self._files.add(file)
+        return file
+
+    @around_users_code
+    def computing(self, task: Task) -> Iterator[None]:
+        self._appending.begin_task(task.position)
+        pid = os.getpid()
+        try:
+            yield
+        except BaseException as error:
+            if os.getpid() == pid and task.is_retried(error):
+                self._before_another_attempt(task, error)
+            raise
+        if os.getpid() == pid and not task.order.is_dry:
+            self._refuse_split_records()
+
+    def _before_another_attempt(self, task: Task, error: BaseException) -> None:
+        """To cut the file back could remove what another worker has appended meanwhile."""
+        for file in [*self._files]:
+            with contextlib.suppress(OSError, ValueError):
+                drop_half_a_row(file)
+        paths = (path for path, item in self._appending.halves.items() if item == task.position[0] != NO_ITEM)
+        if not task.order.is_dry and (path := next((it for it in paths if not task.ignored_files.matches(it)), "")):
+            raise JobError(
+                f"fn raised {summary_of(error)}, and may have left half a record in {path}. Another attempt would "
+                "hide that, so none is made. Compute the whole record first, and then open the file and write it. "
+                "If half a record does no harm, list the file in ignore_files=."
+            ) from error
+
+    def _refuse_split_records(self) -> None:
+        for file in [*self._files] if self._appending.with_arrays else ():
+            with contextlib.suppress(OSError, ValueError):  # The flush after the task reports a failure.
+                if (buffer := buffer_of(file)) and buffer.follows_an_array:
+                    file.flush()
+        for path, is_split in self._appending.with_arrays.items():
+            with unnoticed(), contextlib.suppress(FileNotFoundError):
+                if RivalWriters.current:
+                    RivalWriters.current.after_appending_arrays(path, is_split=is_split, refusal=_SPLIT)
+
+
+guard = WholeRecords()

@@ -1,0 +1,86 @@
+"""A record that an item appends stays whole, or the job raises."""
+
+import contextlib
+import subprocess
+
+import numpy as np
+import pytest
+
+import treefold
+from tests.answers.test_imap import wait_until
+
+
+def fail_once(folder):
+    with contextlib.suppress(FileExistsError):
+        (folder / "failed").mkdir()
+        raise OSError("a hiccup")
+
+
+@pytest.mark.parametrize("mode", ["a", "ab"])
+@pytest.mark.parametrize("how", ["closed by the error", "flushed"])
+def test_an_attempt_that_has_left_half_a_record_is_the_last(cluster, tmp_path, mode, how):
+    def append(shot):
+        file = open(tmp_path / "records", mode)  # noqa: SIM115
+        with file if how == "closed by the error" else contextlib.nullcontext():
+            file.write(head)
+            if how == "flushed":
+                file.flush()
+            fail_once(tmp_path)
+            file.write(rest)
+        return shot
+
+    head, rest = (b"head", b"rest\n") if "b" in mode else ("head", "rest\n")
+    with pytest.raises(treefold.JobError, match=r"a hiccup, and may have left half a record in .*records"):
+        cluster.map_reduce(append, max, [7])
+    assert (tmp_path / "records").read_text() == "head"
+    (tmp_path / "failed").rmdir()
+    assert cluster.map_reduce(append, max, [7], ignore_files=[tmp_path / "records"]) == 7
+
+
+def test_but_not_one_whose_records_are_whole_or_not_begun(cluster, tmp_path):
+    def append(shot):
+        with open(tmp_path / "done", "ab") as done:
+            done.write(b"record")
+        with open(tmp_path / "log", "a") as log, open(tmp_path / "records", "ab") as records:
+            print("began", file=log)
+            fail_once(tmp_path)
+            records.write(b"record")
+        return shot
+
+    assert cluster.map_reduce(append, max, [7]) == 7
+    assert (tmp_path / "records").read_bytes() == b"record"
+
+
+def in_step(folder, between):
+    def append(shot):
+        with open(folder / "traces", "ab") as file:
+            np.array([shot]).tofile(file)
+            between(file)
+            (folder / f"began{shot}").touch()
+            wait_until((folder / f"began{1 - shot}").exists)
+            np.array([shot]).tofile(file)
+        return shot
+
+    return append
+
+
+def test_another_workers_array_may_not_come_between_an_items(cluster, tmp_path):
+    with pytest.raises(treefold.ImpureFunction, match="traces between an item's array"):
+        cluster.map_reduce(in_step(tmp_path, id), max, range(2))
+
+
+def test_unless_the_item_flushes_each(cluster, tmp_path):
+    cluster.map_reduce(in_step(tmp_path, lambda file: file.flush()), max, range(2))
+    assert sorted(np.fromfile(tmp_path / "traces", int)) == [0, 0, 1, 1]
+
+
+def test_its_own_program_may(cluster, tmp_path):
+    def append(shot):
+        with open(tmp_path / f"traces{shot}", "ab") as file:
+            np.frombuffer(b"a", "B").tofile(file)
+            subprocess.run(["printf", "b"], stdout=file, check=True)
+            np.frombuffer(b"c", "B").tofile(file)
+        return shot
+
+    cluster.map_reduce(append, max, range(2))
+    assert (tmp_path / "traces1").read_text() == "abc"
