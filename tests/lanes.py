@@ -1,6 +1,6 @@
 """CI's lanes: which tests each has, and on which cores. It needs only the standard library.
 
-python3 tests/lanes.py              prints each lane's name and cores
+python3 tests/lanes.py              prints each step's name, its cores, and any step that it follows
 python3 tests/lanes.py RECORDS...   fails if a test was skipped in every environment
 """
 
@@ -26,9 +26,19 @@ class Lane(NamedTuple):
 
 
 LANES = {
-    # What depends on the interpreter runs again on the newest: syntax, bytecode, pickling, imports and refcounts.
-    "newest": Lane(
+    # Debian 12's own Python has an older asyncio.
+    "oldest": Lane(
         3,
+        1.34,
+        """
+        launch/ nodes/test_connections nodes/test_forwarded_addresses nodes/test_gateway nodes/test_head
+        nodes/test_late_cancels nodes/test_leaving nodes/test_membership nodes/test_node_process
+        """,
+    ),
+    # What depends on the interpreter runs again on the newest: syntax, bytecode, pickling, imports and refcounts.
+    # This lane follows "oldest", on its cores.
+    "newest": Lane(
+        0,
         1,
         """
         answers/test_captured_state answers/test_classes_by_value answers/test_copyreg answers/test_drawing
@@ -38,19 +48,11 @@ LANES = {
         usercode/test_purity sharing/test_own_pythons
         """,
     ),
-    # Debian 12's own Python has an older asyncio. This lane follows "newest", on its cores.
-    "oldest": Lane(
-        0,
-        1.34,
-        """
-        launch/ nodes/test_connections nodes/test_forwarded_addresses nodes/test_gateway nodes/test_head
-        nodes/test_late_cancels nodes/test_leaving nodes/test_membership nodes/test_node_process
-        """,
-    ),
     # These need processor time when they ask for it.
     "quiet": Lane(6, 0.34, "memory/ faults/test_no_false_suspicion test_soak"),
     # These mostly wait, but a node that is silent for 1.5 s is suspected.
     "engine": Lane(9, 1.34, "faults/ launch/ nodes/ sharing/ wire/ test_costs test_testbed"),
+    # It takes over each other lane's cores as that ends.
     "rest": Lane(14, 1.15, ""),
 }
 
@@ -63,24 +65,46 @@ def is_in_lane(path, name, is_full):
     return name == next((each for each in ("quiet", "engine") if LANES[each].lists(path)), "rest")
 
 
-def divide(cores):
-    """Each lane's cores. On a small machine each gets all, and they take turns."""
-    lanes = {name: lane for name, lane in LANES.items() if lane.share_of_cores}
+class Step(NamedTuple):
+    name: str
+    cores: list[int]
+    follows: str = ""
+
+    def __str__(self):
+        return f"{self.name} {','.join(map(str, self.cores))} {self.follows}"
+
+
+def plan(cores):
+    """On a small machine each lane gets all the cores, and they take turns."""
     if len(cores) < FEWEST_CORES_FOR_ALL_AT_ONCE:
-        return dict.fromkeys(lanes, cores)
-    shares = [0, *itertools.accumulate(lane.share_of_cores for lane in lanes.values())]
+        names = ["wheel", "libraries", "lint", *LANES]
+        return [Step(name, cores, follows) for follows, name in itertools.pairwise(["", *names])]
+    shares = [0, *itertools.accumulate(lane.share_of_cores for lane in LANES.values())]
     bounds = itertools.pairwise(round(len(cores) * share / shares[-1]) for share in shares)
-    return {name: cores[start:end] for name, (start, end) in zip(lanes, bounds, strict=True)}
+    steps = {name: Step(name, cores[start:end]) for name, (start, end) in zip(LANES, bounds, strict=True)}
+    steps["newest"] = Step("newest", steps["oldest"].cores, "oldest")
+    return [Step("wheel", cores), *(Step(name, steps["rest"].cores) for name in ("libraries", "lint")), *steps.values()]
 
 
-def longest_first(tests, seconds, processes):
-    """xdist gives each process an equal run of consecutive tests, so each run begins with some of the long ones."""
+def leaving_cores_to_rest(plan_file):
+    """The lanes whose cores no other step waits for."""
+    rows = map(str.split, plan_file.read_text().splitlines())
+    steps = [Step(name, [*map(int, cores.split(","))], *follows) for name, cores, *follows in rows]
+    followed = {step.follows for step in steps}
+    return [step for step in steps if step.name in LANES.keys() - followed - {"rest"}]
+
+
+def longest_first(tests, seconds, processes, late=0):
+    """xdist gives each process an equal run of consecutive tests, so each run begins with some of the long ones.
+
+    The last `late` processes get none of those.
+    """
     long = sorted((test for test in tests if test.nodeid in seconds), key=lambda test: -seconds[test.nodeid])
-    others, ordered = (test for test in tests if test.nodeid not in seconds), []
-    for process in range(processes):
-        size, first = (len(tests) - len(ordered)) // (processes - process), long[process::processes]
+    others, ordered, early = (test for test in tests if test.nodeid not in seconds), [], max(processes - late, 1)
+    for process in range(early):
+        size, first = (len(tests) - len(ordered)) // (processes - process), long[process::early]
         ordered += [*first, *itertools.islice(others, max(size - len(first), 0))]
-    return ordered
+    return [*ordered, *others]
 
 
 class Result(NamedTuple):
@@ -112,5 +136,4 @@ if __name__ == "__main__":
         for why, same in itertools.groupby(sorted(skipped.values())):
             print(f"{len([*same])} ran nowhere: {why}")
         sys.exit("\n".join(f"FAILED {test} must run somewhere: {why}" for test, why in unexcused(skipped).items()) or 0)
-    for name, cores in divide(sorted(os.sched_getaffinity(0))).items():
-        print(name, ",".join(map(str, cores)))
+    print(*plan(sorted(os.sched_getaffinity(0))), sep="\n")
