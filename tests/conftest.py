@@ -1,13 +1,19 @@
 import contextlib
+import gc
 import os
+from pathlib import Path
 
 import pytest
 
 from testbed import Testbed, Unavailable
 from tests import lane_plugin, lanes
+from tests.patience import is_free_of_faults, long_patience
 from treefold._launch.resources import available_cores, available_memory
 
 LANE, RECORD, IS_FULL = os.getenv("CI_LANE"), os.getenv("CI_RECORD"), bool(os.getenv("CI_FULL"))
+DONORS = lanes.leaving_cores_to_rest(Path(RECORD).with_name("plan")) if LANE == "rest" else []
+LATE = [donor for donor in DONORS for _ in donor.cores]
+"""For each of xdist's last processes, the lane whose cores it waits for."""
 
 
 def pytest_addoption(parser):
@@ -20,8 +26,21 @@ def pytest_configure(config):
         if hasattr(config, "workerinput"):
             # Linux shares cores by session, and each node has one. All of CI's tests together would get one's share.
             os.setsid()
+            donors = dict(enumerate(LATE, max(config.workerinput["workercount"] - len(LATE), 1)))
+            donor, run = donors.get(int(config.workerinput["workerid"][2:])), config.workerinput["testrunuid"]
+            config.pluginmanager.register(lane_plugin.Handover(donor, Path(RECORD).parent, run))
         else:
             config.pluginmanager.register(lane_plugin.Recording(RECORD))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """Each of xdist's processes collects all the tests, and makes hardly any garbage."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.enable()
 
 
 @pytest.hookimpl(wrapper=True)
@@ -29,14 +48,14 @@ def pytest_collection_modifyitems(config, items):
     yield
     if hasattr(config, "workerinput"):
         seconds = {result.test: float(result.seconds) for result in lanes.read(lanes.HERE / "longest.tsv")}
-        items[:] = lanes.longest_first(items, seconds, config.workerinput["workercount"])
+        items[:] = lanes.longest_first(items, seconds, config.workerinput["workercount"], len(LATE))
 
 
 def pytest_xdist_auto_num_workers():
     """Most tests start a cluster, so beyond eight at once each gets two cores and 6 GB."""
     cores = available_cores()
     if LANE:
-        return max(int(cores * lanes.LANES[LANE].tests_per_core), 1)
+        return max(int(cores * lanes.LANES[LANE].tests_per_core), 1) + len(LATE)
     return max(min(cores, 8), min(cores // 2, available_memory() // (6 * 10**9)))
 
 
@@ -68,3 +87,9 @@ def testbed():
     """`testbed(hosts, mbit=None)` gives a running Testbed, which is removed after the test."""
     with contextlib.ExitStack() as beds:
         yield lambda hosts, mbit=None: beds.enter_context(Testbed(hosts, mbit))
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _patience_without_faults(request):
+    with long_patience() if is_free_of_faults(request.path) else contextlib.nullcontext():
+        yield

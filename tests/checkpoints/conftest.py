@@ -7,6 +7,7 @@ import sys
 import pytest
 
 import treefold
+from tests.patience import long_patience
 from treefold._launch.local import LocalNodes
 
 
@@ -20,7 +21,10 @@ def nodes():
 
 @pytest.fixture(scope="module")
 def cluster(nodes):
-    with treefold.Cluster(nodes["TREEFOLD_CLUSTER"], min_nodes=2, key=nodes["TREEFOLD_KEY"]) as cluster:
+    """Tests that harm a node start their own."""
+    with long_patience():
+        cluster = treefold.Cluster(nodes["TREEFOLD_CLUSTER"], min_nodes=2, key=nodes["TREEFOLD_KEY"])
+    with cluster:
         yield cluster
 
 

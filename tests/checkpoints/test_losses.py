@@ -51,10 +51,7 @@ class Gated:
 
 
 def assert_mapped(report, count):
-    """A busy machine can make a node silent, and only then may its items be mapped twice."""
-    mapped = sum(node.items_mapped for node in report.nodes)
-    absent = [node for node in report.nodes if {node.outcome, *(it.kind for it in node.timeline)} & {"silent", "lost"}]
-    assert count <= mapped <= count + sum(node.items_mapped for node in absent)
+    assert sum(node.items_mapped for node in report.nodes) == count
 
 
 @pytest.fixture

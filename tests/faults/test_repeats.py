@@ -14,6 +14,7 @@ import pytest
 
 import treefold
 from tests.answers.test_imap import wait_until
+from tests.patience import long_patience
 from treefold._engine.core.job import coordinator
 from treefold._engine.supervision.protocol import CLOSE_FILES
 
@@ -272,19 +273,29 @@ def test_imap_yields_no_item_whose_file_a_repeat_has_emptied(cluster, tmp_path, 
     assert texts == ["whole"] * 4
 
 
-def test_nor_does_it_map_what_a_killed_node_has_delivered_again(tmp_path, caplog):
+@pytest.mark.parametrize("is_patient", [False, True], ids=["as it is", "suspecting no node"])
+def test_nor_does_it_map_what_a_killed_node_has_delivered_again(tmp_path, is_patient):
     def fn(item):
-        (tmp_path / str(item)).write_text("mapped")
+        node = psutil.Process().parent().ppid()
+        (tmp_path / str(item)).write_text(str(node))
         time.sleep(0.03)
-        return item, psutil.Process().parent().ppid()
+        return item, node
 
-    with treefold.Cluster.local(nodes=5, workers=1) as cluster:
+    with long_patience() if is_patient else contextlib.nullcontext():
+        cluster = treefold.Cluster.local(nodes=5, workers=1)
+    with cluster:
+        ports = {
+            each.pid: {it.laddr.port for it in each.net_connections() if it.status == psutil.CONN_LISTEN}
+            for each in psutil.Process().children()
+        }
         for item, node in cluster.imap(fn, range(200)):
             if item in (40, 80, 120, 160):
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(node, signal.SIGKILL)
             (tmp_path / str(item)).unlink()
-    assert not [*tmp_path.iterdir()] or "went silent" in caplog.text  # Such a node may still be at its items.
+    # Only a node that was taken for silent may still be at its items.
+    silent = {int(node.address.rpartition(":")[2]) for node in cluster.last_report.nodes if "silent" in node.note}
+    assert not [path for path in tmp_path.iterdir() if is_patient or not ports[int(path.read_text())] & silent]
 
 
 def test_nor_a_yielded_item_whose_first_attempt_is_stopped_later(tmp_path, monkeypatch):

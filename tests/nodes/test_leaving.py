@@ -270,9 +270,11 @@ def test_a_program_that_dies_of_sigterm_just_before_its_node_has_it_fails_no_ite
 def test_a_worker_that_alone_gets_sigterm_is_named_if_busy_and_replaced_if_idle(site):
     with treefold.Cluster(site.start(), key=site.key) as cluster:
         idle = psutil.Process(cluster.map_reduce(lambda _: os.getpid(), max, range(1)))
+        zygote = idle.parent()
         idle.terminate()
         idle.wait(60)
-        time.sleep(0.3)  # for the zygote to tell the node
+        wait_until(lambda: zygote.status() == psutil.STATUS_SLEEPING)  # It has told the node,
+        cluster.status()  # which has read that.
         assert cluster.map_reduce(abs, operator.add, range(4), retries=0) == 6
         with pytest.raises(treefold.WorkerCrashed, match="signal 15"):
             cluster.map_reduce(lambda _: signal.raise_signal(signal.SIGTERM), max, range(1), retries=0)

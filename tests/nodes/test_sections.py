@@ -120,13 +120,19 @@ def test_the_callers_own_objects_come_back_from_a_merge_on_a_worker(cluster, use
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_a_running_job_can_be_given_a_cadence(cluster, monkeypatch, kind):
+def test_a_running_job_can_be_given_a_cadence(cluster, monkeypatch, tmp_path, kind):
+    def slowly(item):
+        wait_until((tmp_path / "given").exists)
+        time.sleep(0.05)
+        return fn(item)
+
     (fn, op), items = KINDS[kind], [item % COUNT for item in range(200)]
     monkeypatch.setattr("treefold._engine.core.job.sections.OVERDUE_S", 0.0)
     monkeypatch.setattr("treefold._engine.core.job.sections.LOOK_S", 0.0)
-    run = run_of(cluster, job := cluster.submit(lambda item: time.sleep(0.05) or fn(item), op, items))
+    run = run_of(cluster, job := cluster.submit(slowly, op, items))
     wait_until(lambda: not run.coordinator.goals.undealt)
     run.coordinator.sections.cadence = Cadence(0.0)
+    (tmp_path / "given").touch()
     np.testing.assert_equal(job.result(), treefold.serial_map_reduce(fn, op, items))
     assert run.coordinator.sections_delivered > 1 and sum(node.items_mapped for node in job.report.nodes) == 200
 

@@ -1,6 +1,7 @@
 """Measures how late a process's own event loop runs, so that overload is not taken for a fault elsewhere."""
 
 import asyncio
+import os
 import time
 from collections import deque
 from collections.abc import Callable
@@ -12,11 +13,13 @@ LONG_TURN_SHARE = 0.1
 """One long turn of the loop counts as usual delays of this share of it."""
 HALF_LIFE_S = 5.0
 """Load comes in bursts, so the figure outlasts the job that caused it."""
+PRETENDED_LAG = "TREEFOLD_TESTS_LAG_S"
+"""Tests that inject no fault set this least figure, so that a busy machine makes none. See journal/steady-tests.md."""
 
 
 class Lag:
     def __init__(self) -> None:
-        self.seconds = 0.0
+        self.seconds = self._least_s = float(os.environ.get(PRETENDED_LAG, 0))
         """The delay that a quarter of the latest ticks have had. One long gap, as after Ctrl-Z, does not count."""
         self._loop = asyncio.get_running_loop()
         self._delays = deque([0.0] * SAMPLES, SAMPLES)
@@ -40,5 +43,6 @@ class Lag:
 
     def _tick(self) -> None:
         self._delays.append(self._loop.time() - self._timer.when())
-        self.seconds = max(sorted(self._delays)[-SAMPLES // 4], self.seconds * 0.5 ** (SAMPLE_EVERY_S / HALF_LIFE_S))
+        fading_s = self.seconds * 0.5 ** (SAMPLE_EVERY_S / HALF_LIFE_S)
+        self.seconds = max(sorted(self._delays)[-SAMPLES // 4], fading_s, self._least_s)
         self._timer = self._loop.call_later(SAMPLE_EVERY_S, self._tick)

@@ -1,0 +1,23 @@
+"""A busy machine can keep a node silent for 1.5 s, which would turn any test into a test of faults."""
+
+import contextlib
+import re
+
+import pytest
+
+from treefold._engine.wire.lag import PRETENDED_LAG
+
+FOLDERS = {"answers", "checkpoints", "memory", "report", "sharing", "storage", "usercode"}
+INJECTS_FAULTS = re.compile(r"SIGSTOP|SIGKILL|(kill|killpg|suspend|terminate)\(|\.pids\b|[Tt]estbed|LocalNodes|Altered")
+
+
+@contextlib.contextmanager
+def long_patience():
+    """The clusters, nodes and scripts that start in here excuse a silence of 15 s or more."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv(PRETENDED_LAG, "0.3")
+        yield
+
+
+def is_free_of_faults(test_file):
+    return test_file.parent.name in FOLDERS and not INJECTS_FAULTS.search(test_file.read_text())
