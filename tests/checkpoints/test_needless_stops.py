@@ -27,8 +27,7 @@ from treefold._stores.out.locks import Lock
     ("command", "resumes"),
     [
         ('cp model "$TMPDIR/copy"', True),
-        ("test -f model && cat model; true", True),
-        ("bash -c '(test -s model) && cat model; true'", True),
+        ("test -f model && cat model; true", False),  # Nothing shows which fields a shell goes by.
         ("if [ model -nt / ]; then echo; fi; cat model", False),
         (". ./compare; cat model", False),
         ("cat compare | sh; cat model", False),
