@@ -91,6 +91,7 @@ def test_an_output_that_is_closed_to_the_guest_is_refused(machine, ana):
     assert "which the caller may not read" in ana("__import__('tempfile').mkdtemp(dir='.')")
     assert "which the caller may not read" in ana(f"np.save('{plain}/closed', 1)", umask=0o027)
     assert ana(f"np.save('{plain}/open', 1)") == ana("np.save('shared', 1)", umask=0o027) == {None}
+    assert ana(f"os.mkdir('{machine.top}/tmp/jitcache', 0o700)") == {None}
     assert ana("os.rmdir(__import__('tempfile').mkdtemp(dir='.'))") == {None}
 
 

@@ -184,6 +184,8 @@ class Looks(Guard):
     def _check_new_paths(self) -> None:
         while self._new_paths and not self._difference:
             folder = self._for_the_caller(self._new_paths.pop())[0]
+            if _is_within(folder, os.path.dirname(self._temporary)) and not _is_within(folder, self._folder):
+                continue  # Compilers keep their caches in the node's $TMPDIR, and close them.
             if folder and not _is_a_librarys(folder.removeprefix(self._folder), may_be_hidden=True):
                 self._difference = why_it_is_closed(folder, self._caller, self._find_anew)
 
