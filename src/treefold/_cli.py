@@ -14,9 +14,10 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from treefold._engine.wire.addresses import join_address, port_range, split_address
+from treefold._engine.wire.keys import ACCOUNTS_KEY, NODES_KEY
 from treefold._errors import ClusterUnreachable, JobError
 from treefold._launch import succession, supervised
-from treefold._launch.key import find_key
+from treefold._launch.key import find_key, key_source, new_key
 from treefold._launch.resources import available_cores, available_memory
 from treefold._sizes import format_size, parse_size
 from treefold._system.cores import BINDING_VARIABLES, use_own_cores
@@ -101,6 +102,12 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
     drain = command("drain", "have nodes finish their running items, hand over their work and stop")
     drain.add_argument("address", metavar="HOST:PORT,...", help="the nodes that are to stop")
     drain.set_defaults(run=_drain)
+
+    key = command("key", "print a key for a group's cluster, whose nodes run workers as their callers")
+    whose = key.add_mutually_exclusive_group(required=True)
+    whose.add_argument("account", nargs="?", metavar="NAME", help="that account's, derived from the nodes' key")
+    whose.add_argument("--nodes", action="store_true", help="a new one for the nodes, which only root may hold")
+    key.set_defaults(run=_key)
 
     demo = command("demo", "migrate a small seismic survey on a local cluster")
     if with_demo_options:
@@ -232,6 +239,18 @@ def _node(args: argparse.Namespace) -> int:
     return 0
 
 
+def _key(args: argparse.Namespace) -> int:
+    from treefold._engine.wire.account_keys import Authority
+
+    if args.nodes:
+        print(NODES_KEY + new_key())
+    elif (key := find_key()).startswith(NODES_KEY):
+        print(Authority(key).key_for(args.account))
+    else:
+        raise ValueError(f"only the nodes' key issues keys, and {key_source()} is not one from `treefold key --nodes`")
+    return 0
+
+
 def _cancel(args: argparse.Namespace) -> int:
     from treefold._driver.steering import cancel
 
@@ -247,6 +266,8 @@ def _drain(args: argparse.Namespace) -> int:
     nodes = [join_address(*split_address(each)) for each in args.address.split(",") if each.strip()]
     if not nodes:
         raise ValueError("name a node to drain, as `treefold status` does")
+    if find_key().startswith(ACCOUNTS_KEY):
+        raise ValueError("an account's key drains no node of a group's cluster: that takes the nodes' key")
     try:
         cluster = _connect(args)
     except ClusterUnreachable as error:

@@ -7,7 +7,9 @@ from collections.abc import Callable
 from treefold._engine.node.daemon import Node
 from treefold._engine.node.on_demand import OnDemand
 from treefold._engine.node.presence import Presence, serve
+from treefold._engine.node.root_node import RootNode
 from treefold._engine.wire.addresses import DEFAULT_PORT, is_loopback, is_own, join_address, listen_at, split_address
+from treefold._engine.wire.keys import ACCOUNTS_KEY, NODES_KEY
 
 
 def run_node(
@@ -26,8 +28,17 @@ def run_node(
 ) -> None:
     """Serve until SIGINT, or until `stop_fd` reaches its end. After SIGTERM it first hands over its finished work."""
     seeds = [join_address(*split_address(seed)) for seed in join]
+    if key.startswith(ACCOUNTS_KEY):
+        raise ValueError(
+            "an account's key calls a group's cluster, and starts no node. For nodes of your own, set $TREEFOLD_KEY "
+            "to a key from `openssl rand -hex 32`"
+        )
+    if key.startswith(NODES_KEY) and (on_demand or most_nodes):
+        raise ValueError("nodes on demand run under one account, so they cannot have the nodes' key of a group")
 
     def make(stop: Callable[[], None]) -> Presence:
+        if key.startswith(NODES_KEY):
+            return RootNode(listener, key, workers, memory, rack, stop)
         return Node(listener, key, workers, memory, rack, stop, most_nodes, on_demand)
 
     with listen_at(listen) as listener:

@@ -1,0 +1,250 @@
+"""Root nodes run workers as the account that a caller proves, and let it be nobody else."""
+
+import base64
+import json
+import os
+import secrets
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+
+import psutil
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from tests.launch.sites import wait_until
+from tests.sharing.accounts import STAFF, UIDS, a_machine, needs_root
+from treefold._engine.wire import certificates
+from treefold._engine.wire.account_keys import Authority, Identity
+from treefold._engine.wire.channel import Channel
+from treefold._engine.wire.handshake import Credentials, connect, credentials, dial
+from treefold._engine.wire.pool import in_background
+from treefold._engine.wire.protocol import Register
+
+pytestmark = needs_root
+NODES_KEY = f"treefold-nodes:{secrets.token_hex(32)}"
+key_for = Authority(NODES_KEY).key_for
+
+
+def command(machine, account, key, *arguments):
+    variables = os.environ | {"TREEFOLD_KEY": key, "TREEFOLD_CLUSTER": ",".join(machine.nodes)}
+    argv = [*machine.as_account(account), sys.executable, "-Bm", "treefold", *arguments]
+    done = subprocess.run(argv, env=variables, cwd="/", capture_output=True, text=True)
+    return done.stdout + done.stderr
+
+
+def start_nodes(machine, count, **options):
+    return [machine.node_of("root", TREEFOLD_KEY=NODES_KEY, ROOTS_TOKEN="x", **options) for _ in range(count)]
+
+
+def caller(machine, name, **variables):
+    return machine.caller_as(name, TREEFOLD_KEY=key_for(name), **variables)
+
+
+def waiting_at(gate):
+    """An `fn` whose items each leave a file, and then wait for one."""
+    wait = f"[time.sleep(0.01) for _ in iter(lambda: os.path.exists('{gate}'), True)]"
+    return f"lambda i: [os.close(os.open(f'{gate}-{{i}}', os.O_CREAT)), {wait}, {{(i, os.getuid())}}][2]"
+
+
+def begun(machine, gate):
+    return len([*machine.work.glob(f"{gate}-*")])
+
+
+@pytest.fixture(scope="module")
+def machine():
+    with a_machine() as machine:
+        start_nodes(machine, 2)
+        yield machine
+
+
+@pytest.fixture(scope="module")
+def ana(machine):
+    return caller(machine, "ana")
+
+
+@pytest.fixture(scope="module")
+def ben(machine):
+    return caller(machine, "ben")
+
+
+def test_workers_have_their_callers_account_and_nothing_of_roots(machine, ana, ben):
+    rights = "(os.getresuid(), os.getresgid(), tuple(sorted(os.getgroups())), os.popen('id -un').read())"
+    for name, each in {"ana": ana, "ben": ben}.items():
+        ids = (UIDS[name],) * 3
+        assert each(f"call(lambda _: {{{rights}}})") == {(ids, ids, (STAFF, ids[0]), f"{name}\n")}
+    for node in machine.nodes.values():
+        assert sorted(child.uids().real for child in node.children()) == sorted(UIDS.values())
+        for process in node.children(recursive=True):
+            with pytest.raises(KeyError) if process.is_running() else pytest.raises(psutil.NoSuchProcess):
+                process.environ()["ROOTS_TOKEN"]
+    assert ana("call(lambda _: {os.popen('grep CapPrm /proc/self/status').read().split()[1]})") == {"0" * 16}
+
+
+def test_a_large_sum_crosses_the_nodes(ana):
+    assert ana("bool((call(image, np.add, 16) == treefold.serial_map_reduce(image, np.add, range(16))).all())") is True
+    assert ana("len(cluster.status())") == 2
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.system('mkdir -p ~/.solver/cache')",
+        "os.popen('cat ~/.gain').read()",
+        "os.popen('ls $(realpath ~)/data').read()",
+        "os.system('touch ~/data/new && chmod +x ~/data/new')",
+        "__import__('ctypes').CDLL(None).access(os.path.expanduser('~/data/a.csv').encode(), 0)",
+        "os.stat(__import__('tempfile').mkdtemp(dir='.'))[4]",
+        "os.access('../ben', os.R_OK)",
+    ],
+)
+def test_files_and_programs_give_the_loops_answer_in_a_closed_home(machine, ana, expression):
+    machine.give("ana", ".gain", "2"), machine.give("ana", "data/a.csv", "5")
+    assert ana(f"call(lambda _: {{{expression}}})") == {ana(expression)}
+
+
+def test_the_key_alone_decides_the_account(machine):
+    renamed = key_for("ana").replace(":ana:", ":root:")
+    assert machine.caller_as("ben", TREEFOLD_KEY=renamed, USER="root")("call(lambda _: {os.getuid()})") == {UIDS["ana"]}
+
+
+@pytest.mark.parametrize(
+    ("key", "refusal"),
+    [
+        (key_for("root"), "no job runs as root"),
+        (key_for("toor"), "no job runs as root"),
+        (key_for("eve"), "no account eve"),
+        (NODES_KEY, "the nodes' key runs no jobs"),
+        (NODES_KEY.partition(":")[2], "holds another cluster key"),
+        (Authority(f"treefold-nodes:{'0' * 64}").key_for("ana"), "holds another cluster key"),
+        (key_for("ana")[:-40], "key is damaged"),
+    ],
+    ids=["root", "root by another name", "no account", "nodes'", "shared", "another cluster's", "cut short"],
+)
+def test_a_key_that_may_run_nothing_is_refused_by_name(machine, key, refusal):
+    assert refusal in machine.caller_as("ana", TREEFOLD_KEY=key)("call(abs, max)")
+
+
+def parts_of(name):
+    seed, own, nodes = map(base64.urlsafe_b64decode, key_for(name).split(":")[2:])
+    return Ed25519PrivateKey.from_private_bytes(seed), *map(x509.load_der_x509_certificate, (own, nodes))
+
+
+@pytest.mark.parametrize("subject", ["ben", "root", "treefold: nodes"])
+def test_a_certificate_that_a_user_has_signed_proves_nothing(machine, subject):
+    private, own, nodes = parts_of("ana")
+    for issuer in (own.subject, nodes.subject, certificates.named(subject)):
+        made = certificates.unsigned(issuer, certificates.named(subject), private).sign(private, None)
+        identity = Identity(certificates.context(private, made, nodes, is_server=False), nodes, "")
+        with pytest.raises(OSError):
+            identity.prove(connect(next(iter(machine.nodes)), 60))
+
+
+def test_a_user_does_not_pass_for_a_node_to_another():
+    server = certificates.context(*parts_of("ana"), is_server=True)
+    near, far = socket.socketpair()
+
+    def answer():
+        with far, pytest.raises(OSError):
+            server.wrap_socket(far, server_side=True).close()
+
+    answering = in_background(answer)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        credentials(key_for("ben")).identity.prove(near)
+    answering.join()
+
+
+def test_a_user_reaches_no_other_accounts_node_and_makes_no_member(machine, ana, ben):
+    address, own, other = next(iter(machine.nodes)), credentials(key_for("ana")), credentials(key_for("ben"))
+    with pytest.raises(ssl.SSLCertVerificationError):
+        dial(address, Credentials(other.client, other.server, own.identity), "pull", 60)
+    channel = Channel(dial(address, own, "pull", 60)[0])
+    channel.send(Register("127.0.0.1:9", 0))
+    with pytest.raises(ConnectionError):
+        channel.receive()
+    channel.close()
+    rows = json.loads(command(machine, "root", NODES_KEY, "status", "--json"))
+    assert {row["address"] for row in rows} == {*machine.nodes}
+
+
+def test_a_users_key_starts_no_node_drains_none_and_issues_no_key(machine):
+    assert "starts no node" in command(machine, "ana", key_for("ana"), "node", "--listen", "127.0.0.1:0")
+    assert "drains no node" in command(machine, "ana", key_for("ana"), "drain", next(iter(machine.nodes)))
+    assert "only the nodes' key issues keys" in command(machine, "ana", key_for("ana"), "key", "ben")
+    assert "must be started as root" in command(machine, "ana", NODES_KEY, "node", "--listen", "127.0.0.1:0")
+    assert command(machine, "root", NODES_KEY, "key", "ben") == key_for("ben") + "\n"
+
+
+def test_only_its_owner_and_the_administrator_see_or_cancel_a_job(machine, ana, ben):
+    def meanwhile():
+        wait_until(lambda: begun(machine, "never"))
+        rows = json.loads(command(machine, "root", NODES_KEY, "status", "--json"))
+        (job,) = {job["id"] for row in rows for job in row["jobs"] if job["owner"].startswith("ana@")}
+        assert "survey" not in ben("[call(abs, max), str(cluster.status())][1]")
+        cancel = f"sys.modules['treefold._engine.wire.protocol'].Cancel('{job}')"
+        ben(f"[cluster._loop.call(link.send, {cancel}) for link in cluster._session.links.connected()]")
+        assert ben("len(cluster.status())") == 2
+        for node in machine.nodes.values():
+            (own,) = (child.pid for child in node.children() if child.uids().real == UIDS["ana"])
+            for path in (f"/proc/{own}/fd", f"/proc/{node.pid}/fd"):  # where shared memory is
+                assert "PermissionError" in ben(f"call(lambda _: os.listdir('{path}'))")
+        assert job in command(machine, "ana", key_for("ana"), "status")
+        assert job in command(machine, "root", NODES_KEY, "cancel", "survey")
+
+    assert "cancelled by root@" in ana(f"call({waiting_at('never')}, name='survey')", meanwhile)
+
+
+def test_a_callers_python_never_runs_as_root(machine):
+    from testbed.environments import Environment
+
+    environment = Environment(machine.top / "env")
+    note = f"import os; os.close(os.open(f'{machine.work}/ran-{{os.geteuid()}}', os.O_CREAT, 0o644))\n"
+    (environment.site / "note.pth").write_text(note)
+    script = "import sys, treefold; print(treefold.map_reduce(lambda _: sys.prefix, max, range(4)))"
+    variables = os.environ | {"TREEFOLD_KEY": key_for("ana"), "TREEFOLD_CLUSTER": ",".join(machine.nodes)}
+    argv = [*machine.as_account("ana"), environment.python, "-Bc", script]
+    assert subprocess.check_output(argv, env=variables, cwd=machine.work, text=True) == f"{environment.folder}\n"
+    assert [path.name for path in machine.work.glob("ran-*")] == [f"ran-{UIDS['ana']}"]
+
+
+def test_a_job_outlives_a_killed_accounts_node_a_drained_node_and_a_killed_one():
+    with a_machine() as machine:
+        first, second, third = start_nodes(machine, 3)
+
+        def meanwhile():
+            wait_until(lambda: begun(machine, "go") >= 6)
+            (orphan,) = third.children()
+            third.kill(), first.children()[0].kill()
+            wait_until(lambda: not orphan.is_running() or orphan.status() == psutil.STATUS_ZOMBIE)
+            (machine.work / "go").touch()
+            assert command(machine, "root", NODES_KEY, "drain", [*machine.nodes][1]) == ""
+            assert second.wait() == 0
+
+        ana = caller(machine, "ana")
+        assert ana(f"call({waiting_at('go')}, count=24)", meanwhile) == {(i, UIDS["ana"]) for i in range(24)}
+        first.send_signal(signal.SIGTERM)
+        assert first.wait() == 0
+
+
+def test_a_job_waits_for_the_memory_that_another_accounts_holds():
+    with a_machine() as machine:
+        start_nodes(machine, 1, memory="600MB")
+        ana, ben = caller(machine, "ana"), caller(machine, "ben")
+        large = "(lambda model: lambda i: {}(i) | {{model.size}})(np.ones(250_000_000, np.uint8))".format
+
+        def states():
+            (row,) = json.loads(command(machine, "root", NODES_KEY, "status", "--json"))
+            return {job["owner"][:3]: job["state"] for job in row["jobs"]}
+
+        def let_ana_end():
+            wait_until(lambda: states() == {"ana": "ready", "ben": "waiting"})
+            (machine.work / "go").touch()
+
+        def call_as_ben():
+            wait_until(lambda: begun(machine, "go"))
+            assert ben(f"call({large('(lambda i: {i})')}, count=1)", let_ana_end) == {0, 250_000_000}
+
+        assert 250_000_000 in ana(f"call({large('(' + waiting_at('go') + ')')}, count=1)", call_as_ben)
