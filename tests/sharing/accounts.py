@@ -21,6 +21,8 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can make ac
 class Machine(Site):
     """Each account has a group of its own and a closed home. Both are in `staff`, which may write to `work`."""
 
+    nodes_python = sys.executable
+
     def __init__(self, top, stack):
         self.top, self.work = top, top / "work"
         super().__init__(self.work, stack)

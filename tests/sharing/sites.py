@@ -38,6 +38,8 @@ for line in sys.stdin:
 
 
 class Site:
+    nodes_python = os.getenv("NODES_PYTHON", sys.executable)
+
     def __init__(self, folder, stack):
         self._folder, self._stack, self.nodes = folder, stack, {}
         self._variables = os.environ | {"TREEFOLD_KEY": secrets.token_hex(32)}
@@ -51,9 +53,7 @@ class Site:
 
     def node(self, *wrapper, memory="2GB", **variables):
         options = ["--listen", "127.0.0.1:0", "--workers", "2", "--memory", memory, "--join", ",".join(self.nodes)]
-        node = self._start(
-            *wrapper, os.getenv("NODES_PYTHON", sys.executable), "-m", "treefold", "node", *options, **variables
-        )
+        node = self._start(*wrapper, self.nodes_python, "-m", "treefold", "node", *options, **variables)
         self.nodes[node.stdout.readline().split()[-1]] = process = psutil.Process(node.pid)
         return process
 

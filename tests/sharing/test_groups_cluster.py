@@ -1,7 +1,6 @@
 """Root nodes run workers as the account that a caller proves, and let it be nobody else."""
 
 import base64
-import json
 import os
 import secrets
 import signal
@@ -15,6 +14,8 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+import treefold
+from testbed.environments import Environment
 from tests.launch.sites import wait_until
 from tests.sharing.accounts import STAFF, UIDS, a_machine, needs_root
 from treefold._engine.wire import certificates
@@ -30,7 +31,7 @@ key_for = Authority(NODES_KEY).key_for
 
 
 def command(machine, account, key, *arguments):
-    variables = os.environ | {"TREEFOLD_KEY": key, "TREEFOLD_CLUSTER": ",".join(machine.nodes)}
+    variables = os.environ | {"TREEFOLD_KEY": key, "TREEFOLD_CLUSTER": ",".join(machine.nodes), "LOGNAME": account}
     argv = [*machine.as_account(account), sys.executable, "-Bm", "treefold", *arguments]
     done = subprocess.run(argv, env=variables, cwd="/", capture_output=True, text=True)
     return done.stdout + done.stderr
@@ -40,8 +41,15 @@ def start_nodes(machine, count, **options):
     return [machine.node_of("root", TREEFOLD_KEY=NODES_KEY, ROOTS_TOKEN="x", **options) for _ in range(count)]
 
 
-def caller(machine, name, **variables):
-    return machine.caller_as(name, TREEFOLD_KEY=key_for(name), **variables)
+def caller(machine, name):
+    evaluate = machine.caller_as(name, TREEFOLD_KEY=key_for(name))
+    assert evaluate(f"globals().update(cluster=treefold.Cluster(sys.argv[1], min_nodes={len(machine.nodes)}))") is None
+    return evaluate
+
+
+def all_jobs(machine):
+    with treefold.Cluster(machine.nodes, key=NODES_KEY) as everyone:
+        return [job for row in everyone.status() for job in row.get("jobs", ())]
 
 
 def waiting_at(gate):
@@ -78,9 +86,8 @@ def test_workers_have_their_callers_account_and_nothing_of_roots(machine, ana, b
         assert each(f"call(lambda _: {{{rights}}})") == {(ids, ids, (STAFF, ids[0]), f"{name}\n")}
     for node in machine.nodes.values():
         assert sorted(child.uids().real for child in node.children()) == sorted(UIDS.values())
-        for process in node.children(recursive=True):
-            with pytest.raises(KeyError) if process.is_running() else pytest.raises(psutil.NoSuchProcess):
-                process.environ()["ROOTS_TOKEN"]
+        for variables in (child.environ() for child in node.children()):
+            assert {"ROOTS_TOKEN", "TREEFOLD_KEY"}.isdisjoint(variables)
     assert ana("call(lambda _: {os.popen('grep CapPrm /proc/self/status').read().split()[1]})") == {"0" * 16}
 
 
@@ -166,8 +173,9 @@ def test_a_user_reaches_no_other_accounts_node_and_makes_no_member(machine, ana,
     with pytest.raises(ConnectionError):
         channel.receive()
     channel.close()
-    rows = json.loads(command(machine, "root", NODES_KEY, "status", "--json"))
-    assert {row["address"] for row in rows} == {*machine.nodes}
+    for key in (NODES_KEY, key_for("ana")):
+        with treefold.Cluster(address, key=key, min_nodes=2) as cluster:
+            assert {row["address"] for row in cluster.status()} == {*machine.nodes}
 
 
 def test_a_users_key_starts_no_node_drains_none_and_issues_no_key(machine):
@@ -181,8 +189,7 @@ def test_a_users_key_starts_no_node_drains_none_and_issues_no_key(machine):
 def test_only_its_owner_and_the_administrator_see_or_cancel_a_job(machine, ana, ben):
     def meanwhile():
         wait_until(lambda: begun(machine, "never"))
-        rows = json.loads(command(machine, "root", NODES_KEY, "status", "--json"))
-        (job,) = {job["id"] for row in rows for job in row["jobs"] if job["owner"].startswith("ana@")}
+        (job,) = wait_until(lambda: {job["id"] for job in all_jobs(machine) if job["name"] == "survey"})
         assert "survey" not in ben("[call(abs, max), str(cluster.status())][1]")
         cancel = f"sys.modules['treefold._engine.wire.protocol'].Cancel('{job}')"
         ben(f"[cluster._loop.call(link.send, {cancel}) for link in cluster._session.links.connected()]")
@@ -191,15 +198,13 @@ def test_only_its_owner_and_the_administrator_see_or_cancel_a_job(machine, ana, 
             (own,) = (child.pid for child in node.children() if child.uids().real == UIDS["ana"])
             for path in (f"/proc/{own}/fd", f"/proc/{node.pid}/fd"):  # where shared memory is
                 assert "PermissionError" in ben(f"call(lambda _: os.listdir('{path}'))")
-        assert job in command(machine, "ana", key_for("ana"), "status")
-        assert job in command(machine, "root", NODES_KEY, "cancel", "survey")
+        wait_until(lambda: job in command(machine, "ana", key_for("ana"), "status"))
+        wait_until(lambda: job in command(machine, "root", NODES_KEY, "cancel", "survey"))
 
     assert "cancelled by root@" in ana(f"call({waiting_at('never')}, name='survey')", meanwhile)
 
 
 def test_a_callers_python_never_runs_as_root(machine):
-    from testbed.environments import Environment
-
     environment = Environment(machine.top / "env")
     note = f"import os; os.close(os.open(f'{machine.work}/ran-{{os.geteuid()}}', os.O_CREAT, 0o644))\n"
     (environment.site / "note.pth").write_text(note)
@@ -229,22 +234,39 @@ def test_a_job_outlives_a_killed_accounts_node_a_drained_node_and_a_killed_one()
         assert first.wait() == 0
 
 
-def test_a_job_waits_for_the_memory_that_another_accounts_holds():
+def test_a_head_leads_each_account_to_its_own_nodes():
     with a_machine() as machine:
-        start_nodes(machine, 1, memory="600MB")
+        machine.node_of("root", "sh", "-c", 'exec "$@" --workers 0', "sh", TREEFOLD_KEY=NODES_KEY)
+        start_nodes(machine, 1)
+        head, node = machine.nodes
+        with treefold.Cluster(head, key=key_for("ana"), min_nodes=1) as cluster:
+            (own,) = cluster._session.links.by_node
+            for key, is_own in {key_for("ana"): True, NODES_KEY: False}.items():
+                connection, welcome = dial(node, credentials(key), "pull", 60, gateway=head)
+                connection.socket.close()
+                assert (welcome.node == own) == is_own
+
+
+@pytest.mark.parametrize("scarce", ["memory", "GPUs"])
+def test_a_job_waits_for_what_another_accounts_holds(scarce):
+    def call(fn):
+        if scarce == "GPUs":
+            return f"call({fn}, count=1, gpus_per_worker=1)"
+        return f"call((lambda model: lambda i: ({fn})(i * len(model)))(np.arange(20_000_000)), count=1)"
+
+    def jobs():
+        return {job["owner"][:3]: (job["state"], job["running"]) for job in all_jobs(machine)}
+
+    def let_ana_end():
+        waiting = ("waiting" if scarce == "memory" else "ready"), 0
+        wait_until(lambda: jobs() == {"ana": ("ready", 1), "ben": waiting})
+        (machine.work / "go").touch()
+
+    def call_as_ben():
+        wait_until(lambda: begun(machine, "go"))
+        assert ben(call("lambda _: {os.path.exists('go')}"), let_ana_end) == {True}
+
+    with a_machine() as machine:
+        start_nodes(machine, 1, memory="500MB" if scarce == "memory" else "2GB", CUDA_VISIBLE_DEVICES="0")
         ana, ben = caller(machine, "ana"), caller(machine, "ben")
-        large = "(lambda model: lambda i: {}(i) | {{model.size}})(np.ones(250_000_000, np.uint8))".format
-
-        def states():
-            (row,) = json.loads(command(machine, "root", NODES_KEY, "status", "--json"))
-            return {job["owner"][:3]: job["state"] for job in row["jobs"]}
-
-        def let_ana_end():
-            wait_until(lambda: states() == {"ana": "ready", "ben": "waiting"})
-            (machine.work / "go").touch()
-
-        def call_as_ben():
-            wait_until(lambda: begun(machine, "go"))
-            assert ben(f"call({large('(lambda i: {i})')}, count=1)", let_ana_end) == {0, 250_000_000}
-
-        assert 250_000_000 in ana(f"call({large('(' + waiting_at('go') + ')')}, count=1)", call_as_ben)
+        assert ana(call(waiting_at("go")), call_as_ben) == {(0, UIDS["ana"])}

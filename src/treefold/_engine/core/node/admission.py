@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from treefold._engine.core.node.budget import MemoryBudget
 from treefold._engine.core.node.job import NodeJob
-from treefold._engine.core.node.ledger import Ledger, buffer_bytes
+from treefold._engine.core.node.ledger import Ledger, buffer_bytes, least_bytes
 from treefold._engine.core.node.shares import CALLERS_A_NODE, in_share
 
 LOOK_AGAIN_S = 0.05  # at jobs that wait, since a look takes time for each of their blocks
@@ -63,7 +63,8 @@ class Admission:
         """Beside other accounts' jobs. A small one that has room does not wait for the root node's word."""
         if job.needed_bytes <= min(SMALL_JOBS_SHARE * self._usable, self._budget.free_bytes()):
             return True
-        return self._budget.least_bytes() + job.needed_bytes <= admitted_bytes
+        nbytes = least_bytes(job.admit) if self._budget.allowance.may_try else job.needed_bytes
+        return self._budget.least_bytes() + nbytes <= admitted_bytes
 
     def _fits(self, job: NodeJob, active: list[NodeJob], silent: list[NodeJob]) -> bool:
         """A job that is alone may always try. What a silent driver's job holds can go to disk."""

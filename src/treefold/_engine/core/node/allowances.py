@@ -5,27 +5,33 @@ Accounts share equally, and in the order in which their jobs came where somethin
 
 from collections.abc import Iterable, Mapping
 from math import inf
+from typing import Annotated
+
+import msgspec
 
 from treefold._engine.core.messages import Message
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
+"""An account may claim any, and the sums have to fit into the messages to others."""
 
 
 class Use(Message):
     since: float = inf
     """When its oldest job came."""
     is_running: bool = False
-    wanted_cores: int = 0
-    held_bytes: int = 0
+    wanted_cores: Count = 0
+    held_bytes: Count = 0
     """Without what it would give up at once: the cache, and idle workers."""
-    least_bytes: int = 0
+    least_bytes: Count = 0
     """What it needs to run one task of each admitted job. With none, it is what it holds."""
-    wanted_bytes: int = 0
+    wanted_bytes: Count = 0
     """And to run all that it could."""
-    asked_bytes: int = 0
+    asked_bytes: Count = 0
     """What a queued job would add to `least_bytes`."""
     gpus: frozenset[int] = frozenset()
     """Those that it has workers on, or knows that it may use."""
-    least_gpus: int = 0
-    wanted_gpus: int = 0
+    least_gpus: Count = 0
+    wanted_gpus: Count = 0
 
 
 class Allowance(Message):
@@ -38,7 +44,7 @@ class Allowance(Message):
     admitted_bytes: float = inf
     """How far admissions may raise its `least_bytes`."""
     may_try: bool = True
-    """Whether it may start a task that does not seem to fit. It may if no other runs any, or has waited longer."""
+    """Whether it may start a task that does not seem to fit. The first in line may, while no other runs any."""
     closed_gpus: frozenset[int] = frozenset()
 
     @property
@@ -65,6 +71,7 @@ class Allowances:
             account: max(use.held_bytes, use.least_bytes, min(use.wanted_bytes, share)) for account, use in uses.items()
         }
         all_promised = sum(promised.values())
+        first = min(active, key=lambda account: not active[account].wanted_cores, default=None)
         self._move_gpus(line)
         return {
             account: Allowance(
@@ -72,7 +79,7 @@ class Allowances:
                 for_nodes + held - use.held_bytes,
                 for_nodes + all_promised - promised[account],
                 ceilings[account] if len(uses) > 1 else inf,
-                running == use.is_running and next(iter(active), account) == account,
+                running == use.is_running and first in (None, account),
                 self._all_gpus - self._gpus[account],
             )
             for account, use in uses.items()
