@@ -1,15 +1,22 @@
 """Libraries rewrite a whole block or chunk to change a part of it."""
 
+import errno
+import fcntl
 import os
 import shutil
+import signal
 import subprocess
 import sys
+import time
+import types
 
 import numpy as np
 import pytest
-from test_every_target import SHAPE, ones, store
+from test_every_target import SHAPE, ones, opened, skip_without_attributes, store
+from test_failed_calls import MARK, UNTOUCHED
 
-from treefold._stores.out import in_file
+import treefold
+from treefold._stores.out import file_marks, in_file, out
 
 OTHER_SCRIPT = f"""
 import sys, time, types, netCDF4, numpy, treefold
@@ -88,3 +95,94 @@ def test_a_kill_leaves_no_index_that_points_past_the_files_end(tmp_path, monkeyp
         store(value, file.root.a if kind == "tables" else file["a"])
     with h5py.File(path) as file:
         assert np.array_equal(places(killed), before) and np.array_equal(file["a"], value)
+
+
+# It strikes once the index of chunks is written, and before the superblock that has the file's new end.
+KILLED_IN_THE_FLUSH = r"""
+#define _GNU_SOURCE
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void look(const void *data, size_t size) {
+    static int has_an_index;
+    if (has_an_index && size > 4 && !memcmp(data, "\211HDF", 4)) raise(SIGKILL);
+    has_an_index |= memmem(data, size, "TREE\1", 5) != 0;
+}
+ssize_t write(int file, const void *data, size_t size) {
+    return look(data, size), syscall(SYS_write, file, data, size);
+}
+ssize_t pwrite(int file, const void *data, size_t size, off_t offset) {
+    return look(data, size), syscall(SYS_pwrite64, file, data, size, offset);
+}
+ssize_t pwrite64(int, const void *, size_t, off_t) __attribute__((alias("pwrite")));
+"""
+KILLED_CALLER = """
+import sys, numpy
+from treefold._stores.out.out import Out
+kind, path = sys.argv[1:]
+file = getattr(__import__(kind), {"h5py": "File", "netCDF4": "Dataset", "tables": "open_file"}[kind])(path, "r+")
+call = Out(file.root.a if kind == "tables" else file["a"])
+call.open(is_submitted=False, is_in_an_item=False)
+call.finish(numpy.random.default_rng(0).random((256, 256), "f4"))
+"""
+
+
+@pytest.mark.parametrize(
+    ("kind", "options"),
+    [("h5py", {"userblock_size": 1024}), ("h5py", {"libver": "v108"}), ("netCDF4", {}), ("tables", {})],
+)
+def test_after_a_kill_in_hdf5s_flush_the_rerun_spares_a_later_dataset(tmp_path, kind, options):
+    pytest.importorskip(kind)
+    h5py, path, noise = pytest.importorskip("h5py"), tmp_path / "a", np.random.default_rng(0).random((256, 256), "f4")
+    with h5py.File(path, "w", track_order=True, **options) as file:  # or netCDF would not write to it
+        file.create_dataset("a", data=0 * noise, chunks=(8, 8), compression=1, track_order=True)
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "kill.so"]
+    subprocess.run(command, input=KILLED_IN_THE_FLUSH, text=True, check=True)
+    variables = os.environ | {"LD_PRELOAD": str(tmp_path / "kill.so")}
+    assert subprocess.call([sys.executable, "-c", KILLED_CALLER, kind, path], env=variables) == -signal.SIGKILL
+    with h5py.File(path, "r+") as file:
+        file["later"] = -noise  # The user's own write, in which treefold has no part.
+    with h5py.File(path, "r+") as file:
+        store(noise, file["a"])
+    with h5py.File(path) as file:
+        assert np.array_equal(file["later"], -noise) and np.array_equal(file["a"], noise)
+
+
+@pytest.fixture
+def netcdf3(tmp_path):
+    with pytest.importorskip("netCDF4").Dataset(tmp_path / "a.nc", "w", format="NETCDF3_CLASSIC") as file:
+        axes = [*map(file.createDimension, "xz", SHAPE)]
+        for variable in [file.createVariable(name, "f4", axes) for name in "uv"]:
+            variable[:] = 7 * ones(0)
+        yield file
+
+
+def test_timeout_ends_the_wait_for_a_netcdf3_file_and_leaves_no_mark(cluster, tmp_path, netcdf3, monkeypatch):
+    def pause(self):
+        monkeypatch.setattr(out, "time", types.SimpleNamespace(monotonic=lambda: time.monotonic() + 600))
+
+    monkeypatch.setattr(file_marks.Turn, "pause", pause)
+    paused = file_marks.Turn(str(tmp_path / "a.nc"), "another call's")
+    assert paused.take()
+    with pytest.raises(treefold.JobTimeout, match="waited for another call") as raised:
+        cluster.map_reduce(ones, np.add, range(3), out=netcdf3["v"], timeout=600)
+    paused.end()
+    assert UNTOUCHED in raised.value.__notes__ and (netcdf3["v"][:] == 7).all() and os.listdir(tmp_path) == ["a.nc"]
+
+
+def test_one_call_stores_two_variables_of_a_netcdf3_file(netcdf3):
+    store((ones(0), 2 * ones(0)), (netcdf3["u"], netcdf3["v"]))
+    assert (netcdf3["u"][:] == 1).all() and (netcdf3["v"][:] == 2).all()
+
+
+@pytest.mark.parametrize("lack", ["rights", "locks"])
+def test_a_netcdf3_file_that_can_get_no_lock_is_refused(tmp_path, netcdf3, monkeypatch, lack):
+    def fail(*_):
+        raise OSError(errno.EACCES if lack == "rights" else errno.ENOLCK, "not even for root")
+
+    skip_without_attributes(tmp_path / "a.nc")
+    monkeypatch.setattr(*((file_marks.Lock, "take") if lack == "rights" else (fcntl, "flock")), fail)
+    with pytest.raises(ValueError, match="takes a lock"), opened(netcdf3["u"]):
+        pass
+    assert os.listdir(tmp_path) == ["a.nc"] and not any(MARK in name for name in os.listxattr(tmp_path / "a.nc"))

@@ -236,6 +236,7 @@ def test_a_call_that_was_overtaken_in_a_store_with_no_lock_marks_it_again(cluste
     def overtaken(self, check):
         monkeypatch.setattr(zarr_store.ZarrStore, "publish", publish)
         monkeypatch.setattr(out, "_open", set())  # as in another process
+        del zarr.open_array(array.store).attrs[MARK]  # by a user who takes the first call for dead
         cluster.map_reduce(dense, operator.add, SHOTS, out=zarr.open_array(array.store))
         publish(self, check)
 

@@ -215,3 +215,27 @@ def test_ctrl_c_leaves_no_mark_on_an_untouched_map(tmp_path, monkeypatch):
     with pytest.raises(KeyboardInterrupt):
         store(ones(0), array)
     assert os.listdir(tmp_path / "a") == ["a.npy"]
+
+
+def test_a_new_netcdf3_file_that_is_written_only_as_it_closes_is_refused(tmp_path):
+    netcdf = pytest.importorskip("netCDF4")
+    with netcdf.Dataset(tmp_path / "a.nc", "w", format="NETCDF3_CLASSIC", diskless=True, persist=True) as file:
+        assert_refused(file.createVariable("a", "f4", [*map(file.createDimension, "xz", SHAPE)]), "diskless")
+
+
+@pytest.mark.parametrize("is_backed", [False, True])
+@pytest.mark.parametrize("kind", ["h5py", "tables"])
+def test_an_hdf5_file_in_memory_is_refused_unless_a_flush_writes_it(h5py, tmp_path, kind, is_backed):
+    library, path = pytest.importorskip(kind), tmp_path / "a"
+    with h5py.File(path, "w") as file:
+        file["a"] = 7 * ones(0)
+    with (
+        h5py.File(path, "r+", driver="core", backing_store=is_backed)
+        if kind == "h5py"
+        else library.open_file(path, "r+", driver="H5FD_CORE", driver_core_backing_store=is_backed)
+    ) as file:
+        array = file["a"] if kind == "h5py" else file.root.a
+        store(ones(0), array) if is_backed else assert_refused(array, "backing_store")
+        shutil.copy(path, tmp_path / "copy")
+    with h5py.File(tmp_path / "copy") as file:
+        assert (file["a"][...] == (1 if is_backed else 7)).all() and not file["a"].attrs

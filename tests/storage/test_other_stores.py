@@ -66,6 +66,7 @@ def test_obstores_folder_is_synced_and_locked(zarr, tmp_path, monkeypatch):
     with opened(plain), pytest.raises(ValueError, match="another call"):
         store(ones(0), array)
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.readlink(f"/proc/self/fd/{descriptor}")))
+    monkeypatch.setattr(os.path, "isdir", lambda path: False)  # as after any error of the disk
     store(ones(0), array)
     assert synced >= {*map(str, tmp_path.rglob("*"))} and (plain[...] == 1).all()
 
@@ -100,13 +101,17 @@ def test_a_url_may_have_dots(zarr, tmp_path, way):
     assert (image[...] == 1).all()
 
 
-def test_obstores_folder_may_be_relative_to_an_earlier_one(zarr, tmp_path):
-    local = pytest.importorskip("obstore.store").LocalStore
-    plain = zarr.create_array(tmp_path / "image.zarr", data=7 * ones(0))
+@pytest.mark.parametrize("has_a_namesake", [False, True])
+def test_obstores_folder_may_be_relative_to_an_earlier_one(zarr, tmp_path, monkeypatch, has_a_namesake):
+    local, synced = pytest.importorskip("obstore.store").LocalStore, set()
+    plain = zarr.create_array(folder := tmp_path / "image.zarr", data=7 * ones(0))
     with contextlib.chdir(tmp_path):
         array = zarr.open_array(zarr.storage.ObjectStore(local("image.zarr")))
+    (tmp_path / "later" / ("image.zarr" * has_a_namesake)).mkdir(parents=True)
+    monkeypatch.chdir(tmp_path / "later")
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.readlink(f"/proc/self/fd/{descriptor}")))
     store(ones(0), array)
-    assert (plain[...] == 1).all()
+    assert synced >= {*map(str, folder.rglob("*"))} and (plain[...] == 1).all()
 
 
 @pytest.mark.parametrize("kind", ["zip", "sec2", "stdio"])

@@ -109,7 +109,7 @@ class Call:
     def open_out(self, options: CallOptions, **holders: Any) -> None:
         """`holders` are the call's inputs, by name."""
         if options.get("out") is not None and not self.out:
-            self.out = Out(options["out"], options.get("retry_on", ()))
+            self.out = Out(options["out"], options.get("retry_on", ()), self.deadline)
             self.out.refuse_if_held_by(**holders, initial=options.get("initial"))
             in_the_way = ["initial"] * (options.get("initial", NO_INITIAL) is not NO_INITIAL)
             in_the_way += ["checkpoint"] * (options.get("checkpoint") is not None)

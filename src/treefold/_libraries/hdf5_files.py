@@ -7,8 +7,11 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
+from treefold._system import spared_locks
 from treefold._system.descriptors import open_paths
 from treefold._system.durable_files import is_file
+
+_BLOCK_BYTES = 4 << 20
 
 
 def address_of_the_file_object(file: Any) -> int:
@@ -16,6 +19,13 @@ def address_of_the_file_object(file: Any) -> int:
     find, access = ctypes.PyDLL(sys.modules["h5py.h5p"].__file__).H5Pget_driver_info, file.id.get_access_plist()
     find.restype = ctypes.c_void_p
     return int(find(ctypes.c_int64(access.id)) or 0)
+
+
+def has_text(path: str, text: str) -> bool:
+    """It drops none of the user's locks on the file."""
+    with spared_locks.opened(os.fsencode(path)) as descriptor:
+        places = range(0, os.fstat(descriptor).st_size, _BLOCK_BYTES)
+        return any(text.encode() in os.pread(descriptor, _BLOCK_BYTES + len(text), at) for at in places)
 
 
 def raw_files_of(dataset: Any) -> list[str]:

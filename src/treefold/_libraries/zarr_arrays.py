@@ -9,6 +9,7 @@ from math import prod
 from typing import Any
 
 from treefold._libraries import zip_directory
+from treefold._libraries.object_stores import as_os_errors, folder_of_obstore
 
 ALL_CHUNKS = {"write_empty_chunks": True}
 """Or Zarr drops a chunk that only compares equal to the fill value, as one of complex -0.0 does."""
@@ -62,6 +63,7 @@ def within_its_groups(array: Any) -> Any:
     return array if store is array.store else reopened(array, storage.StorePath(store, path))
 
 
+@as_os_errors()
 def reopened(array: Any, place: Any = None) -> Any:
     """With the metadata that is stored now. It drops no chunk."""
     zarr = sys.modules["zarr"]
@@ -87,12 +89,14 @@ def key_of(array: Any, start: tuple[int, ...]) -> str:
     return str((array.store_path / array.metadata.encode_chunk_key(place)).path)
 
 
+@as_os_errors()
 def read_key(store: Any, key: str) -> bytes | None:
     prototype = sys.modules["zarr.core.buffer"].default_buffer_prototype()
     found = sys.modules["zarr.core.sync"].sync(store.get(key, prototype))
     return None if found is None else bytes(found.to_bytes())
 
 
+@as_os_errors()
 def write_key(store: Any, key: str, data: bytes) -> None:
     buffer = sys.modules["zarr.core.buffer"].default_buffer_prototype().buffer.from_bytes(data)
     sys.modules["zarr.core.sync"].sync(store.set(key, buffer))
@@ -102,9 +106,8 @@ def root_behind(store: Any) -> str:
     """The folder that it keeps its keys in, if it has one."""
     if isinstance(store := _unwrapped(store), sys.modules["zarr.storage"].LocalStore):
         return os.path.realpath(str(store.root))
-    if isinstance(inner := getattr(store, "store", None), getattr(sys.modules.get("obstore.store"), "LocalStore", ())):
-        root = os.path.realpath(getattr(inner, "prefix", None) or "/")
-        return root if os.path.isdir(root) else ""  # It does not tell what a relative one started from.
+    if root := folder_of_obstore(getattr(store, "store", None)):
+        return root
     protocols = getattr(getattr(store, "fs", None), "protocol", ())
     return os.path.realpath(store.path) if "file" in ([protocols] if isinstance(protocols, str) else protocols) else ""
 

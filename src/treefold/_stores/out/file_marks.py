@@ -10,7 +10,7 @@ import errno
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -24,8 +24,6 @@ _LONGEST_STEM = 200  # of a name's 255 bytes
 _ATTRIBUTE = f"user.{MARK}-"
 _FORBIDDEN = errno.EACCES, errno.EPERM, errno.EROFS, errno.EOPNOTSUPP
 _MOST_PAUSE_S = 0.2
-ANY_BLOCK = "any block"
-"""The part that calls take turns at, where a write to one dataset rewrites others' bytes."""
 
 
 class Busy(ValueError):
@@ -124,16 +122,6 @@ class FileMark:
             with _ignoring(*_FORBIDDEN):
                 mark.remove()  # which tells its call, if that lives without a lock
 
-    def place_in_turn(self, check: Callable[[], None]) -> None:
-        """Waits for its rivals to end, unless `check` raises."""
-        while True:
-            with contextlib.suppress(Busy):
-                self.rivals()
-                return self.place()
-            self.withdraw()
-            time.sleep(secrets.SystemRandom().uniform(0, _MOST_PAUSE_S))  # Both may have given way.
-            check()
-
     def check(self) -> None:
         if self._mark and not self._mark.read():
             self._mark = self._write(self._own)  # Its last write may have come after the other call's.
@@ -189,6 +177,51 @@ class FileMark:
         with _ignoring(*_FORBIDDEN):
             names = os.listxattr(self._file)
             yield from (_Attribute(self._file, name) for name in names if name.startswith(_ATTRIBUTE))
+
+
+class Turn(FileMark):
+    """At a file whose library writes back the bytes around a dataset's, as netCDF-3 does.
+
+    It needs a lock, which even an item keeps: a paused call would write its old blocks back as it woke.
+    """
+
+    def __init__(self, file: str, name: str) -> None:
+        super().__init__(file, "any block", name, Lock(), is_needed=True)
+
+    def check_has_a_place(self) -> None:
+        try:
+            if trial := self._write(None, self._lock):
+                trial.remove()
+        finally:
+            self._lock.release()
+
+    def pause(self) -> None:
+        time.sleep(secrets.SystemRandom().uniform(0, _MOST_PAUSE_S))  # Both may have given way.
+
+    def end(self) -> None:
+        with contextlib.suppress(OSError):  # One that is left has no lock, and the next call removes it.
+            self.finish()
+        self.let_go()
+
+    def take(self) -> bool:
+        """False while another call has it."""
+        with contextlib.suppress(Busy):
+            self.rivals()
+            self.place()
+            return True
+        self.withdraw()
+        return False
+
+    def _write(self, part: _Part | None, lock: Lock | None = None) -> _Mark | None:
+        mark = super()._write(part, lock)
+        if mark and (isinstance(mark, _Attribute) or self._lock.is_unsupported):
+            mark.remove()
+            raise ValueError(
+                f"{self._name} is in a netCDF-3 file, where a call that writes another variable could undo the result. "
+                f"That takes a lock, but {self._folder} is full, is not yours to write to or has no locks. Use a file "
+                "in another folder, or netCDF-4, or assign the call's result yourself."
+            )
+        return mark
 
 
 @contextlib.contextmanager

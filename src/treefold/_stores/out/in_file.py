@@ -17,8 +17,7 @@ from numpy.typing import NDArray
 from treefold._engine.core.grid import Box
 from treefold._libraries.datasets import Dataset
 from treefold._stores.out.assigned import Assigned
-from treefold._stores.out.file_marks import ANY_BLOCK, FileMark
-from treefold._stores.out.locks import Lock
+from treefold._stores.out.file_marks import FileMark, Turn
 from treefold._stores.out.regions import Region, is_of_an_mmap, map_under
 from treefold._stores.out.staging import as_stored
 from treefold._stores.out.target import MARK, RetryOn
@@ -163,27 +162,23 @@ class InDataset(InFile):
         super().__init__(array, name, retry_on, self._find_path(), dataset.name())
         self.has_its_own_mark = dataset.takes_attributes()
 
+    def open(self) -> None:
+        super().open()
+        self._dataset.check_reaches_its_file()
+        if self.shared_file:
+            self.retrying(Turn(self._path, self.name).check_has_a_place, self._path)
+
     def prepare(self) -> None:
         self._path, self.has_its_own_mark = self._find_path(), self._dataset.takes_attributes()
-        self._dataset.keep_the_tail()
         super().prepare()
 
     def mark(self) -> None:
         super().mark()
         self._set_mark(self.token)
 
-    def publish(self, check: Callable[[], None]) -> None:
-        if not (self._mark and self._dataset.writes_its_neighbours()):
-            return super().publish(check)
-        # An item keeps this lock too, since a paused attempt would write its old blocks back as it woke.
-        turn = FileMark(self._path, ANY_BLOCK, self.name, Lock(), is_needed=True)
-        try:
-            self.retrying(functools.partial(turn.place_in_turn, check), self._path)
-            super().publish(check)
-            self.retrying(turn.check)
-            self.retrying(turn.finish)
-        finally:
-            turn.let_go()
+    @property
+    def shared_file(self) -> str:
+        return self._path if self._first_status and self._dataset.writes_its_neighbours() else ""
 
     def unmark(self) -> None:
         self._set_mark(None)
@@ -210,7 +205,8 @@ class InDataset(InFile):
                 Assigned._assign(self, check)
             else:
                 self._assign(check)
-            for dataset in datasets:  # A flush first writes the cached chunks, which takes long.
+            for dataset in datasets:
+                dataset.record_the_end()
                 self._sync(dataset, is_written=True)
 
     def _sync(self, dataset: Dataset, *, is_written: bool) -> None:

@@ -16,13 +16,18 @@ class Lock:
     def __init__(self) -> None:
         self._descriptors: list[int] = []
         self.is_in_an_item = False
+        self.is_unsupported = False
+        """Whether the file system has turned out to have no locks."""
 
     def take(self, path: str) -> None:
         """Makes the file. An item keeps no lock, since its attempt may be paused while the next runs."""
         if not self.is_in_an_item:
             self._descriptors.append(descriptor := os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666))
             _held.add(descriptor)
-            _flock(descriptor, fcntl.LOCK_EX)  # If another call is just trying it, that will fence this one.
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except OSError as error:  # If another call is just trying it, that will fence this one.
+                self.is_unsupported = not isinstance(error, BlockingIOError)
 
     def overtaken(self, message: str) -> Exception:
         """An item may have been overtaken by its own repeat, so it gets an error that has it mapped again."""

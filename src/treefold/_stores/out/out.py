@@ -5,6 +5,7 @@ import functools
 import importlib
 import os
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from typing import Any
@@ -12,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from treefold._engine.partials.splitting import replaced
-from treefold._errors import OutOfMemory
+from treefold._errors import JobTimeout, OutOfMemory
 from treefold._libraries import datasets, zarr_arrays
 from treefold._libraries.jax import is_jax_array
 from treefold._python.collector import object_at
@@ -22,6 +23,7 @@ from treefold._python.objects import reachable
 from treefold._python.reached import reached_from
 from treefold._sizes import format_size
 from treefold._stores.out.assigned import Assigned
+from treefold._stores.out.file_marks import Turn
 from treefold._stores.out.in_file import InDataset, InMemory
 from treefold._stores.out.overlap import are_written_together, overlap
 from treefold._stores.out.parts import Expected, KeyPath, Wanted, by_boxes
@@ -42,7 +44,8 @@ _open: set["Out"] = set()
 
 
 class Out:
-    def __init__(self, out: Any, retry_on: Any = ()) -> None:
+    def __init__(self, out: Any, retry_on: Any = (), deadline: float | None = None) -> None:
+        self._deadline = deadline
         self.targets: dict[KeyPath, Target] = {}
         self._given: dict[KeyPath, Any] = {}
         self._writing = threading.RLock()
@@ -162,6 +165,17 @@ class Out:
             target.prepare()
         for target in self.targets.values():
             target.claim()
+        shared = {target.shared_file: target for target in self.targets.values() if target.shared_file}
+        with contextlib.ExitStack() as stack:
+            turns = {shared[path]: Turn(path, shared[path].name) for path in sorted(shared)}  # in all calls' order
+            for target, turn in turns.items():
+                stack.callback(turn.end)
+                while not target.retrying(turn.take, target.shared_file):
+                    turn.pause()
+                    self._check_the_time()
+            self._publish_in_turn(turns)
+
+    def _publish_in_turn(self, turns: dict[Target, Turn]) -> None:
         with self._lock:
             self._check_wanted()
             self._state = _TOUCHED
@@ -169,6 +183,8 @@ class Out:
             target.mark()
         for target in self.targets.values():
             target.publish(self._check_wanted)
+        for target, turn in turns.items():
+            target.retrying(turn.check)
         self._check_wanted()
         for target in reversed(self.targets.values()):  # Each then finds a group's document as it left it.
             target.unmark()
@@ -195,6 +211,11 @@ class Out:
     def _check_wanted(self) -> None:
         if self._is_given_up:
             raise CancelledError
+
+    def _check_the_time(self) -> None:
+        self._check_wanted()
+        if self._deadline is not None and time.monotonic() > self._deadline:
+            raise JobTimeout("the job timed out while it waited for another call that writes to its netCDF-3 file")
 
 
 def _target_for(array: Any, name: str, retry_on: RetryOn) -> Target:

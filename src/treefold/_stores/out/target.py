@@ -81,6 +81,11 @@ class Target(ABC):
     def claim(self) -> None:
         """Keeps other processes' calls out until `close`, or raises. It leaves the array as it is."""
 
+    @property
+    def shared_file(self) -> str:
+        """The path of its file, if calls must take turns at all of that."""
+        return ""
+
     @abstractmethod
     def mark(self) -> None:
         """As unfinished, if it can be. The caller's own handle gets the mark too, or its next write would erase it."""

@@ -19,6 +19,7 @@ from treefold._engine.core.grid import Box, Stage
 from treefold._engine.core.job.storing import BOX_COPIES
 from treefold._libraries import zarr_arrays
 from treefold._libraries.zarr_attributes import Attribute, Document, documents, editing
+from treefold._stores.out import takeover
 from treefold._stores.out.locks import taking_a_turn
 from treefold._stores.out.stage_folder import StageFolder
 from treefold._stores.out.staging import is_zero, stage_box
@@ -79,6 +80,7 @@ class ZarrFolder(Target):
 
     def prepare(self) -> None:
         self._check_description()
+        takeover.refuse_unless_safe(self._fresh.attrs.get(MARK), self.name)
         with self._unless_swept():
             there = set(self.retrying(functools.partial(os.listdir, os.fsencode(self._stage.path))))
         for stage, units in self.staged.values():
