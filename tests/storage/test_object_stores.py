@@ -176,6 +176,6 @@ def test_conditional_writes_store_any_layout(zarr, bucket, s3, options):
     array = zarr.create_array(s3, shape=value.shape, chunks=(4, 2), dtype=">f4", **options)
     store(value, array)
     copy = zarr.storage.MemoryStore(
-        {key: zarr.buffer.cpu.Buffer.from_bytes(data) for key, data in bucket.objects.items()}
+        {key: zarr.core.buffer.cpu.Buffer.from_bytes(data) for key, data in bucket.objects.items()}
     )
     assert np.array_equal(zarr.open_array(copy), value)
