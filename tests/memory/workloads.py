@@ -1,4 +1,7 @@
-"""Jobs that press on memory, at any size. Each checks its own answer."""
+"""Jobs that press on memory, at any size. Each checks its own answer.
+
+Each new worker imports this module, so it must not import pytest.
+"""
 
 import contextlib
 import math
@@ -11,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 import treefold
-from tests.memory.gauge import own_growth_bytes
+from tests.memory.kernel import own_growth_bytes
 
 
 def own_add(left, right):

@@ -12,7 +12,8 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.memory.gauge import MB, WatchedNode, own_growth_bytes, wait_until
+from tests.memory.gauge import MB, WatchedNode, wait_until
+from tests.memory.kernel import own_growth_bytes
 from tests.memory.workloads import distinct_model
 from tests.sharing.gates import Gates
 from treefold._driver.job_queue import USUALLY_AT_ONCE
