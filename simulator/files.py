@@ -5,7 +5,7 @@ An attempt on a node that its driver does not hear has no lease, and so spoils n
 
 from collections import defaultdict
 from collections.abc import Container, Hashable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
 from treefold._engine.core.messages import JobId, NodeId
@@ -13,7 +13,7 @@ from treefold._engine.core.node.commands import Task
 from treefold._engine.core.tree import Span
 
 from .overlaps import Contacts
-from .scenario import JobSpec
+from .scenario import JobSpec, Scenario
 from .values import Violation
 
 
@@ -24,8 +24,9 @@ class _Attempt:
     is_whole: bool = False
 
 
-def is_a_writer(seed: int, number: int) -> bool:
-    return Random(f"{seed} writes {number}").random() < 0.5
+def with_writers(scenario: Scenario, seed: int) -> Scenario:
+    random = Random(f"{seed} writes")
+    return replace(scenario, jobs=[replace(job, writes=random.random() < 0.5) for job in scenario.jobs])
 
 
 class Files:

@@ -45,8 +45,8 @@ class Custodian(Driver):
                     self.links[node].send(keep)
                 case Repair():
                     self.world.start_repair(command)
-                case CancelRepair() if self.world.repairs[-1][0] in self.runs:
-                    self.runs[self.world.repairs[-1][0]].end(Cancelled())
+                case CancelRepair(_, has_lost_inputs) if run := self.runs.get(self.world.repairs[-1][0]):
+                    run.call_off(is_put_off=has_lost_inputs)
 
     def _adopt(self, link: Link) -> None:
         super()._adopt(link)
@@ -78,7 +78,13 @@ class PersistingRun(Run):
     def _adapt(self, admit: Admit, policy: Policy) -> Policy:
         admit.keeps, admit.reads = self.made.id if self.made else 0, [series.id for series in self.read]
         admit.held_bytes = sum(series.nbytes // series.count for series in self.read)
+        policy = replace(policy, written=self.made.written) if self.made else policy
         return replace(policy, homes=self._driver.holdings.homes(self.read, 1)) if policy.rebalance else policy
+
+    def call_off(self, *, is_put_off: bool) -> None:
+        self._outcome, self.coordinator.repeats.is_put_off = Cancelled(), is_put_off
+        self.coordinator.wind_down(self._clock.now, is_called_off=True)
+        self._decide_soon()
 
     def _candidates(self) -> list:
         return []
@@ -129,6 +135,8 @@ class ChainWorld(World):
         self._driver.after(0, self._repaired if run.sections else self._end_step, run, outcome)
 
     def _repaired(self, run: PersistingRun, outcome: set[int] | Exception) -> None:
+        if (repeats := run.coordinator.repeats).is_put_off:
+            run.made.put_off(repeats.unmended())
         if self._driver.holdings.repaired(has_failed=isinstance(outcome, Exception) and type(outcome) is not Cancelled):
             self.errors.append(outcome)
             for reader in [*self._driver.runs.values()]:
@@ -150,6 +158,7 @@ class ChainWorld(World):
         number, driver, holdings = self.salt(run.id), self._driver, self._driver.holdings
         self.errors += [outcome] * isinstance(outcome, Exception)
         if (made := run.made) and not self.errors:
+            made.written = run.coordinator.writers.items()
             digests, seconds = digests_of(made.id, (0, made.count)), self.clock.now - run.began_at
             holdings.finish(made, digests, seconds, driver.link_rate or ASSUMED_LINK_RATE)
         for series in filter(None, [*run.read, made]):

@@ -85,8 +85,12 @@ class Sections:
             raise Violation(f"across an edge: {node} makes {span}")
 
     def check_map(self, node: NodeId, orders: Orders, span: Span) -> None:
-        """A probe's value is dropped, and an item that is known to be sound may be all that is left for it."""
-        if not (orders.retry_plan.probe and orders.retry_plan.probe.item == span):
+        """A probe's value is dropped, and an item that is known to be sound may be all that is left for it.
+
+        So is that of an item which is mapped again for its file's sake.
+        """
+        is_a_probe = orders.retry_plan.probe and orders.retry_plan.probe.item == span
+        if not (is_a_probe or ranges.contains(orders.again.items, span)):
             self.check_within_a_goal(node, span)
             if ranges.intersect([span], self._told[node, orders.serial]):
                 raise Violation(f"mapped again: {node} begins {span}, which has been delivered")

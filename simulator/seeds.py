@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from .chains import FIRST_WITH_PERSIST, draw_chain
-from .files import is_a_writer
+from .files import with_writers
 from .needs import also_with_needs
 from .persist import ChainWorld
 from .scenario import (
@@ -34,10 +34,10 @@ def mixed(number: int) -> int:
 
 def worlds_of(seed: int, **options) -> Iterator[World]:
     if FIRST_WITH_PERSIST <= seed < FIRST_WITH_OUT:
-        return iter([ChainWorld(draw_chain(seed), **options)])
+        chain = draw_chain(seed)
+        return iter([ChainWorld(replace(chain, scenario=with_writers(chain.scenario, seed)), **options)])
     drawn = draw_at_a_site(seed) if seed >= FIRST_WITH_SITES else draw(seed)
-    drawn = replace(drawn, jobs=[replace(job, writes=is_a_writer(seed, at)) for at, job in enumerate(drawn.jobs)])
-    return (World(scenario, **options) for scenario in also_with_needs(drawn))
+    return (World(scenario, **options) for scenario in also_with_needs(with_writers(drawn, seed)))
 
 
 def try_seed(seed: int) -> str:

@@ -245,3 +245,15 @@ def test_values_beyond_the_memory_go_to_disk_and_make_room_for_a_model():
         assert small.map_reduce(lambda it: it.sum() * model[1], operator.add, values) == 2_000_000 * sum(range(24))
         assert held(small, "disk_bytes") > on_disk
         assert values[0][-1] == 0 and values[23][-1] == 23
+
+
+def test_a_failed_submit_does_not_keep_values_that_have_been_dropped():
+    def step():
+        values = cluster.persist(int, range(8))
+        cluster.submit(lambda value: value // 0, operator.add, values).result()
+
+    with treefold.Cluster.local(workers=1) as cluster:
+        with pytest.raises(ZeroDivisionError):
+            step()
+        while cluster.status()[0]["persisted"]:  # The test's timeout bounds this.
+            gc.collect()

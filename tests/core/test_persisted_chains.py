@@ -16,9 +16,9 @@ from treefold._engine.core.series import Series
 ITEMS = 16
 
 
-def begin(links, item_s=0.1, value_bytes=8 * MB, nodes=4, memory=1 << 36, rate=125e6, model_bytes=KB):
+def begin(links, item_s=0.1, value_bytes=8 * MB, nodes=4, memory=1 << 36, rate=125e6, model_bytes=KB, writes=False):
     """Each link is made from the last, which is then released. It returns in a pause before the final sum."""
-    job = JobSpec(ITEMS, [item * item_s for item in range(ITEMS + 1)], [model_bytes], 64, "whole")
+    job = JobSpec(ITEMS, [item * item_s for item in range(ITEMS + 1)], [model_bytes], 64, "whole", writes=writes)
     jobs = [job, *(replace(job, page_items=1, model=number) for number in range(1, links + 1))]
     steps = [Step((), value_bytes), *(Step((last,), value_bytes, (last,)) for last in range(links - 1))]
     steps = [*steps[:-1], replace(steps[-1], pause_s=20), Step((links - 1,))]
@@ -120,3 +120,21 @@ def test_a_long_repair_keeps_its_progress_through_further_losses():
     order = [repair.series.id for _, repair in finish(world).repairs]
     assert len(order) > links and max(a - b for a, b in pairwise(order)) < 2 * holdings.SHORTEST_CHAIN
     world._tidy_up()
+
+
+@pytest.mark.parametrize("writes", [False, True])
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_a_repair_that_loses_its_inputs_does_not_wait_for_the_one_behind_it(kind, writes):
+    world = begin(2, item_s=1, writes=writes)
+    world.clock.after(10, world._strike, fault("kill", 3))
+
+    def repairing():
+        job = world.repairs[1][0] if len(world.repairs) > 1 else None
+        busy = ((at, machine.host.scheduler.workers.busy) for at, machine in enumerate(world.machines) if machine.host)
+        return [at for at, workers in busy if any(each.task.job == job for each in workers.values())]
+
+    world.clock.run(1e4, until=repairing)
+    world._strike(fault(kind, repairing()[-1]))
+    struck_at = world.clock.now
+    assert finish(world).clock.now < struck_at + 30
+    assert not any(series.unmended for series in world.series.values())

@@ -13,7 +13,9 @@ from treefold._engine.core.form import Form
 from treefold._engine.core.messages import Admit, End, Names, Orders, Ping, RetryPlan
 from treefold._engine.core.node.commands import EndWorker, Log, PauseWorker, SendStatus, Spill, StartTask
 from treefold._engine.core.node.scheduler import Scheduler
-from treefold._engine.core.timings import ABSENCE_S, NO_NODES_S, RECONNECT_S
+from treefold._engine.core.node.shares import CoreShares
+from treefold._engine.core.parcels import Keep, Parcel
+from treefold._engine.core.timings import ABSENCE_S, LEAVE_OUT_S, MOST_ORPHANED_S, NO_NODES_S, RECONNECT_S
 
 GB = 10**9
 
@@ -220,6 +222,34 @@ def test_a_lost_callers_job_stops_mapping_and_is_kept_for_as_long_as_it_took():
     node.scheduler.driver_closed("user", node.now)
     node.now *= 2
     assert node.admitted() == set()
+
+
+@pytest.mark.parametrize(("irreplaceable", "kept_s"), [([], MOST_ORPHANED_S), ([1], LEAVE_OUT_S)])
+def test_its_persisted_values_go_in_their_own_time_with_the_jobs_that_count_on_them(irreplaceable, kept_s):
+    node, parcel = Node(2), Parcel(1, 0, 1, b"name", 100)
+    node.submit("plain", "user")
+    node.submit("persist", "user", keeps=1)
+    node.settle(waves=40)
+    node.scheduler.heard("user", Keep(irreplaceable=irreplaceable), node.now)
+    node.scheduler.store.stored(node.scheduler.place_parcel("user", 100)[0], parcel)
+    node.scheduler.driver_closed("user", node.now)
+    node.now += kept_s - 1
+    node.decide()
+    assert parcel in node.scheduler.store.parcels("user")
+    node.now += 1
+    assert node.admitted() == (set() if irreplaceable else {"plain"})
+    assert not node.scheduler.store.parcels("user")
+
+
+@pytest.mark.parametrize("cores", [1, 7, 32, 128])
+def test_a_lone_job_has_all_of_a_nodes_cores_at_every_size_of_a_cluster(cores):
+    node = Node(cores)
+    node.submit("job", "user")
+    node.decide()
+    job = node.scheduler.jobs["job"]
+    for nodes in range(1, 2001):
+        job.orders.nodes = nodes
+        assert CoreShares(cores, [job]).tasks(job) == cores
 
 
 @pytest.mark.parametrize(("nbytes", "kept"), [(1000, set()), (60 * MB, {"job"}), (10 * GB, {"job"})])

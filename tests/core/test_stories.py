@@ -12,6 +12,7 @@ from simulator.scenario import MB, Fault
 from simulator.values import Violation
 from simulator.world import World
 from treefold._driver.reporting import Tally, report
+from treefold._engine.core.job.link_watch import LinkWatch
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.standing import Cause
 from treefold._engine.core.messages import DRIVER
@@ -272,3 +273,32 @@ def test_a_sick_node_whose_trials_overlap_still_pauses_longer_after_each():
     _, coordinator = play(healthy_job(4, 2, 256, 5.0, "even"), fault, partial_bytes=8)
     assert mapped(coordinator) == [128, 128, 0, 0]
     assert max(record.failures for record in coordinator.attempts._records.values()) < 20
+
+
+def broadcast_on_20_nodes():
+    """That is one of the sizes at which a share of the cores used to come out a little short."""
+    scenario = replace(healthy_job(20, 32, 640, 300, "even"), link_rate=20 * MB, heal_at=1e5)
+    world = World(replace(scenario, jobs=[replace(scenario.jobs[0], buffer_sizes=[2 * MB] * 100, partial_bytes=1000)]))
+    world.start()
+    world.clock.run(0.1)
+    return world, world.drivers[0].runs["job0"].coordinator
+
+
+def test_a_lone_job_blames_a_slow_link_in_its_broadcast():
+    world, job = broadcast_on_20_nodes()
+    world.machines[1].link_slowdown = 10
+    world.clock.run(30)
+    assert [each.id for each in job.members.values() if not each.heard.has_inputs] == [world.machines[1].host.id]
+
+
+def test_a_sound_node_that_was_judged_slow_is_a_relay_again_once_it_keeps_up(monkeypatch):
+    world, job = broadcast_on_20_nodes()
+    world.clock.run(3)
+    accused = [*job.members.values()][1]
+    with monkeypatch.context() as patch:
+        patch.setattr(LinkWatch, "culprits", lambda *_: {accused.id})
+        patch.setattr(LinkWatch, "crawl_rate", lambda *_: MB)
+        world.clock.run(1, until=lambda: accused.role == "slow")
+    assert accused.role == "slow"
+    world.clock.run(10, until=lambda: accused.role != "slow")
+    assert (accused.role, accused.heard.has_inputs) == ("relay", False)

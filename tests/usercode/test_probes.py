@@ -1,67 +1,190 @@
 """A finished item that is mapped again, to tell bad items from an outage, harms no file and misleads no verdict."""
 
+import ctypes
 import operator
 import os
+import shutil
+import socket
+import socketserver
+import sqlite3
 import subprocess
+import sys
+import threading
 import time
+from collections import Counter
 
+import numpy as np
 import pytest
 
 import treefold
-from treefold._engine.core.timings import MOST_SKIPPED_S
+from tests.no_ptrace import NO_PTRACE
+from treefold._engine.core.timings import MOST_SKIPPED_S, SKIPPED_S
 
 pytestmark = pytest.mark.filterwarnings("ignore:on_error")
 ON_ERROR = {"on_error": lambda *_: 0}
 
 
 @pytest.fixture
-def tries(tmp_path):
-    """Counts a further one at that name, and gives their number."""
-    (folder := tmp_path / "tries").mkdir()
+def tries():
+    """Counts further ones at that name, and gives their number. A server keeps them, since a probe changes no file."""
+    counts = Counter()
 
-    def count(name):
-        number = 1 + sum(each.startswith(f"{name} ") for each in os.listdir(folder))
-        os.symlink("tried", folder / f"{name} {number}")
-        return number
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            name, more = self.rfile.readline().rsplit(maxsplit=1)
+            counts[name] += int(more)
+            self.wfile.write(b"%d" % counts[name])
 
-    return count
+    def count(name, more=1):
+        with socket.create_connection(address) as connection:
+            connection.sendall(f"{name} {more}\n".encode())
+            return int(connection.recv(99))
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        address = server.server_address
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        yield count
+        server.shutdown()
 
 
 @pytest.mark.parametrize("options", [{}, ON_ERROR], ids=["plain", "on_error"])
-def test_an_item_whose_probe_failed_writes_its_file_again(one_worker, tmp_path, tries, options):
-    """The outage lasts until it has struck a finished item, and no further probe mends that by chance."""
+def test_a_probe_that_fails_after_it_has_emptied_its_file_leaves_that_whole(one_worker, tmp_path, tries, options):
+    """The outage lasts until it has struck a finished item, which never succeeds again."""
 
     def migrate(shot):
         with open(tmp_path / f"{shot}.out", "w") as out:
-            if shot == 0 and tries(shot) > 1 and not (tmp_path / "99.out").exists():
-                (tmp_path / "over").touch()
+            if shot == 0 and tries(shot) > 1:
+                tries("over")
                 raise ConnectionError("no licence")
-            if shot and not (tmp_path / "over").exists():
+            if shot and not tries("over", 0):
                 raise ConnectionError("no licence")
             out.write("image")
         return 1
 
-    assert one_worker.map_reduce(migrate, operator.add, range(100), timeout=100, **options) == 100
-    assert [path.name for path in tmp_path.glob("*.out") if path.read_text() != "image"] == []
+    assert one_worker.map_reduce(migrate, operator.add, range(2), timeout=100, **options) == 2
+    assert [path.read_text() for path in tmp_path.glob("*.out")] == ["image"] * 2
 
 
-def test_a_file_that_cannot_be_written_again_fails_the_job(one_worker, tmp_path, tries, monkeypatch):
-    def migrate(shot):
-        with open(tmp_path / f"{shot}.out", "w"):
-            if shot == 0 and tries(shot) > 1:
-                (tmp_path / "over").touch()
-                raise ConnectionError("no second licence")
-            if shot and not (tmp_path / "over").exists():
-                raise ConnectionError("no licence")
+def test_so_does_one_whose_item_has_removed_its_own_input(one_worker, tmp_path, tries):
+    def convert(item):
+        if item:
+            raise ValueError("corrupt record")
+        with open(tmp_path / "out", "w") as out:
+            tries(item)
+            out.write((tmp_path / "in").read_text())
+        (tmp_path / "in").unlink()
         return 1
 
-    monkeypatch.setattr("treefold._engine.core.job.probes.OUTAGE_S", 0.5)
-    with pytest.raises(treefold.JobError, match=r"item 0 .* may be incomplete.*no second licence"):
-        one_worker.map_reduce(migrate, operator.add, range(100), timeout=100)
+    (tmp_path / "in").write_text("rows")
+    assert one_worker.map_reduce(convert, operator.add, range(2), timeout=100, **ON_ERROR) == 1
+    assert tries(0, 0) > 1 and (tmp_path / "out").read_text() == "rows"
+
+
+def write_in_c(folder):
+    libc = ctypes.CDLL(None)
+    libc.fopen.restype = ctypes.c_void_p
+    libc.fputs(b"rows", file := ctypes.c_void_p(libc.fopen(bytes(folder / "out"), b"w")))
+    libc.fclose(file)
+
+
+def insert_a_row(folder):
+    with (database := sqlite3.connect(folder / "out")):
+        database.execute("create table if not exists rows (a)")
+        database.execute("insert into rows values (1)")
+    database.close()
+
+
+def renew_a_folder(folder):
+    shutil.rmtree(folder / "case", ignore_errors=True)
+    (folder / "case").mkdir()
+    np.save(folder / "case/new.npy", 1)
+    os.replace(folder / "case/new.npy", folder / "case/out.npy")
+    assert np.load(folder / "case/out.npy") == 1
+
+
+def set_attributes(folder):
+    (folder / "out").touch()
+    os.chmod(folder / "out", 0o600)
+    shutil.copy2(folder / "out", folder / "copy")
+    (folder / "copy").write_text("rows")
+
+
+def write_through_a_new_link(folder):
+    (folder / "link").unlink(missing_ok=True)
+    (folder / "link").symlink_to(folder / "out")
+    (folder / "link").write_text("rows")
+
+
+def fill_a_map(folder):
+    np.lib.format.open_memmap(folder / "out.npy", "w+", "f4", (9,)).fill(1)
+
+
+def run_a_shell(folder):
+    subprocess.run("echo a > new; mv new out; echo b >> out; grep -q a out", shell=True, check=True, cwd=folder)
+
+
+def states(folder):
+    found = {path: path.lstat() for path in (folder, *folder.rglob("*"))}
+    return {path: (it.st_ctime_ns, it.st_mtime_ns, it.st_ino, it.st_size) for path, it in found.items()}
+
+
+@pytest.mark.parametrize(
+    "write",
+    [write_in_c, insert_a_row, renew_a_folder, set_attributes, write_through_a_new_link, fill_a_map, run_a_shell],
+)
+def test_a_probe_runs_to_its_end_and_changes_no_file(one_worker, tmp_path, tries, write):
+    def simulate(item):
+        if item:
+            raise ValueError("corrupt record")
+        write(tmp_path)
+        return tries("ended"), states(tmp_path)
+
+    (ended, before), _ = one_worker.imap(simulate, range(2), timeout=100, **ON_ERROR)
+    assert tries("ended", 0) > ended and states(tmp_path) == before
+
+
+def test_none_runs_beside_a_map_that_the_worker_has_had_before(tmp_path):
+    rows = np.lib.format.open_memmap(tmp_path / "rows.npy", "w+", "i8", (1,))
+
+    def setup():
+        sys.rows_of_the_test = np.load(tmp_path / "rows.npy", mmap_mode="r+")
+
+    def simulate(item):
+        if item:
+            raise ValueError("corrupt record")
+        sys.rows_of_the_test[0] += 1
+        return 1
+
+    with treefold.Cluster.local(1, 1) as cluster:
+        assert cluster.map_reduce(simulate, operator.add, range(2), setup=setup, timeout=100, **ON_ERROR) == 1
+    assert rows[0] == 1
+
+
+WITHOUT_A_TRACER = """
+import sys, treefold
+def simulate(item):
+    if item:
+        raise ValueError("corrupt record")
+    print("mapped", flush=True)
+    if sys_argv[1:]:
+        with open(sys_argv[1], "a") as rows:
+            rows.write("row")
+    return 1
+sys_argv = sys.argv
+assert treefold.Cluster.local(1, 1).map_reduce(simulate, treefold.add, range(2), on_error=lambda *_: 0) == 1
+"""
+
+
+@pytest.mark.parametrize("writes", [False, True])
+def test_without_a_tracer_only_a_job_that_writes_nothing_is_probed(tmp_path, writes):
+    command = [*NO_PTRACE, sys.executable, "-c", WITHOUT_A_TRACER, *[tmp_path / "rows"] * writes]
+    printed = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert (printed.count("mapped") == 1) == writes
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["row"] * writes
 
 
 @pytest.mark.parametrize("bad", [range(5, 6), range(3, 60)], ids=str)
-def test_no_item_is_mapped_again_once_the_loop_has_its_value(one_worker, tmp_path, tries, bad):
+def test_no_file_changes_once_the_loop_has_its_value(one_worker, tmp_path, tries, bad):
     def convert(item):
         if item in bad:
             time.sleep(0.5 * (item == bad[0]))  # The loop has time to take all that it can.
@@ -74,23 +197,18 @@ def test_no_item_is_mapped_again_once_the_loop_has_its_value(one_worker, tmp_pat
     assert read == {path: path.read_text() for path in read} and len(read) == bad.start
 
 
-def test_the_last_sound_items_are_saved_only_after_their_probe(one_worker, tmp_path):
+def test_nor_once_a_checkpoint_has_saved_its_item(one_worker, tmp_path, tries):
     def simulate(item):
         if item == 16:
             time.sleep(1)  # The caller has time to save all that it can.
             raise ValueError("did not converge")
-        if (tmp_path / "all saved").exists():
-            (tmp_path / "rewritten").touch()
-        (tmp_path / f"{item}.out").write_text(str(time.time()))
+        (tmp_path / f"{item}.out").write_text(str(tries(item)))
+        tries("all")
         return 1
 
-    def note(progress):
-        if progress.items_saved >= 16:
-            (tmp_path / "all saved").touch()
-
-    options = {"checkpoint": tmp_path / "saves", "progress": note, "ignore_files": [tmp_path / "all saved"]}
-    assert one_worker.map_reduce(simulate, operator.add, range(17), timeout=100, **options, **ON_ERROR) == 16
-    assert not (tmp_path / "rewritten").exists()
+    options = {"checkpoint": tmp_path / "saves", "timeout": 100, **ON_ERROR}
+    assert one_worker.map_reduce(simulate, operator.add, range(17), **options) == 16
+    assert tries("all", 0) > 16 and [path.read_text() for path in tmp_path.glob("*.out")] == ["1"] * 16
 
 
 def test_a_bad_last_item_is_replaced_although_the_others_cannot_run_twice(one_worker, tmp_path):
@@ -117,6 +235,37 @@ def test_an_item_that_skips_its_work_does_not_show_that_an_outage_is_over(one_wo
     assert one_worker.map_reduce(migrate, operator.add, range(30), timeout=100, **ON_ERROR) == 30
 
 
+def test_nor_does_one_whose_program_skips_it(one_worker, tmp_path):
+    script = "test -e $0 || head -c 100000 /dev/zero > $0"
+
+    def migrate(shot):
+        if shot == 9:
+            raise RuntimeError("no licence")
+        subprocess.run(["sh", "-c", script, tmp_path / str(shot)], check=True)
+        return time.monotonic()
+
+    if subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path]).strip() == b"tmpfs":
+        pytest.skip("the kernel does not tell a program's writes to memory from those to a pipe")
+    last_mapped_at = one_worker.map_reduce(migrate, max, range(10), timeout=100, **ON_ERROR)
+    assert time.monotonic() > last_mapped_at + SKIPPED_S
+
+
+@pytest.mark.parametrize("skips", [False, True], ids=["a fault at every try", "an outage that skipping hides"])
+def test_a_sound_item_that_cannot_be_told_from_a_bad_one_is_listed(one_worker, tmp_path, skips):
+    """The contract's condition on `on_error`."""
+
+    def migrate(shot):
+        if not (skips and (tmp_path / str(shot)).exists()):
+            if shot == 3 or (tmp_path / "down").exists():
+                (tmp_path / ("down" if skips else "struck")).touch()
+                raise RuntimeError("no licence")
+            (tmp_path / str(shot)).write_text("1")
+        return 1
+
+    assert one_worker.map_reduce(migrate, operator.add, range(4), timeout=100, **ON_ERROR) == 3
+    assert one_worker.last_report.bad_items == {3: "RuntimeError: no licence"}
+
+
 def test_a_probe_that_appends_has_not_skipped_its_work(one_worker, tmp_path):
     def migrate(shot):
         if shot >= 23:
@@ -129,7 +278,7 @@ def test_a_probe_that_appends_has_not_skipped_its_work(one_worker, tmp_path):
 
 
 @pytest.mark.parametrize("runs_a_program", [False, True])
-def test_the_loop_may_remove_the_input_of_an_item_whose_probe_fails(one_worker, tmp_path, runs_a_program):
+def test_the_loop_may_remove_the_input_of_an_item_whose_probe_fails(one_worker, tmp_path, tries, runs_a_program):
     """The outage begins once the loop has the first value, and lasts until it has struck that item."""
 
     def convert(item):
@@ -137,20 +286,19 @@ def test_the_loop_may_remove_the_input_of_an_item_whose_probe_fails(one_worker, 
             time.sleep(0.01)
         if runs_a_program:
             subprocess.check_call(["true"])
-        if not ((tmp_path / "0.in").exists() or (tmp_path / "over").exists()):
-            if item == 0:
-                (tmp_path / "over").touch()
+        if not ((tmp_path / "0.in").exists() or tries("over", 0)):
+            tries("over", int(item == 0))
             raise ConnectionError("no licence")
-        if item == 0 and not (tmp_path / "0.in").exists() and len([*tmp_path.glob("*.out")]) < 10:
+        if item == 0 and not (tmp_path / "0.in").exists():
             raise ConnectionError("no licence for a further probe")
-        with open(tmp_path / ("scratch" if runs_a_program else f"{item}.out"), "w") as out:
+        with open(tmp_path / f"{item}.out", "w") as out:
             out.write("rows" if item else (tmp_path / "0.in").read_text())
         return item
 
     (tmp_path / "0.in").write_text("rows")
     values = []
-    for value in one_worker.imap(convert, range(10), timeout=150):
+    for value in one_worker.imap(convert, range(2), timeout=150):
         values.append(value)
         (tmp_path / "0.in").unlink(missing_ok=True)
-    assert values == [*range(10)]
-    assert all(path.read_text() == "rows" for path in tmp_path.glob("*.out"))
+    assert values == [0, 1]
+    assert [path.read_text() for path in tmp_path.glob("*.out")] == ["rows"] * 2
