@@ -67,6 +67,17 @@ PROGRAMS = {
             Operator(Eq(u.forward, u + u.backward + 1))(time_M=9)
             return [np.array(u.data)]
     """,
+    "vector and tensor functions": """
+        v = VectorTimeFunction(name="v", grid=grid, space_order=2)
+        tau = TensorTimeFunction(name="tau", grid=grid, space_order=2)
+        ready, options = Operator(Eq(v.forward, v + div(tau))), dict(scratch=[v, tau])
+        def fn(i):
+            for field in [*v, *tau]:
+                field.data[:] = 0
+            tau[0, 1].data[0, 5 + i, 5] = 1
+            ready(time_M=0)
+            return [np.array(v[1].data), tau[0, 1] is tau[1, 0], tau.is_symmetric, str(div(tau).evaluate)]
+    """,
 }
 
 

@@ -1,6 +1,7 @@
 """An object is itself wherever it has been, and no change to it is lost."""
 
 import operator
+import textwrap
 import types
 
 import numpy as np
@@ -291,6 +292,30 @@ def with_stations(module, make, use, look="each in stations"):
 @table({name: with_stations(*row) for name, row in (READS | WRITES).items()})
 def test_a_read_of_an_items_part_is_no_change_and_hides_none(script, program):
     script(program)
+
+
+FILLS = ("its cached value", "cached value under another name", "library's lazy array under another name")
+
+
+@table({name: with_stations(*WRITES[name][:3], f"(each in stations, {WRITES[name][3]})") for name in FILLS})
+def test_an_item_that_has_only_cached_values_is_itself_and_has_them(check, program):
+    check.same(program)
+
+
+@table(
+    {
+        "many lists": "lines = [[(line, 0)] for line in range(400)]; first = lambda line: line[0]",
+        "objects": """
+            class Line:
+                def __init__(self, number):
+                    self.parts = {"points": [(number, 0)]}
+            lines, first = [*map(Line, range(400))], lambda line: line.parts["points"][0]
+        """,
+    }
+)
+def test_an_item_is_itself_deep_in_what_fn_captures(check, program):
+    rest = "fn, items = lambda point: int(first(lines[point[0]]) is point), [*map(first, lines)]"
+    check.same(program._replace(text=f"{textwrap.dedent(program.text)}\n{rest}"))
 
 
 @table(ITSELF)

@@ -161,7 +161,21 @@ def test_fetches_and_jobs_agree_after_a_change_to_what_a_fetch_gave(clusters, wa
         shot.picks.append(1)
     assert [shot.picks for shot in shots] == [[0, 1]] * 8
     in_a_job = gather(cluster.map_reduce, lambda shot: shot.picks, rows)
-    assert in_a_job == [shot.picks for shot in rows] == [rows[at].picks for at in range(8)] == [[0]] * 8
+    assert in_a_job == [shot.picks for shot in cluster.imap(same, rows)] == [[0]] * 8
+    for fetch in (list, operator.itemgetter(3)):
+        with pytest.raises(treefold.InputChanged, match="hold a Shot of yours, which has changed"):
+            fetch(rows)
+    shots[3].picks.pop()
+    assert rows[3] is shots[3]
+
+
+def test_to_fill_a_cached_property_is_no_change_to_a_persisted_object(clusters):
+    class Station:
+        noise = functools.cached_property(lambda self: [1])
+
+    rows = clusters(LAYOUTS[-1]).persist(same, stations := [Station(), Station()])
+    assert rows[0].noise == [1]
+    assert [*rows] == stations
 
 
 def test_a_persisted_value_does_not_become_the_object_that_has_its_address(clusters):

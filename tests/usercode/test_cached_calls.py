@@ -4,6 +4,7 @@ import contextlib
 import csv
 import ctypes
 import dataclasses
+import datetime
 import functools
 import gzip
 import importlib
@@ -109,10 +110,26 @@ def test_nor_a_value_from_the_systems_entropy(one_worker, draw):
     assert one_worker.map_reduce(unused, operator.add, range(3)) == [0, 1, 2]
 
 
+STAMPED = {
+    "process": lambda: f"run-{os.getpid()}",
+    "date": lambda: Path(f"runs/{datetime.datetime.now():%Y-%m-%dT%H:%M:%S}"),
+    "seconds": lambda: f"run-{time.time():.3f}",
+}
+
+
+@pytest.mark.parametrize("make", STAMPED.values(), ids=STAMPED)
+def test_nor_a_name_from_the_process_or_the_clock(one_worker, make):
+    made_up, timed = functools.cache(make), functools.cache(lambda: f"20240101120000{int(time.time() < 0)}.sgy")
+    with refused(match=r"(?s)which holds the (time|process's id).*`value = .*scratch="):
+        one_worker.map_reduce(lambda _: made_up(), max, [0])
+    assert one_worker.map_reduce(lambda _: made_up(), max, [0], scratch=[made_up])
+    assert one_worker.map_reduce(lambda _: timed(), max, [0]) == "202401011200000.sgy"
+
+
 def test_the_message_has_the_call_and_both_values(on_both):
     @functools.cache
     def label(line, *, gain):
-        return f"run-{os.getpid()}"
+        return f"run-{os.readlink('/proc/self')}"
 
     with refused(match=r"`label\('north', gain=2(\.0)?\)`.* gave 'run-\d+' in one worker and 'run-\d+' in another"):
         on_both(lambda i: label("north", gain=[2, 2.0][i]))

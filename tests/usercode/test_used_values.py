@@ -86,8 +86,8 @@ def test_unless_nothing_would_be_cast(on_both):  # noqa: F811
         on_both(lambda at: [*map(square, [[3], [2.5, 2**40]][at])])
 
 
-@pytest.mark.parametrize(("kind", "field"), [("frame", "rank"), ("tree", "scalar")])
-def test_a_used_value_is_refused_if_its_pickle_drops_what_the_loader_set(on_both, tmp_path, kind, field):  # noqa: F811
+@pytest.mark.parametrize(("kind", "field"), [("frame", "rank"), ("tree", "scalar"), ("tree", "_scalar")])
+def test_a_used_value_keeps_what_the_loader_set_or_is_refused(on_both, tmp_path, kind, field):  # noqa: F811
     prepare, read = LOADERS["load_dataset"]
     make = importorskip("pandas").DataFrame if kind == "frame" else importorskip("sklearn.neighbors").BallTree
     load = prepare(tmp_path)
@@ -98,9 +98,10 @@ def test_a_used_value_is_refused_if_its_pickle_drops_what_the_loader_set(on_both
         return load(), shots
 
     read(survey()[0])
-    with pytest.raises(treefold.ImpureFunction, match="cache_clear"):
-        on_both(lambda _: getattr(survey()[1], field, 1))
-    survey.cache_clear()
+    if field.startswith("_"):  # It may be the library's own, so it does not travel.
+        with pytest.raises(treefold.ImpureFunction, match="cache_clear"):
+            on_both(lambda _: getattr(survey()[1], field, 1))
+        survey.cache_clear()
     assert on_both(lambda _: getattr(survey()[1], field, 1)) == [100, 100]
 
 

@@ -1,6 +1,7 @@
 """`treefold.Persisted`, and what its `zip` gives. Their methods run in the caller's threads."""
 
 import dataclasses
+import functools
 import operator
 import os
 import time
@@ -20,7 +21,7 @@ from treefold._engine.partials.parcels import tiling, unpack
 from treefold._engine.wire.pool import Scope, in_background
 from treefold._engine.wire.protocol import PullParcel
 from treefold._engine.wire.streams import pull_value
-from treefold._errors import NoProgress, NotSerializable
+from treefold._errors import InputChanged, NoProgress, NotSerializable
 from treefold._report.words import count
 from treefold._shipping.call.iterators import as_sequence, in_blocks
 from treefold._shipping.pack.earlier_states import EarlierStates
@@ -130,6 +131,7 @@ class Persisted(Generic[Value]):
         step = max(min(FETCHED_BYTES * series.count // max(series.nbytes, 1), MOST_FETCHED), 1)
         originals, named = Originals(), series.recipe.recipe.named
         originals.objects, originals.spaces = named.objects, named.spaces
+        originals.before_copying = functools.partial(self._refuse_if_changed, series.recipe.recipe.named_states)
         if span == (0, len(self)):  # A loop's body may change them.
             originals.had = EarlierStates(named.objects.values()).had
         pulled: dict[Parcel, memoryview] = {}
@@ -145,6 +147,15 @@ class Persisted(Generic[Value]):
                 raise
             for parcel, its_part in tiling(pulled, part)[::way]:
                 yield from unpack(parcel, pulled[parcel], its_part, ValueCodec(originals))[::way]
+
+    def _refuse_if_changed(self, at_the_call: EarlierStates, obj: Any, state: Any) -> None:
+        """Jobs see its old state, so the object cannot be given. A copy would hide that change, and lose the next."""
+        if at_the_call.had(obj, state):
+            raise InputChanged(
+                f"the values of {self._name} hold a {type(obj).__qualname__} of yours, which has changed since they "
+                "were made. To change such objects, fetch them once, with `list(values)`. For copies of their old "
+                "states, use `imap(lambda value: value, values)`."
+            )
 
     def _pull(
         self, series: Series, span: Span, had: dict[Parcel, memoryview], scope: Scope

@@ -19,7 +19,7 @@ _FLAT_POLARS_TYPES |= {f"{kind}{bits}" for kind in ("Int", "UInt") for bits in (
 def reduce_with_attributes(table: Any) -> Any:
     """pandas' pickle drops what the program has set, as in `shots.dt = 0.25`, but it would load that."""
     own = {name: vars(table)[name] for name in _added_fields(table) if not hasattr(type(table), name)}
-    if not (own := {name: each for name, each in own.items() if _has_a_pickle(each)}):
+    if not (own := {name: each for name, each in own.items() if has_a_pickle(each)}):
         return NotImplemented
     return copyreg.__newobj__, (type(table),), table.__getstate__() | own  # type: ignore[attr-defined]
 
@@ -29,7 +29,7 @@ def _added_fields(table: Any) -> list[str]:
     return [name for name in vars(table) if name not in of_pandas]
 
 
-def _has_a_pickle(part: Any) -> bool:
+def has_a_pickle(part: Any) -> bool:
     """One that has none must not fail a job that never reads it."""
     try:
         _Trial(types.SimpleNamespace(write=id), protocol=5, buffer_callback=lambda _: False).dump(part)
@@ -43,7 +43,9 @@ class _Trial(cloudpickle.Pickler):  # type: ignore[misc]
         """The real pickles take no file or loaded library, and leave out the lock of a `cached_property`."""
         if issubclass(type(obj), io.TextIOWrapper | ctypes.CDLL):
             raise TypeError("it has no pickle")
-        return (int, ()) if type(obj) is functools.cached_property else super().reducer_override(obj)
+        if issubclass(type(obj), type | types.FunctionType):  # cloudpickle would ask a stand-in for its `__class__`.
+            return super().reducer_override(obj)
+        return (int, ()) if type(obj) is functools.cached_property else NotImplemented
 
 
 def reduce_polars_frame(frame: Any) -> Any:
@@ -66,6 +68,12 @@ def _polars_series(kind: Any, name: str, chunks: list[np.ndarray], dtype: Any, f
     for each in others:
         series.append(each)
     return series.set_sorted(descending=flags["SORTED_DESC"]) if flags["SORTED_ASC"] or flags["SORTED_DESC"] else series
+
+
+def loses_its_codes(obj: Any, names: Collection[str]) -> bool:
+    """Whether code with these names may read the numbers of a series' categories, which are the process's own."""
+    is_a_series = "to_physical" in names and type(obj) is getattr(sys.modules.get("polars"), "Series", None)
+    return is_a_series and "Categorical" in str(obj.dtype)
 
 
 def pandas_managers(objects: Collection[Any]) -> list[Any]:

@@ -82,6 +82,16 @@ def _set_attributes(function: Any, attributes: dict[str, Any]) -> None:
     vars(function).update(attributes)
 
 
+def reduce_tensor_function(tensor: Any) -> Any:
+    """As its components. Devito's own pickle asks the tensor for what only those have."""
+    fields = {name: each for name, each in vars(tensor).items() if name not in ("_rep", "rows", "cols")}
+    return _tensor_function, (type(tensor), *tensor.shape, tensor.flat()), fields, None, None, _set_attributes
+
+
+def _tensor_function(kind: Any, rows: int, columns: int, components: list[Any]) -> Any:
+    return kind._new(rows, columns, components)
+
+
 def reduce_evaluated_derivative(derivative: Any) -> Any:
     """SymPy's pickle has only the terms, and not what they are the derivative of."""
     keywords = {name: getattr(derivative, name) for name in derivative.__rkwargs__}

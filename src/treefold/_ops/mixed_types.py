@@ -1,6 +1,6 @@
 """A loop adds in a wide type from the first wide value on. A tree has by then added later narrow ones to each other."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -25,6 +25,20 @@ def refuse_widening(op: Any, left: Any, right: Any) -> None:
                 f"values, and np.{op.__name__} makes such a number of Python's. {remedy} all values one type, or pass "
                 "check_op=False for the tree's value."
             )
+
+
+def refusing_nans(fn: Callable[[Any], Any], op: Any, index: Callable[[], int]) -> Callable[[Any], Any]:
+    """For `max` and `min`, which keep a NaN on their left. A loop has only its first value there."""
+
+    def checked(item: Any) -> Any:
+        if isinstance(value := fn(item), float | np.floating) and value != value and index() and not index() % 2:
+            raise NotAssociative(
+                f"op's result depends on how the values are grouped: item {index()} gave a NaN, which would hide the "
+                f"next values from `{op.__name__}`. Use np.f{op.__name__}, or pass check_op=False for the tree's value."
+            )
+        return value
+
+    return checked
 
 
 def refuse_mixed_types(left: Any, right: Any, bounds: tuple[int, int, int], *, leafwise: bool) -> None:

@@ -1,8 +1,10 @@
 """The containers that `treefold.add` looks into: how to take one apart and build another like it."""
 
+import contextlib
 import copy
 import dataclasses
 import operator
+import types
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
@@ -142,5 +144,25 @@ def attributes(value: Any) -> dict[str, Any]:
     """What an object holds in its `__dict__` and its slots."""
     if is_a_dataset(type(value)):
         return slots_of_dataset(value)
+    if hasattr(type(value), "__slots__") and hasattr(type(value), "__getattr__"):  # That may fill an empty slot.
+        return dict_and_slots(value)
     state: Any = object.__getstate__(value)
     return {**(state[0] or {}), **state[1]} if type(state) is tuple else dict(state or {})
+
+
+def dict_and_slots(value: Any) -> dict[str, Any]:
+    """The same, more slowly. No code of its class runs."""
+    kind: Any = type(value)
+    held = {}
+    with contextlib.suppress(AttributeError):
+        held = {**object.__getattribute__(value, "__dict__")}
+    for name, slot in slots_of(kind).items():
+        with contextlib.suppress(AttributeError):
+            held[name] = slot.__get__(value)
+    return held
+
+
+@lru_cache(maxsize=256)
+def slots_of(kind: type) -> dict[str, Any]:
+    members = (each for base in kind.__mro__ if "__slots__" in vars(base) for each in vars(base).items())
+    return {name: each for name, each in members if type(each) is types.MemberDescriptorType}

@@ -13,11 +13,14 @@ from typing import Any
 import numpy as np
 
 from treefold._libraries.cupy import is_cupy_array
+from treefold._libraries.data_frames import has_a_pickle
 from treefold._libraries.torch import is_tensor
 from treefold._python.mentions import mentions
 from treefold._python.objects import ATOMS, CONSTANTS, compares_by_identity, is_immutable, is_larger, referents, walk
-from treefold._python.reductions import fill, reduction_of
+from treefold._python.reductions import Reduced, fill, reduction_of
+from treefold._python.set_order import copy_of, slots_to_keep
 from treefold._python.users_code import is_users_function
+from treefold._values.lost_fields import with_lost_fields
 from treefold._values.views import Views
 
 _NEVER_COPIED = (*CONSTANTS, types.BuiltinFunctionType, types.CodeType, property, weakref.ref)
@@ -100,8 +103,8 @@ def deep_copy(value: Any, memo: Memo) -> Any:
         memo[key] = entries = dict[Any, Any]()
         entries |= {deep_copy(name, memo): deep_copy(part, memo) for name, part in value.items()}
         return entries
-    if kind is set and ATOMS.issuperset(map(type, value)):
-        memo[key] = members = value.copy()
+    if kind in (set, frozenset) and (ATOMS.issuperset(map(type, value)) or slots_to_keep(value)):
+        memo[key] = members = copy_of(value) if kind is set else value
         return members
     if kind is types.MethodType:
         return types.MethodType(value.__func__, deep_copy(value.__self__, memo))
@@ -180,7 +183,14 @@ def _copy_objects(array: Any, memo: Memo) -> Any:
 def _rebuilt(value: Any, memo: Memo) -> Any:
     if (reduction := reduction_of(value)) is None:
         return value
+    reduction = Reduced.of(with_lost_fields(value, (*reduction,), 4, functools.partial(_copied_if_possible, memo)))
     memo[id(value)] = duplicate = reduction.make(*[deep_copy(each, memo) for each in reduction.arguments])
-    state, items, entries = (deep_copy(each, memo) for each in reduction[2:5])
-    fill(duplicate, state, items, entries, reduction.set_state)
+    fill(duplicate, *(deep_copy(each, memo) for each in reduction[2:]))
     return duplicate
+
+
+def _copied_if_possible(memo: Memo, _: str, field: Any) -> Any:
+    """One that has no pickle, such as a lock, stays itself."""
+    if not has_a_pickle(field):
+        memo.update({id(field): field})
+    return field

@@ -9,7 +9,8 @@ from pathlib import Path
 
 from treefold._engine.supervision.orphans import worker_of
 from treefold._guards.checks.looks import Looks
-from treefold._guards.open_files.fed_programs import children_of, descendants_of, is_running
+from treefold._guards.open_files.fed_programs import children_of, command_of, descendants_of, is_running
+from treefold._libraries.mpi import is_a_process_manager
 
 
 class LeftPrograms:
@@ -26,7 +27,7 @@ class LeftPrograms:
             earlier, listed = listed, _listed()
         if not found:
             self._reaped_when_none_ran = reaped
-        return found
+        return {each for process in found for each in _but_managers(process)}
 
     def unattended(self, but: set[int]) -> list[int]:
         """Not those that wait for the worker at a pipe, as a pool's do, nor the later stages of their pipelines."""
@@ -38,6 +39,13 @@ class LeftPrograms:
         while servants := [each for each, (read, _) in ends.items() if read & fed]:
             fed = fed.union(*(ends.pop(each)[1] for each in servants))
         return [*ends]
+
+
+def _but_managers(process: int) -> list[int]:
+    """In the place of one of MPI's own processes, the ranks that it has started."""
+    if not is_a_process_manager(command_of(process)):
+        return [process]
+    return [each for child in filter(is_running, children_of(process)) for each in _but_managers(child)]
 
 
 def _listed() -> set[int]:

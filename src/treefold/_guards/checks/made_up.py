@@ -4,7 +4,10 @@ import contextlib
 import functools
 import os
 import random
+import re
 import threading
+import time
+import types
 import uuid
 from collections.abc import Callable
 from pathlib import PurePath
@@ -12,10 +15,12 @@ from typing import Any
 
 import numpy as np
 
+from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
 from treefold._shipping.pack.cache_entries import all_parts, is_a_librarys_object
 
-_LARGEST_BYTES = 1 << 20
+_LARGEST_BYTES, _LONGEST_NAME = 1 << 20, 4096
+_CLOCKS = frozenset({"now", "utcnow", "today", "time", "time_ns", "strftime"})
 
 
 class _Deeds(threading.local):
@@ -49,6 +54,23 @@ class Call:
 
     def __init__(self) -> None:
         self._folders, self._draws = _thread.folders, _thread.draws
+        self._began = time.time()
+
+    def stamp_in(self, value: Any, function: Any) -> str:
+        """What a name that it has made holds of this process or this second, or "". A second run would not tell."""
+        if not (isinstance(value, str | PurePath) and type(function) is types.FunctionType):
+            return ""
+        names, text = mentions(function.__code__).names, str(value)[:_LONGEST_NAME]
+        if "getpid" in names and str(os.getpid()) in re.findall(r"\d+", text):
+            return "the process's id"
+        if names.isdisjoint(_CLOCKS):
+            return ""
+        digits, began, now = re.sub(r"\D", "", text), int(self._began), int(time.time())
+        for second in {began, began + 1, now - 1, now}:
+            days = (time.strftime("%d%H%M%S", each(second)) for each in (time.localtime, time.gmtime))
+            if any(each in digits for each in (str(second), *days)):
+                return "the time"
+        return ""
 
     def named_a_new_folder(self, value: Any) -> bool:
         """Whether it is a path into a folder that the call made, and left empty, so that it is cheap to make again."""

@@ -18,6 +18,7 @@ from treefold._shipping.call.live_answers import LiveAnswers
 from treefold._shipping.call.packed_job import PackedJob
 from treefold._shipping.pack import questions
 from treefold._shipping.pack.buffers import memory_of
+from treefold._shipping.pack.earlier_states import EarlierStates
 from treefold._shipping.pack.mapped_files import MapContent, MustSendMap, TakesAnyStamp
 from treefold._shipping.pack.persistence import Named
 from treefold._shipping.pack.question import Question
@@ -120,6 +121,8 @@ class Recipe:
         self.digests = job.file.save([memoryview(digests)])
         self.blocks, self.pages, self.answers = job.saved_blocks, job.saved_pages, job.saved_answers
         self.named, self.files, self.builds = job.named, job.answers.files, job.inputs.calls_builds
+        self.named_states = EarlierStates(self.named.objects.values())
+        """The states that those objects had when the values were made."""
         self.part_count, self.requirements = job.answers.part_count, job.requirements
         later = range(len(job.inputs.manifest.parts), self.part_count)
         self.parts = {number: job.file.save(job.answers.answer(questions.Part(number))) for number in later}

@@ -56,6 +56,12 @@ class Cached(NamedTuple):
             )
         both = f"{one} and then {other}" if is_in_one else f"{one} in one worker and {other} in another"
         found = both if one and other and one != other else "different values"
+        return self._is_made_up(found)
+
+    def holds_a_stamp(self, value: str, stamp: str) -> ImpureFunction:
+        return self._is_made_up(f"{value}, which holds {stamp}")
+
+    def _is_made_up(self, found: str) -> ImpureFunction:
         return ImpureFunction(
             f"`{self._call}` is cached, so a loop would have one value of it. But each worker computes its own, and it "
             f"gave {found}.\n- For one value everywhere: {self.capture}\n"

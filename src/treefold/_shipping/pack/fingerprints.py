@@ -38,6 +38,7 @@ class Fingerprinter(Digester):
     def __init__(self, token_of: Callable[[Any], object] | None = None, *, skips_properties: bool = False) -> None:
         """`token_of` names the objects that all the processes have, and those are not read."""
         super().__init__(_NothingSent())
+        self._pickler.carries_lost_fields = False  # A library may keep its process's id in one.
         self._token_of, self._is_in_a_library = token_of, False
         self._skips_properties, self.skipped_any = skips_properties, False
         self._parts: dict[int, tuple[bytes, Any]] = {}

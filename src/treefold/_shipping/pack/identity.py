@@ -5,7 +5,6 @@ process that has the object uses its own, if that state proves to be the same.
 """
 
 import enum
-import functools
 import itertools
 import pickle
 import sys
@@ -23,6 +22,7 @@ from treefold._libraries.torch import is_tensor, reduce_to_a_cut
 from treefold._python.finalizers import has_users_finalizer, never_finalize
 from treefold._python.objects import needs_a_token
 from treefold._python.reductions import Reduced, fill, name_of_its_dict
+from treefold._shipping.pack.filled_fields import FilledFields, Place
 from treefold._shipping.pack.only_read import OnlyRead
 from treefold._shipping.pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
 from treefold._shipping.pack.pickling import (
@@ -87,6 +87,10 @@ class Originals:
         """Whether a key that is not what it was is no fault."""
         self.had: Callable[[Any, Reduced], bool] = lambda obj, state: False
         """Whether an object had that state at the call, in a caller that has gone on since."""
+        self.before_copying: Callable[[Any, Reduced], None] = lambda obj, state: None
+        """It is told of an object that is to arrive as a copy with that state, and may raise."""
+        self.filled: set[Place] | None = set()
+        """The cached values that these objects have gained since the call. None if they may have gained any."""
         self._tokens = _Tokens()
 
     @property
@@ -195,6 +199,7 @@ class _Arrivals:
         self._begun: dict[int, tuple[Any, int, _Role]] = {}
         self._sent: dict[int, Reduced] = {}
         """Of each for which this process's own object stands in."""
+        self._fills = FilledFields(originals.filled)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._originals, name)
@@ -231,9 +236,13 @@ class _Arrivals:
             elif not (pickler and (own := pickler.reduction(known)) and have_same_parts(own, sent)):
                 if self._originals.had(known, sent) or (own and only_read.explains(known, own, sent)):
                     continue
+                may_stand_in = role is _Role.KEY or not self._originals.ownership  # A worker's would seem written to.
+                if may_stand_in and own and self._fills.explain(known, own, sent, is_a_key=role is _Role.KEY):
+                    continue
+                self._originals.before_copying(known, sent)
                 if role is not _Role.KEY:
                     found.add(number)
-                elif not (_has_only_cached(pickler, known, sent) or self._originals.keys_may_differ()):
+                elif not self._originals.keys_may_differ():
                     raise ImpureFunction(
                         f"fn changed an item's {type(known).__qualname__} and used it as a key. A key comes back as "
                         "your own object, so the change would be lost. Return it in a list, or return the new values. "
@@ -244,6 +253,8 @@ class _Arrivals:
     def adopt(self) -> None:
         self._originals.local.update(self._new)
         origins, ownership = self._originals.origins, self._originals.ownership
+        if not ownership:
+            self._fills.give()
         for obj, token, role in self._begun.values():
             if origins is not None and obj is not self._known(token):
                 origins.note(obj, Token(token))
@@ -253,28 +264,6 @@ class _Arrivals:
     def _known(self, token: int) -> Any:
         tables = self._originals.local, self._new, self._originals.objects
         return next((table[token] for table in tables if token in table), None)
-
-
-def _has_only_cached(pickler: Any, known: Any, sent: Reduced) -> bool:
-    """Whether all that a key has gained is values of a `cached_property`, which the caller's object will work out."""
-    if not (own := pickler.reduction(known)):
-        return False
-    own, sent = _with_one_dict(own), _with_one_dict(sent)
-    if type(sent.state) is not dict:
-        return False
-    new = sent.state.keys() - (own.state if type(own.state) is dict else ())
-    cached = {name for name in new if isinstance(getattr(type(known), str(name), None), functools.cached_property)}
-    order = (own.state if type(own.state) is dict else {}) | sent.state  # A `__getstate__` may go through a set.
-    state = {name: sent.state[name] for name in order if name in sent.state and name not in cached}
-    return have_same_parts(own, sent._replace(state=state or None))
-
-
-def _with_one_dict(reduction: Reduced) -> Reduced:
-    """A state may be a pair: the object's dict, and its slots."""
-    state = reduction.state
-    if type(state) is tuple and len(state) == 2 and all(each is None or type(each) is dict for each in state):
-        return reduction._replace(state=(state[0] or {}) | (state[1] or {}) or None)
-    return reduction
 
 
 def _end(obj: Any, state: tuple[Any, ...]) -> None:

@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._libraries.attrs import cached_slots
 from treefold._libraries.row import WhatCounts
 from treefold._libraries.table import lazy_fields_of, lazy_for, users_fields_of
 from treefold._python.containers import attributes
@@ -32,10 +33,12 @@ _LOWEST_ADDRESS = 1 << 20
 def cached_properties(kind: type) -> dict[str, Any]:
     """By name: those of `functools`, and their like in other libraries."""
     members = {name: member for base in reversed(kind.__mro__) for name, member in vars(base).items()}
+    slots = cached_slots(kind)
     return {
         name: member
         for name, member in members.items()
         if isinstance(member, functools.cached_property)
+        or name in slots
         or (type(member) is not CACHE and _NAME_OF_A_CACHE.search(type(member).__name__) and _is_a_descriptor(member))
     }
 

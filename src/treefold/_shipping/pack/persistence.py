@@ -91,7 +91,7 @@ class ValueCodec(Originals):
 
     def __init__(self, job: Originals) -> None:
         super().__init__()
-        self._job, self.had = job, job.had
+        self._job, self.had, self.before_copying, self.filled = job, job.had, job.before_copying, None
         self._pickles_alike = functools.cache(_pickles_alike)
         self._named: set[Name] = set()
         self._code: set[tuple[Space, types.CodeType]] = set()

@@ -32,13 +32,15 @@ from treefold._python.collector import no_collections
 from treefold._python.mentions import mentions
 from treefold._python.objects import HEAP_TYPE, compares_by_identity
 from treefold._python.reductions import reducer_of_subclass, set_attributes
+from treefold._python.set_order import slots_to_keep, with_slots
 from treefold._shipping.pack import hints
 from treefold._shipping.pack.arrays import LARGE_BYTES
 from treefold._shipping.pack.classes import take_apart
-from treefold._shipping.pack.kept_hashes import with_new_hashes
+from treefold._shipping.pack.kept_hashes import hash_fields, with_new_hashes
 from treefold._shipping.pack.moment import held_by
 from treefold._shipping.pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
 from treefold._values.arrays import Array, Index
+from treefold._values.lost_fields import with_lost_fields
 
 NEXT_BUFFER = pickle.PickleBuffer(bytearray())
 """It loads as the next of the buffers that the loader was given, which may be any object."""
@@ -47,6 +49,7 @@ NAMED_NANS = {-1: np.nan, -2: math.nan}
 
 # The pattern starts at a byte that no text has, because each false start is slow.
 NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")
+_SET_ENDS = tuple(re.compile(re.escape(each + pickle.MEMOIZE)) for each in (pickle.EMPTY_SET, pickle.FROZENSET))
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
 _VIEWS = (np.void, ctypes.Array, ctypes.Structure, ctypes.Union)
 _GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it.
@@ -72,6 +75,8 @@ class DeferredCall:
 
 
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    carries_lost_fields = True
+
     def __init__(self, primed: "Sequence[Any] | Pickler" = ()) -> None:
         """`primed` are objects that the loader has too, and that are only referred to.
 
@@ -90,6 +95,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # cloudpickle's is a ChainMap, in which a miss costs as much as pickling a small object.
         self.dispatch_table = copyreg.dispatch_table | cloudpickle.Pickler._dispatch_table
         super().__init__(types.SimpleNamespace(write=self.frames.append), protocol=5, buffer_callback=set_aside)
+        self.sets: dict[int, tuple[Any, DeferredCall | None]] = {}
+        """By id, each that has been met, with what loads in its order if pickle's own way would not."""
         self.memo: Any
         if isinstance(primed, Pickler):
             self.memo = primed.memo
@@ -108,7 +115,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(kind, type):
             return self.reduce_class(obj)
         if reduce := _REDUCERS.get(kind) or hints.REDUCERS.get(kind) or libraries.reducer_for(kind):
-            return reduce(obj)
+            return self.with_its_fields(obj, reduce(obj))
         if issubclass(kind, _VIEWS) and (reduction := _reduce_view(obj)):
             return reduction
         if reduce := reducer_of_subclass(kind):
@@ -120,7 +127,17 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self.for_another_process(obj, self.reduce_object(obj))
 
     def for_another_process(self, obj: Any, reduction: Any) -> Any:
-        return with_new_hashes(obj, reduction)
+        kind: Any = type(obj)
+        return with_new_hashes(obj, reduction) if hash_fields(kind) else self.with_its_fields(obj, reduction)
+
+    def with_its_fields(self, obj: Any, reduction: Any) -> Any:
+        if not self.carries_lost_fields or type(obj) in self.dispatch_table or type(obj) in _REDUCERS:
+            return reduction
+        return with_lost_fields(obj, reduction, 5, self.sendable)
+
+    def sendable(self, name: str, value: Any) -> Any:
+        """What travels for a field that the program has given a library's object."""
+        return value
 
     def reduce_array(self, array: Array) -> Any:
         raise NotImplementedError
@@ -170,6 +187,13 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def nan_token(self, nan: float) -> int | None:
         return id(nan)
 
+    def reference_to_set(self, members: Any) -> DeferredCall | None:
+        if id(members) not in self.sets:
+            slots = slots_to_keep(members)
+            call = DeferredCall(with_slots, type(members), [*members], slots) if slots else None
+            self.sets[id(members)] = members, call
+        return self.sets[id(members)][1]
+
 
 _P = TypeVar("_P", bound=Pickler)
 
@@ -178,12 +202,31 @@ def dump(make: Callable[[], _P], value: Any) -> _P:
     """A pickler that has written `value`."""
     with no_collections():
         (pickler := make()).dump(value)
-        if any(map(NAN.search, pickler.frames)):
-            # Only `persistent_id` sees floats. It costs a call for every object, so it is not the first attempt.
-            pickler = make()
-            pickler.persistent_id = functools.partial(name_a_nan, weakref.proxy(pickler))
+        sets = _sets_to_keep(pickler, make)
+        if sets or any(map(NAN.search, pickler.frames)):
+            # Only `persistent_id` sees those. It costs a call for every object, so it is not the first attempt.
+            known, pickler = pickler.sets, make()
+            pickler.sets = known
+            pickler.persistent_id = functools.partial(_refer, weakref.proxy(pickler))
             pickler.dump(value)
     return pickler
+
+
+def _sets_to_keep(pickler: Pickler, make: Callable[[], Pickler]) -> bool:
+    """Whether it has written a set that would load in another order. It then knows of all its sets."""
+    if not any(end.search(frame) for frame in pickler.frames for end in _SET_ENDS):
+        return False
+    if not (sets := [each for _, each in pickler.memo.copy().values() if type(each) in (set, frozenset)]):
+        return False
+    primed = make().memo.copy()
+    pickler.sets = {id(each): (each, None) for each in sets if id(each) in primed}
+    return any([*map(pickler.reference_to_set, sets)])
+
+
+def _refer(pickler: Any, obj: Any) -> Any:
+    if (kind := type(obj)) is set or kind is frozenset:
+        return (call := pickler.reference_to_set(obj)) and [call]
+    return name_a_nan(pickler, obj) if kind is float and obj != obj else None
 
 
 def name_a_nan(pickler: Any, obj: Any) -> tuple[int, bytes] | None:

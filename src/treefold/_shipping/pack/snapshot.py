@@ -55,6 +55,8 @@ def _identity_of(obj: Any) -> bytes:
 class Snapshot(Pickler):
     """It never fails: code, and what cannot be pickled, are taken not to change."""
 
+    carries_lost_fields = False  # A library may count its reads in one.
+
     def __init__(
         self,
         value: Any,

@@ -1,0 +1,102 @@
+"""A set's order follows the size of its table and its history of collisions and removals. A copy has neither.
+
+So the table of a set of numbers is copied slot by slot. Other members, such as strings, have other hashes in each
+process, and a loop's order of those differs from run to run too.
+"""
+
+import ctypes
+import functools
+import operator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+_NUMBERS = frozenset(
+    {int, float, complex, bool} | {each for each in np.sctypeDict.values() if issubclass(each, np.number)}
+)
+_SMALL_TABLE = 8
+_MEMBER, _REMOVED = 1, 2
+
+
+class _Set(ctypes.Structure):
+    """The start of `PySetObject`, from CPython's `setobject.h`."""
+
+    _fields_ = tuple((name, ctypes.c_ssize_t) for name in ("references", "type", "fill", "used", "mask", "table"))
+
+
+def slots_to_keep(members: Any) -> bytes | None:
+    """What each slot of a set or a frozenset holds. None if pickle's own copy is as good, or none can be."""
+    if len(members) < 2 or not (_are_numbers(members) and _is_laid_out_as_expected()):
+        return None
+    slots, plain = _slots(members), type(members)([*members])
+    return None if _slots(plain) == slots and all(map(operator.is_, plain, members)) else slots
+
+
+def with_slots(kind: type, members: list[Any], slots: bytes) -> Any:
+    """`members` are in their set's order."""
+    made, kinds = kind(members[:1]), np.frombuffer(slots, np.uint8)  # An empty frozenset may be shared.
+    hashes, head = [*map(hash, members)], _Set.from_address(id(made))
+    if len(slots) > _SMALL_TABLE:
+        if not (table := _api("PyMem_Calloc", ctypes.c_ssize_t, ctypes.c_size_t, ctypes.c_size_t)(len(slots), 16)):
+            raise MemoryError
+        head.table, head.mask = table, len(slots) - 1
+    for _ in map(_api("Py_IncRef", None, ctypes.py_object), members[1:]):  # It holds the first already.
+        pass
+    table = _table(made)
+    table[:] = 0
+    table[kinds == _MEMBER] = np.array([[*map(id, members)], hashes], np.intp).T
+    table[kinds == _REMOVED] = _dummy(), -1
+    head.fill, head.used = np.count_nonzero(kinds), len(members)
+    return made
+
+
+def copy_of(members: Any) -> Any:
+    """A shallow one, in the same order."""
+    if slots := slots_to_keep(members):
+        return with_slots(type(members), [*members], slots)
+    return type(members)([*members]) if _are_numbers(members) else members.copy()
+
+
+def _are_numbers(members: Any) -> bool:
+    """Or tuples of them. A NaN is hashed by its address."""
+    if (first := type(next(iter(members), 0))) not in _NUMBERS and first is not tuple:
+        return False
+    kinds = {*map(type, members)}
+    if kinds == {int}:
+        return True
+    return all(
+        _are_numbers(each) if type(each) is tuple else type(each) in _NUMBERS and each == each for each in members
+    )
+
+
+def _table(members: Any) -> NDArray[np.intp]:
+    """Each row has a key's address and its hash."""
+    head = _Set.from_address(id(members))
+    return np.frombuffer((ctypes.c_ssize_t * (2 * (head.mask + 1))).from_address(head.table), np.intp).reshape(-1, 2)
+
+
+def _slots(members: Any) -> bytes:
+    keys = _table(members)[:, 0]
+    return bytes(((keys != 0).astype(np.uint8) + (keys == _dummy())).tobytes())
+
+
+@functools.cache
+def _dummy() -> int:
+    """What stands in a slot whose member was removed."""
+    return ctypes.c_ssize_t.in_dll(ctypes.pythonapi, "_PySet_Dummy").value
+
+
+@functools.cache
+def _api(name: str, result: Any, *arguments: Any) -> Any:
+    return ctypes.PYFUNCTYPE(result, *arguments)((name, ctypes.pythonapi))
+
+
+@functools.cache
+def _is_laid_out_as_expected() -> bool:
+    """It only reads, and follows no pointer before the rest has proved right."""
+    (probe := {*range(1000, 1006)}).remove(1001)
+    head = _Set.from_address(id(probe))
+    if (head.type, head.fill, head.used, head.mask) != (id(set), 6, 5, 31):
+        return False
+    return [(key, code) for key, code in _table(probe).tolist() if key and code != -1] == [(id(n), n) for n in probe]
