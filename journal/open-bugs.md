@@ -11,8 +11,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `new_node_cannot_mend_a_cut_repeat` | Once the result has come, no inputs are sent to new nodes. | Go on planning the broadcast. Not tried. |
 | `attempts_overlap_beside_an_open_stream` | A kill would lose finished items' rows, so the worker is ended only between items. | Pause it until the other attempt has ended. Not tried: it may hold a lock that the other needs. |
 | `traced_recvmsg_is_cut_short` | No mask holds back the notice of a `SIGCONT`, and the kernel has overwritten the length of the ancillary buffer. | Keep the header from the call's entry. See [the attempts](bugs/tracing-cut-calls-short.md). |
-| `cache_that_workers_filled_is_forgotten` | Workers' fills and compiled kernels never reach the caller, as the manual's recipes for a GPU and for SuperLU assume. | Tried: [compare each fill with an earlier call's](cached-functions.md#what-only-workers-have-cached). That refuses a second model that the manual promises, and misses values without a pickle, and kernels. |
-| `class_that_compiled_code_holds_is_the_imports` | No library's global leads to what the interpreter or an extension keeps in C. | Count the references that the module's own objects do not explain. See [what was weighed](bugs/walk-over-libraries-took-uncounted-memory.md). |
 | `import_makes_stray_run_folders` | A worker's import may make folders, since other workers' imports may need them. | None. The folders stay empty. |
 | `resumed_round_finds_later_rounds_files` | A restart finds all that the killed run wrote. | None. [A refusal and a filter of listings](bugs/resumed-round-listed-later-rounds-files.md) both did harm. |
 | `nodes_stand_idle_for_a_caller_paused_early` | A node gets items to map unattended only once it has finished one, and a worker's first task waits to tell the caller of its modules. | Both would have to change. Not tried. |
@@ -20,7 +18,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `uninitialised_array_never_resumes` | The bytes of `np.empty` cannot be told from data. | [None](bugs/same-bytes-under-other-times-never-resumed.md). |
 | `childs_build_is_not_compared` | Only the worker's own imports are seen, and those at the top level of a child's script. | [Reading the child's command](bugs/childs-build-was-not-compared.md) is built. It misses imports in functions or other modules, [scripts that change their path](bugs/childs-own-path-was-ignored.md), shells and forks. Comparing all packages would refuse nodes that differ in what nobody uses. A `sitecustomize` hides the site's own, and `-I` skips it. |
 | `call_begins_without_a_new_package` | A worker that holds another job is not replaced, so the call begins without the package. Any new worker then has it. | Keep the call off such a worker until the other job has ended. Not tried. To replace the worker would fail the other job. |
-| `item_that_lies_deep_is_not_itself` | A page can refer only to the 256 objects nearest to `fn`, and to their elements. | Tried: paths of any length through lists, tuples and dicts. That mended the script, but any `is` in the job's code sets off the search, and each item that is found adds to every page. With 500,000 captured tuples, a right job on 100 other items went from 0.3 s to 3.8 s, and one on those tuples from 41 s to 156 s, so it was taken out. Each page would have to name its own paths. |
 | `small_equal_arrays_are_sent_again` | They share one buffer, each at its own offset modulo 64, so no single shift gives the new one. See [the attempt](bugs/moved-array-was-sent-again.md). | Send the offsets beside the buffer, and let the node move each array within its slot. |
 | `import_begins_in_another_folder` | Nothing records the folder in which the caller's import began. Only [a `chdir` into the present folder](bugs/import-failed-on-its-link-or-folder.md) is skipped. | Note it in the caller's audit hook, for modules that are imported after treefold. Not tried. |
 | `lazily_imported_plug_in_is_refused` | A package that only workers import is marked when its own import ends, before the submodule's top level has run. b040fc4 was right. | Mark it when the outermost import statement ends. Not tried. |
@@ -47,8 +44,6 @@ Independent model testers found most of these. Each has a script in `tests/known
 | `bad_item_waits_for_a_busy_restarted_node` | An item is reopened on a node that has been away, and only a spare try is taken back from a busy node. | Not changed: to take it back could give a good item a stand-in, if the nodes on which it failed share a fault. |
 | `item_kills_its_node_again_and_again` | A node that is lost before it has tried an item [is asked again](bugs/second-restart-let-a-sick-node-replace-good-items.md), up to four times. | Tell a node that died during the item from one that died before it. Not tried. |
 | `sound_items_meet_only_sick_nodes` | Until `fn` has returned once, each item is tried on two nodes, and both may be sick. The simulator found it at seeds 91881 and 54718, which now pass, so the script builds its own case. | Ask every node. Not tried: a mistyped path would then cost a new worker for each item on each node. |
-| `k7_op_wrong_only_on_later_values` | The trial of `op` [takes a sample](bugs/trial-left-values-untried.md), and [no rule can see](what-no-rule-can-see.md) the other values. | None, but to refuse every `op` that is not proved. The result is the tree's value, as the contract says. |
-| `set_of_numbers_changes_its_order` | A set's order follows the history of its table, and a pickle has only the members. | None. [Five ways to refill it](bugs/sets-change-their-order.md) gave the order for 887 of 1,000 sets. |
 | `result_cannot_be_resized` | The arrays of a result over 32 MiB are views of the buffer that it arrived in. | [A copy](bugs/result-could-not-be-resized.md) would double the caller's memory. |
 | `unused_packages_record_fails_the_call` | The caller reads every package's `RECORD` to find a module's owner. | Skip one that cannot be read, as a node does. Not tried. |
 | `kernel_that_adds_zeros_is_refused` | An image that is still zero passes for one that was not added to. | [To trust an `image +=` in the kernel lost shots](bugs/kernel-that-added-zeros-was-refused.md), and was taken out. |

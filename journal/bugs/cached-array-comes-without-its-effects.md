@@ -1,4 +1,4 @@
-# A cached array comes without what its call did to a library (open)
+# A cached array comes without what its call did to a library
 
 - **Found by:** the project's own review (`tests/known_bugs/code/cached_array_comes_without_its_calls_effect.py`).
 - **How it showed:** A cached loader registered a suffix with `mimetypes` and returned an array. The job gave 0 for 8.
@@ -11,3 +11,5 @@
 | Compare libraries' globals with a new process's, and refuse a difference | Over 600 differed in seven libraries that had only been read, most through a shared random generator. Among the others were `re._cache`, sympy's sieve, and `mimetypes._db`, the very table that the loader changes. A read fills it, so a difference does not show a change. |
 
 To repeat the call and ignore its failures was not built. It has the same cost in memory, and loses the effect silently whenever a node lacks the loader's file.
+
+**Later.** What was open here is [mended, refused or a condition](../what-pickles-lose.md#each-fault), and its script has gone.

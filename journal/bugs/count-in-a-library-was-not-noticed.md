@@ -10,3 +10,5 @@
 The function must also name that container as an attribute. Without that, `test_a_worker_that_leaks_is_replaced` was refused, whose list no item reads.
 
 What `fn` leaves through a library's own functions stays open (`tests/known_bugs/code/fn_leaves_an_entry_in_a_library.py`). Libraries' globals [also change on reads](cached-array-comes-without-its-effects.md), so to watch them refuses right programs.
+
+**Later.** What was open here is [mended, refused or a condition](../what-pickles-lose.md#each-fault), and its script has gone.

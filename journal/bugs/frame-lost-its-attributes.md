@@ -12,3 +12,5 @@
 **A third fix.** A private attribute travels too, unless pandas lists its name among its own. The same test shows it.
 
 **Still open.** One with no pickle cannot travel, and one that hides a method cannot be told from a cached accessor (`tests/known_bugs/values/frame_loses_an_attribute.py`).
+
+**Later.** What was open here is [mended, refused or a condition](../what-pickles-lose.md#each-fault), and its script has gone.

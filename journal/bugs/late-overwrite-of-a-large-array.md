@@ -8,3 +8,5 @@
 - **Still open:** A helper changes a few elements and puts them back. The script now does that. Only reading everything after every item would show it: with a model of 2 GB and a million items, 2 PB.
 - **Cost:** Only for an array that `fn` uses too. Refilling 8 MB with equal values for each of 2,000 items took 5.7 s for 1.4 s, in one run on a loaded machine.
 - **Test:** `tests/answers/test_drawing.py::test_what_no_copy_can_restore_is_refused`
+
+**Later.** What was open here is [mended, refused or a condition](../what-pickles-lose.md#each-fault), and its script has gone.

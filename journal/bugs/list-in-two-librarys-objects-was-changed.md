@@ -9,3 +9,5 @@
 
 **Still open:** a class with slots or its own pickling, or a private field (`tests/known_bugs/values/list_that_two_librarys_objects_share_is_changed.py`).
 The worker names a changed container by its place, and such a copy need not have the caller's parts in their order. A write to a private field cannot be told from the library's own.
+
+**Later.** What was open here is [mended, refused or a condition](../what-pickles-lose.md#each-fault), and its script has gone.

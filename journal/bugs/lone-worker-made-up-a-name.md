@@ -9,3 +9,5 @@
 
 **Still open:** a name from the clock or the process id (`tests/known_bugs/code/lone_worker_makes_up_a_name.py`). A second run gives the same id, and nearly always the same second, as a second worker does.
 The script's own call comes after the job has returned, so only an entry put into its cache could mend it. That entry would then be repeated by the next call, and refuse every cached function that [follows each call's model](../cached-functions.md#what-only-workers-have-cached).
+
+**Later.** What was open here is [mended, refused or a condition](../what-pickles-lose.md#each-fault), and its script has gone.

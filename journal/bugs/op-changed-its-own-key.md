@@ -7,3 +7,5 @@
 - **Still open:** A comparison inside a helper (`tests/known_bugs/values/op_changes_what_it_compares.py`). Python has no hook on `is`, so nothing shows what was compared. To refuse whenever `op` can reach the object would refuse one that only names the list of all shots.
 - **Cost:** An `op` that names such a table and looks up only other objects is refused too.
 - **Test:** `tests/answers/test_identity.py::test_an_op_that_changes_what_it_looks_up_is_refused`
+
+**Later.** What was open here is [mended, refused or a condition](../what-pickles-lose.md#each-fault), and its script has gone.

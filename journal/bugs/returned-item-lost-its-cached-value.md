@@ -8,3 +8,5 @@
 - **Test:** `tests/answers/test_identity.py::test_a_read_of_an_items_part_is_no_change_and_hides_none`
 
 The loop's result is the caller's object and has the value. To give both, treefold would have to write to the caller's object, which it never does. To compare the value with its first state would mend only the first program.
+
+**Later.** What was open here is [mended, refused or a condition](../what-pickles-lose.md#each-fault), and its script has gone.

@@ -1,0 +1,3 @@
+# What pickles lose
+
+## Each fault
