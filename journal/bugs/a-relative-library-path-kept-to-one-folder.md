@@ -8,7 +8,7 @@ With `LD_LIBRARY_PATH=lib`, a program that `fn` ran in `case/` loaded the build 
 
 **Fix.** Each job gives programs the caller's own spelling back, after the test of owners.
 
-**Still open.** The worker's own loader keeps the folder of the caller's first call. glibc reads the variable once, and a relative entry would then lead into the node's folder, which may be anyone's.
+**Refused.** A call fails by name if a worker loads another library than the caller now would. The worker's own loader keeps the folder of the caller's first call. glibc reads the variable once, and a relative entry would then lead into the node's folder, which may be anyone's.
 
 **Cost.** None.
 

@@ -4,8 +4,8 @@
 - **Cause:** A process keeps what it has loaded, and a new worker loads today's file. Only libraries that the caller sent were compared.
 - **Fix:** A worker finds the user's libraries in its memory maps, however they were loaded. An idle worker whose library is now another build is replaced. Within a call, one path on one disk must give one build, or the node sits out. So it does if the caller has an outdated build. A repair goes by its values' digests instead.
 - **Weighed, not built:** The linker's build id. It varies with the source's folder, so it would refuse workers that each compile the same text to one path.
-- **Still open:** A library that is replaced during the task that loaded it, and differs only in its variables' first values (`library_with_other_data_is_mixed`). Libraries in Python's or the system's folders are not looked at.
+- **Still open:** Libraries in Python's or the system's folders are not looked at.
 - **Cost:** Each task reads `/proc/self/status`. A job whose workers have such a library asks the caller once per node.
 - **Test:** `tests/usercode/test_rebuilt_libraries.py`
 
-**A tester of the fix** found that it refused workers which race to fill a compile cache, since `assert` puts the scratch folder into each build. Builds that items may have made now need not agree, as for programs (`test_the_builds_that_items_make_need_not_be_alike`). So two that are both younger than the call can still mix, and so can one that is replaced during the task that loaded it, if that worker has run a program.
+**A tester of the fix** found that it refused workers which race to fill a compile cache, since `assert` puts the scratch folder into each build. For a while, builds that were younger than the call were spared, which let real differences through. Now only the folders of source files are left out of the digest. See [the lease](../leases.md#builds).

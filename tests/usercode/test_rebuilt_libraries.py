@@ -6,6 +6,7 @@ import operator
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 
 import pytest
@@ -102,9 +103,9 @@ def test_each_worker_may_compile_the_same_source_to_one_path(cluster, tmp_path):
         assert on_both_workers(cluster, tmp_path / str(call), lambda: by_ctypes(path), setup=setup) == {version}
 
 
-def test_the_builds_that_items_make_need_not_be_alike(cluster, tmp_path):
+def test_builds_may_differ_in_their_sources_folder(cluster, tmp_path):
     def compile_and_call():
-        build(path := tmp_path / "libk.so", 1, f'const char source[] = "{os.getpid()}/k.c"; {IN_CODE}')
+        build(path := tmp_path / "libk.so", 1, f'const char source[] = "{os.getpid():09}/k.c"; {IN_CODE}')
         version = by_ctypes(path)
         (tmp_path / "loaded").mkdir(exist_ok=True)
         return version
@@ -117,3 +118,48 @@ def test_the_builds_that_items_make_need_not_be_alike(cluster, tmp_path):
         return compile_and_call()
 
     assert on_both_workers(cluster, tmp_path / "met", in_turn) == {1}
+
+
+@pytest.mark.parametrize("is_young", [False, True])
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_library_that_is_replaced_in_the_task_that_loaded_it_has_to_be_alike(cluster, tmp_path, version, is_young):
+    def fn(item):
+        if item:
+            wait_until((tmp_path / "replaced").exists)
+            return {by_ctypes(path)}
+        if is_young:
+            build_with_other_data(path, 1)
+        loaded = by_ctypes(path)
+        build_with_other_data(path, version)
+        (tmp_path / "replaced").mkdir(exist_ok=True)
+        return {loaded, by_ctypes(path)}
+
+    build_with_other_data(path := tmp_path / "libk.so", 1)
+    if version == 1:
+        assert cluster.map_reduce(fn, operator.or_, range(2)) == {1}
+    else:
+        with pytest.raises(treefold.EnvironmentMismatch, match="built again"):
+            print(cluster.map_reduce(fn, operator.or_, range(2)))
+
+
+TWO_FOLDERS = """
+import ctypes, os, treefold
+for folder in "ab":
+    os.chdir(folder)
+    try:
+        print(treefold.map_reduce(lambda name: ctypes.CDLL(name).version(), max, [f"lib{folder}.so"]))
+    except treefold.EnvironmentMismatch as error:
+        print(error)
+    os.chdir("..")
+"""
+
+
+def test_a_relative_library_path_gives_no_build_of_an_earlier_folder(tmp_path):
+    for version, folder in enumerate("ab", 1):
+        (tmp_path / folder / "lib").mkdir(parents=True)
+        for name in "ab":
+            build(tmp_path / folder / f"lib/lib{name}.so", version)
+    variables = os.environ | {"LD_LIBRARY_PATH": "lib"}
+    output = subprocess.check_output([sys.executable, "-c", TWO_FOLDERS], cwd=tmp_path, env=variables, text=True)
+    first, second = output.splitlines()
+    assert first == "1" and (second == "2" or "$LD_LIBRARY_PATH absolute" in second)

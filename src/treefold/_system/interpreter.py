@@ -69,6 +69,19 @@ def library_path() -> list[str]:
     return _listed(b"LD_LIBRARY_PATH")
 
 
+def found_instead_of(library: str) -> str:
+    """Workers' loaders keep a relative entry to the folder of the first call. This process's follows its own folder."""
+
+    def first_in(folders: list[str]) -> str:
+        paths = (os.path.join(each, os.path.basename(library)) for each in folders)
+        return next((os.path.realpath(each) for each in paths if os.path.exists(each)), "")
+
+    if not (spelled := spelled_library_path()):
+        return ""
+    theirs, ours, library = first_in([it for _, it in spelled]), first_in(library_path()), os.path.realpath(library)
+    return ours if theirs in ("", library) and ours not in (theirs, library) else ""
+
+
 def spelled_library_path() -> list[tuple[str, str]]:
     """If any entry is relative: each, with the folder that workers are started with for it."""
     entries = os.fsdecode(VARIABLES_AT_START.get(b"LD_LIBRARY_PATH", b"")).split(":")

@@ -113,7 +113,7 @@ class BuildCheck(Guard):
 
     def __init__(self, named: Builds, ask: Ask) -> None:
         self._ask, self._pid, self._programs = ask, os.getpid(), ProgramBuilds(ask)
-        self._libraries = library_builds.LibraryBuilds(ask, self._programs)
+        self._libraries = library_builds.LibraryBuilds(ask)
         self._agreed, self._named = dict(named), {*named}
         self._counts, self._difference = (0, 0), ""
         """Of the modules that it had loaded at the last check, and of those that it had done without."""

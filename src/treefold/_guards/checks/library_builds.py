@@ -7,7 +7,6 @@ import tempfile
 from typing import ClassVar
 
 from treefold._guards.checks.looks import Looks
-from treefold._guards.checks.program_builds import ProgramBuilds
 from treefold._shipping.pack import questions
 from treefold._shipping.pack.question import Ask
 from treefold._system.accounts import NameService
@@ -29,8 +28,8 @@ def are_outdated() -> bool:
 class LibraryBuilds:
     """One job's."""
 
-    def __init__(self, ask: Ask, programs: ProgramBuilds) -> None:
-        self._ask, self._agreed, self._inherited, self._programs = ask, 0, _shared(), programs
+    def __init__(self, ask: Ask) -> None:
+        self._ask, self._agreed, self._inherited = ask, 0, _shared()
 
     def difference(self, *, is_replaceable: bool) -> str:
         with NameService.unwatched(), Looks.unnoticed():
@@ -42,14 +41,7 @@ class LibraryBuilds:
             if is_replaceable and any(each.is_outdated() for each in inherited):  # as by the job's `setup`
                 return "a shared library has been built again since an earlier call loaded it"
         news, self._agreed = sorted(_shared(self._agreed)), len(_Process.libraries)
-        news = [each._replace(is_young=each not in inherited and self._is_young(each)) for each in news]
         return self._ask(questions.OtherLibrary(tuple(news))) if news else ""
-
-    def _is_young(self, library: Loaded) -> bool:
-        """A file that has been replaced has no times left."""
-        if times := library.build.times:
-            return int(times.split()[-1]) / 1e9 >= self._programs.began_at
-        return self._programs.has_run_any
 
 
 def _shared(start: int = 0) -> list[Loaded]:
