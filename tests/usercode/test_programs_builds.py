@@ -1,8 +1,10 @@
 """A call computes with one build of each program that `fn` starts."""
 
 import contextlib
+import ctypes
 import operator
 import os
+import platform
 import shutil
 import subprocess
 import sys
@@ -11,6 +13,7 @@ import time
 import pytest
 
 import treefold
+from tests.faults.test_leases import is_traced, until
 from tests.usercode.test_upgrades import install_files
 from tests.usercode.test_upgrades import start_node as start_node
 from treefold._guards.checks import program_builds
@@ -28,10 +31,23 @@ STARTS = {
     "after cd": lambda: subprocess.call("cd $ROOT && bin/solver", shell=True),
     "through an item's link": lambda: subprocess.call("cd $(mktemp -d); ln -s $ROOT/bin/solver it; ./it", shell=True),
     "without a first line": lambda: subprocess.call("true; bare", shell=True),
+    "a launcher's, without a first line": lambda: subprocess.call(["nice", "bare"]),
+    "bash's, without a first line": lambda: subprocess.call(["bash", "-c", "bare; exit"]),
+    "by compiled code": lambda: until(is_traced) or ctypes.CDLL(None).system(b"solver") >> 8,
+    "in a fork": lambda: os.spawnlp(os.P_WAIT, "solver", "solver"),
+    "a plug-in that it unloads": lambda: subprocess.call("plugged $ROOT/bin/libwave.so", shell=True),
     "its library": lambda: subprocess.call(["linked"]),
     "imported under if": lambda: subprocess.call([sys.executable, "-c", "if True: import wavelib"]),
     "imported in a function": lambda: subprocess.call([sys.executable, "-c", "def main(): import wavelib\nmain()"]),
 }
+
+
+PLUGGED = """#include <dlfcn.h>
+int main(int count, char **words) {
+    void *library = dlopen(words[1], RTLD_NOW);
+    int version = ((int (*)()) dlsym(library, "wave"))();
+    return version + dlclose(library);
+}"""
 
 
 def build(path, version):
@@ -62,6 +78,11 @@ def test_only_nodes_with_the_same_build_take_part(start_node, tmp_path, monkeypa
         python = f"{os.path.dirname(sys.executable)}/{'python3' if addresses else 'python'}"
         (programs / "wavelib").write_text(f"#!{python}\nimport wavelib")
         (programs / "wavelib").chmod(0o755)
+        if how == "a plug-in that it unloads":
+            if platform.machine() != "x86_64":
+                pytest.skip("only x86-64 has the trap")
+            compile_to(programs / "libwave.so", f"int wave() {{ return {version}; }}", "-shared", "-fPIC")
+            compile_to(programs / "plugged", PLUGGED, "-ldl")
         if how == "its library":  # Each copy has its folder's name in it.
             compile_to(programs / "libwave.so", f"int wave() {{ return {version}; }}", "-shared", "-fPIC")
             compile_to(

@@ -7,12 +7,13 @@ import contextlib
 import ctypes
 import errno
 import os
-import secrets
 import stat
 from collections.abc import Iterable
 from typing import Any
 
 UNFINISHED = ".unfinished"
+STAGING = ".treefold-output-"
+"""Begins the name of a folder in which attempts write what `treefold.output` will rename."""
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 AnyPath = str | bytes | os.PathLike[str]
 
@@ -73,7 +74,7 @@ def sync_and_close(descriptor: int) -> None:
 
 def write_whole(path: AnyPath, pieces: Iterable[Any], folder: int | None = None, mode: int = 0o666) -> None:
     """It appears whole or not at all. Its name lasts through a power cut only once its folder is synced."""
-    draft = f"{os.fsdecode(path)}.{secrets.token_hex(4)}{UNFINISHED}"
+    draft = f"{os.fsdecode(path)}.{os.urandom(4).hex()}{UNFINISHED}"
     try:
         sync_and_close(write_new(draft, pieces, folder, mode))
         os.rename(draft, path, src_dir_fd=folder, dst_dir_fd=folder)

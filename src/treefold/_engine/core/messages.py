@@ -575,6 +575,8 @@ class Status(Message):
     """How many users' shares it has to serve, for each of its cores."""
     cuts: list[Cut] = field(default_factory=list)
     """Until the driver has seen them, or the node has mapped their items after all."""
+    awaits_a_lease: bool = False
+    """Any orders renew it."""
 
 
 class Beat(Message):

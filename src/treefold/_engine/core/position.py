@@ -1,12 +1,20 @@
-"""Five words that a worker shares with its node, and that outlive it.
+"""The words that a worker shares with its node and its tracer, and that outlive it.
 
-They say which item `fn` is on, whether the worker is to stop, and whether it would: a test of `fn` does not.
-The last two say for how many nanoseconds in all it has waited for streams, and until when.
+The first three say which item `fn` is on, whether the worker is to stop, and whether it would: a test of `fn` does not.
+Times are in nanoseconds.
 """
 
 WORD_BYTES = 8
-POSITION_BYTES = 8 * WORD_BYTES
-WAITED, WAITED_UNTIL, LEASE, IS_A_REPEAT, AT_THE_FENCE = 3, 4, 5, 6, 7
+POSITION_BYTES = 14 * WORD_BYTES
+WAITED, WAITED_UNTIL = 3, 4
+"""For how long in all it has waited for streams, and until when."""
+IS_A_REPEAT, LEASE = 5, 6
+"""The node's terms: whether another attempt at the item may count, and until when it may change files."""
+TASK, AT_THE_FENCE, HAS_COPIES = 7, 8, 9
+"""A number for the map that has to obey them, or 0; until when it counts as waiting; whether there is any to undo."""
+TRACER, TRACE_FROM, TRACED_UNTIL, HAS_PROGRAMS = 10, 11, 12, 13
+"""The tracer's id, and from when it is to follow the worker. While it does: when it will next look at the lease, and
+whether a program has been started."""
 NO_ITEM = 0
 """Otherwise the first word is the item's index plus one."""
 

@@ -132,10 +132,12 @@ def _pages(pid: int) -> tuple[int, int]:
     return private, anonymous - private
 
 
-def activity(pid: int) -> int:
+def activity(pid: int, *, is_coarse: bool = False) -> int:
     """A number that changes when it, or any process that it has started, uses the processor, reads or writes."""
     ticks = _stat(pid)[11:15]
     characters = _read(f"/proc/{pid}/io").split()[1:4:2]
+    if is_coarse:  # It takes a second of work, or a megabyte.
+        return sum(map(int, ticks)) // 100 + sum(map(int, characters)) // (1 << 20)
     return sum(map(int, ticks + characters)) + sum(map(activity, _all_threads_children(pid)))
 
 

@@ -22,7 +22,6 @@ from treefold._engine.node.pythons import Python, Pythons
 from treefold._engine.supervision.orphans import UNMARKED, end_all_children, worker_of
 from treefold._engine.supervision.protocol import Exited, Fork, Forked, Kill, NotForked
 from treefold._engine.supervision.tempfolder import new_parent, sweep, sweep_all
-from treefold._system import overwrites
 from treefold._system.libc import adopt_orphans
 
 OWN_SIGTERM_S = EXIT_S / 2
@@ -197,8 +196,6 @@ class Launcher:
             return
         folder = self._zygote_of.pop(worker).folder
         self._end_replaced_zygotes()
-        item = process.item()
-        overwrites.settle(f"{folder}/{worker}", [item] if process.may_undo and item is not None else [])
         self._on_exit(process, process.close(code))
         # Not in the zygote, where a busy disk would hold up the killing of a worker that is filling the memory.
         self._chores.submit(sweep, f"{folder}/{worker}")

@@ -20,11 +20,11 @@ from treefold._engine.core.node.budget import NOISE_BYTES
 from treefold._engine.core.node.commands import Task, ValueId, WorkerId
 from treefold._engine.core.node.ledger import WORKER_BYTES
 from treefold._engine.core.parcels import Parcel
-from treefold._engine.core.position import AT_THE_FENCE, LEASE, POSITION_BYTES, WORD_BYTES, item_at, waited_s
+from treefold._engine.core.position import IS_A_REPEAT, POSITION_BYTES, TRACER, WORD_BYTES, item_at, waited_s
 from treefold._engine.core.tree import Span
 from treefold._engine.node.arena import Segment
 from treefold._engine.node.client import Client
-from treefold._engine.node.footprint import Gauge, orphans_bytes
+from treefold._engine.node.footprint import Gauge, activity, orphans_bytes
 from treefold._engine.supervision.protocol import (
     INLINE_BYTES,
     LENGTH,
@@ -125,7 +125,7 @@ class WorkerProcess:
             os.ftruncate(self._position, POSITION_BYTES)
             its_position = os.dup(self._position)
             undo.pop_all()
-        self._lease, self.has_lapsed, self.folder = (0.0, False), False, ""
+        self._lease = False, 0
         self.its_fds = [its_socket.detach(), its_out, its_error, its_logs.detach(), its_position]
         self.last_item: int | None = None
         """The item that it was on when it exited."""
@@ -184,21 +184,20 @@ class WorkerProcess:
         return item_at(os.pread(self._position, POSITION_BYTES, 0))
 
     def waited_s(self) -> float:
-        return waited_s(memoryview(os.pread(self._position, POSITION_BYTES, 0).ljust(POSITION_BYTES, b"\0")).cast("q"))
+        return waited_s(self.position())
 
-    def lease(self, until: float, is_a_repeat: bool) -> None:
-        if (until, is_a_repeat) != self._lease:
-            self.has_lapsed |= self._lease[0] < time.monotonic()
-            self._lease = until, is_a_repeat
-            os.pwrite(self._position, struct.pack("qq", int(until * 1e9), is_a_repeat), LEASE * WORD_BYTES)
+    def lease(self, until_ns: int, is_a_repeat: bool) -> None:
+        if (is_a_repeat, until_ns) != self._lease:
+            self._lease = is_a_repeat, until_ns
+            os.pwrite(self._position, struct.pack("qq", *self._lease), IS_A_REPEAT * WORD_BYTES)
 
-    @property
-    def may_undo(self) -> bool:
-        """Only if no other attempt can have begun since its task did."""
-        return not self.has_lapsed and time.monotonic() < self._lease[0]
+    def activity(self) -> int:
+        """Its tracer wakes for every lease, which must not hide an item that hangs."""
+        tracer = self.position()[TRACER]
+        return sum(activity(each, is_coarse=each == tracer) for each in (self.pid, *self.orphans)) if self.pid else 0
 
-    def is_at_the_fence(self) -> bool:
-        return any(os.pread(self._position, WORD_BYTES, AT_THE_FENCE * WORD_BYTES))
+    def position(self) -> memoryview:
+        return memoryview(os.pread(self._position, POSITION_BYTES, 0).ljust(POSITION_BYTES, b"\0")).cast("q")
 
     def set_stop(self, is_to_stop: bool) -> None:
         """Not a message, since it is to be seen between any two items at almost no cost."""

@@ -101,6 +101,8 @@ class Runtime:
     def heard(self, driver: DriverId, message: ToNode | Keep) -> None:
         with self._owners.owned_by(None if isinstance(message, Ping | Goodbye | Keep) else message.job):
             self.scheduler.heard(driver, message, time.monotonic())
+        if isinstance(message, Orders | Ping):
+            self._tasks.renew_leases()
         if isinstance(message, Orders) and (job := self._jobs.get(message.job)):
             job.expect(message.likely_peers)
         self._owners.decide_soon()

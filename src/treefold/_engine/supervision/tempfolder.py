@@ -13,6 +13,8 @@ import stat
 import tempfile
 from collections.abc import Callable, Iterator
 
+from treefold._engine.supervision.lease import UNDO
+
 RECORD = ".made"
 _EVERYTHING = "*"
 _REMOVED_AT_EXIT = "pymp-"  # multiprocessing removes these at exit, but a worker runs no exit handlers.
@@ -121,6 +123,8 @@ def sweep_all(path: str) -> None:
         for name in {name.removesuffix(RECORD) for name in os.listdir(parent)}:
             if name.isdigit():
                 _sweep(name, parent)
+            elif UNDO in name:
+                os.unlink(name, dir_fd=parent)
         os.rmdir(path)
 
 

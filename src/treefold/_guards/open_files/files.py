@@ -9,7 +9,7 @@ import os
 import sys
 import tempfile
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._errors import JobError
@@ -37,6 +37,7 @@ class OpenFiles(Guard):
         """Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
         self.written: weakref.WeakSet[Any] = weakref.WeakSet()
         self.made_by_mkstemp: dict[int, os.stat_result] = {}
+        self.before_overwriting: Callable[[], None] = lambda: None
 
     def install(self) -> None:
         builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
@@ -74,6 +75,8 @@ class _TrackedOpen:
         if mode.strip("rbt") and (importing := import_guard.under_way()):
             opened = import_guard.open_file(importing, _open, file, mode, *arguments, **options)
         else:
+            if "w" in mode or "+" in mode:
+                guard.before_overwriting()
             if "w" in mode:
                 rival_writers.before_emptying(file)
             with write_backs.guard.replacing(file) if "w" in mode else NO_CHECK:

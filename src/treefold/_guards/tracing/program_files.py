@@ -27,6 +27,8 @@ class ProgramFile(NamedTuple):
     """The one in its first line. The digest leaves that out, since pip writes each environment's own path there."""
     minds_a_tracer: bool = False
     """As a debugger does, and a sanitizer's leak check."""
+    may_unload: bool = False
+    """It names `dlclose`."""
 
 
 _Opener = Callable[[bytes], contextlib.AbstractContextManager[int]]
@@ -35,12 +37,12 @@ _known: dict[tuple[int, int], ProgramFile] = {}
 
 
 @contextlib.contextmanager
-def _opened(path: bytes) -> Iterator[int]:
+def plainly_opened(path: bytes) -> Iterator[int]:
     with open(path, "rb", buffering=0) as file:
         yield file.fileno()
 
 
-def examine(path: str, opened: _Opener = _opened) -> ProgramFile:
+def examine(path: str, opened: _Opener = plainly_opened) -> ProgramFile:
     """A worker opens files in its own way, which keeps its locks."""
     status = os.stat(path)
     if not (known := _known.get((status.st_dev, status.st_ino))) or known.changed_at != status.st_ctime:
@@ -50,7 +52,7 @@ def examine(path: str, opened: _Opener = _opened) -> ProgramFile:
     return known
 
 
-def examine_with_links(path: str, opened: _Opener = _opened) -> ProgramFile:
+def examine_with_links(path: str, opened: _Opener = plainly_opened) -> ProgramFile:
     """Under that path it is as young as any link in it, which an item may have made."""
     file = examine(path, opened)
     while path != (folder := os.path.dirname(path)):
@@ -60,11 +62,23 @@ def examine_with_links(path: str, opened: _Opener = _opened) -> ProgramFile:
     return file
 
 
+def as_a_script(path: str, opened: _Opener = plainly_opened) -> ProgramFile:
+    """A shell runs a text even if it has no "#!" line."""
+    if (file := examine_with_links(path, opened)).digest:
+        return file
+    hasher, start = hashlib.sha256(), 0
+    with opened(os.fsencode(path)) as script:
+        while piece := os.pread(script, _PIECE_BYTES, start):
+            hasher.update(piece)
+            start += len(piece)
+    return file._replace(digest=hasher.hexdigest()[:32].encode())
+
+
 def as_it_was(path: str, inode: int, head: bytes) -> ProgramFile:
     """For one that has been replaced. If it was never read, only the linker's digest can show it to be like another."""
     if known := _known.get((os.stat(path).st_dev, inode)):
         return known
-    with _opened(os.fsencode(path)) as file:
+    with plainly_opened(os.fsencode(path)) as file:
         is_alike = _BUILD_ID_NOTE in head and os.pread(file, len(head), 0) == head
     return examine(path) if is_alike else ProgramFile(b"inode %d" % inode, 0.0)
 
@@ -77,15 +91,15 @@ def _read(file: int, status: os.stat_result) -> ProgramFile:
     if head.startswith(_ELF_64):
         with contextlib.suppress(struct.error, IndexError, OverflowError, OSError):  # It needs no table of sections.
             parts = [*_parts_that_run(file, head, status.st_size)]
-    hasher, minds_a_tracer = hashlib.sha256(), False
+    hasher, minds_a_tracer, may_unload = hashlib.sha256(), False, False
     for start, stop in parts:
         while start < stop and (piece := os.pread(file, min(stop - start, _PIECE_BYTES), start)):
             hasher.update(piece)
             minds_a_tracer = minds_a_tracer or any(each in piece for each in _SIGNS_OF_TRACING)
+            may_unload = may_unload or b"dlclose\0" in piece
             start += len(piece)
-    return ProgramFile(
-        hasher.hexdigest()[:32].encode(), status.st_ctime, os.fsdecode(python[1]) if python else "", minds_a_tracer
-    )
+    digest = hasher.hexdigest()[:32].encode()
+    return ProgramFile(digest, status.st_ctime, os.fsdecode(python[1]) if python else "", minds_a_tracer, may_unload)
 
 
 def _parts_that_run(file: int, head: bytes, nbytes: int) -> Iterator[tuple[int, int]]:

@@ -1,19 +1,20 @@
 """In a tracer: follows the programs that `fn` starts, and notes what they really execute and load.
 
-They have no filter, and stop only as they fork, execute, exit or get a signal.
+They have no filter, and stop only as they fork, execute, exit, get a signal or are about to unload a library.
 """
 
 import contextlib
-import hashlib
 import os
 import pickle
 import re
+import signal
 import stat
 import struct
 from typing import Any, NamedTuple
 
+from treefold._guards.tracing import unloading
 from treefold._guards.tracing.interruptions import block
-from treefold._guards.tracing.program_files import ProgramFile, as_it_was, examine, examine_with_links
+from treefold._guards.tracing.program_files import ProgramFile, as_a_script, as_it_was, examine, examine_with_links
 from treefold._guards.tracing.system_calls import Architecture, bytes_at, ptrace, text_at
 from treefold._system.signals import BATCH_WARNINGS
 
@@ -26,12 +27,18 @@ _STACK_POINTER, _PROGRAM_COUNTER = (19, 31), (16, 32)
 _EXECUTE = 0x90050F0000003BB8, 0xD4000001AA0303E0
 """By `Architecture.column`: `mov $59, %eax; syscall`, and `mov x0, x3; svc 0`."""
 _ARMS_EXECVE, _PAGE_BYTES = 221, 4096
+_BASHS_SCRIPT = 255
+"""The descriptor through which it reads one."""
 _WARNINGS = sum(1 << each - 1 for each in BATCH_WARNINGS)
 
 
 class Origin(NamedTuple):
     is_a_librarys: bool
     outlives_batch_warnings: bool
+
+
+UNSEEN = Origin(is_a_librarys=True, outlives_batch_warnings=False)
+"""That of a program which compiled code or a fork has started."""
 
 
 class Used(NamedTuple):
@@ -61,21 +68,25 @@ class FollowedPrograms:
         self._running: dict[int, set[str]] = {}
         """Each one's path, with and without links. An item may have linked it into a folder of its own."""
         self.used: dict[Used, None] = {}
-        self.usual_origin: Origin | None = None
+        self.forks: set[int] = set()
+        """Those that still run the worker's own code."""
+        self._traps: dict[int, int] = {}
+        """See `unloading`."""
 
-    def born(self, parent: int, child: int) -> None:
+    def born(self, parent: int, child: int, *, follows_all: bool) -> None:
         if origin := self.starting.pop(parent, None) or self.followed.get(parent):
             self.followed[child] = origin
-        elif self.usual_origin and not os.path.exists(f"/proc/{parent}/task/{child}"):
-            self.followed[child] = self.usual_origin
+            self.forks.update([child] * (parent in self.forks))
+            self._traps[child] = self._traps.get(parent, 0)
+        elif follows_all and not os.path.exists(f"/proc/{parent}/task/{child}"):
+            self.followed[child] = UNSEEN
+            self.forks.add(child)
 
-    def note_script(self, thread: int, path: str) -> None:
-        """Without a "#!" line it cannot be executed, and a shell then reads it."""
-        with contextlib.suppress(OSError):
-            if thread in self.followed and os.access(path, os.X_OK) and not (file := examine_with_links(path)).digest:
-                with open(path, "rb") as script:
-                    file = file._replace(digest=hashlib.file_digest(script, "sha256").hexdigest().encode())
-                self.used[Used(path, "", file, self.followed[thread].is_a_librarys)] = None
+    def adopt(self, process: int) -> bool:
+        """One that is running already. Gives whether it may be followed."""
+        self.followed[process] = UNSEEN
+        self.executed(process, process, None, can_be_let_go=False)
+        return process in self.followed
 
     def executed(self, former: int, process: int, registers: Any, *, can_be_let_go: bool) -> None:
         """`former` was the id of the thread that made the call."""
@@ -90,8 +101,12 @@ class FollowedPrograms:
                 self._running[process] = {path := _executed_path(process), os.path.realpath(path)}
                 if not (examine(binary).minds_a_tracer or b"san.so" in _variable(process, b"LD_PRELOAD")):
                     self.followed[process] = origin
+                    if registers and examine(binary).may_unload:
+                        self._traps[process] = unloading.set_a_trap(process)
                 for each in self._running[process]:
                     self.used[Used(each, "", examine_with_links(each), origin.is_a_librarys)] = None
+                if os.path.samefile(binary, "/bin/sh"):  # as `execvp` starts it
+                    self._note_a_script(process, _read(process, "cmdline").split(b"\0")[1], origin)
         if process not in self.followed:
             self.forget(process)
             if origin.outlives_batch_warnings:
@@ -99,6 +114,10 @@ class FollowedPrograms:
 
     def note_libraries(self, process: int) -> None:
         """The system's own tools may have any of the system's."""
+        with contextlib.suppress(OSError, KeyError):
+            if os.readlink(f"/proc/{process}/exe").endswith("/bash"):
+                script = os.readlink(b"/proc/%d/fd/%d" % (process, _BASHS_SCRIPT))
+                self._note_a_script(process, script, self.followed[process])
         if not (programs := self._running.get(process)):
             return
         with contextlib.suppress(OSError):
@@ -114,7 +133,18 @@ class FollowedPrograms:
                     for program in programs:
                         self.used[Used(program, path, file, self.followed[process].is_a_librarys, rank)] = None
 
+    def _note_a_script(self, process: int, name: bytes, origin: Origin) -> None:
+        """The kernel executes none that has no "#!" line, and a shell then reads it."""
+        path = os.path.normpath(os.path.join(os.readlink(f"/proc/{process}/cwd"), os.fsdecode(name)))
+        if os.path.isfile(path) and os.access(path, os.X_OK):
+            self.used[Used(path, "", as_a_script(path), origin.is_a_librarys)] = None
+
     def withholds(self, thread: int, number: int) -> bool:
+        """Whether the signal is not for the program."""
+        if number == signal.SIGTRAP and (trap := self._traps.get(thread)) and unloading.is_at(thread, trap):
+            for process in (each for each in self._running if os.path.exists(f"/proc/{each}/task/{thread}")):
+                self.note_libraries(process)
+            return True
         return number in BATCH_WARNINGS and bool(self.withheld(thread) >> number - 1 & 1)
 
     def withheld(self, thread: int) -> int:
@@ -138,6 +168,8 @@ class FollowedPrograms:
         self.starting.pop(thread, None)
         self.followed.pop(thread, None)
         self._running.pop(thread, None)
+        self.forks.discard(thread)
+        self._traps.pop(thread, None)
 
     def _execute_again(self, process: int, registers: Any) -> None:
         """The kernel has denied it its rights for being traced. Once it is let go, it begins with the same call."""

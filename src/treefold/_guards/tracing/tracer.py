@@ -2,7 +2,7 @@
 
 It *guards* a thread while that runs code again, and then stops it at every call. It *watches* a whole worker for good,
 and then a seccomp filter picks the calls. A seccomp listener would be simpler, but a signal can then make `stat` fail,
-and so change an answer. It *follows* the programs that `fn` starts.
+and so change an answer. It *follows* the programs that `fn` starts, and a worker that may write files, for its `Fence`.
 A worker may be waiting for it to start, so it imports little.
 """
 
@@ -23,10 +23,11 @@ from treefold._guards.tracing import late_filter
 from treefold._guards.tracing.any_write import AnyWrite
 from treefold._guards.tracing.damage import Damage
 from treefold._guards.tracing.dry_run import DryRun
+from treefold._guards.tracing.fence import Fence
 from treefold._guards.tracing.interruptions import STOP_SIGNALS, Interruptions, shield
 from treefold._guards.tracing.late_cut import LateCut
 from treefold._guards.tracing.new_output import NewOutput
-from treefold._guards.tracing.programs import FollowedPrograms, Origin, Used
+from treefold._guards.tracing.programs import UNSEEN, FollowedPrograms, Origin, Used
 from treefold._guards.tracing.set_up import Outcome, SetUp
 from treefold._guards.tracing.system_calls import (
     CHANGE_MODES,
@@ -34,7 +35,6 @@ from treefold._guards.tracing.system_calls import (
     SHIELDED,
     bytes_at,
     names_of_calls,
-    path_in,
     path_of,
     ptrace,
     put_bytes,
@@ -71,28 +71,35 @@ class Observer(Protocol):
 
 
 def become_the_tracer(
-    arrivals: int, replies: int, kept: Collection[int] = (), make_observer: Callable[[], Observer] | None = None
+    arrivals: int,
+    replies: int,
+    make_fence: Callable[[], Fence | None],
+    kept: Collection[int] = (),
+    make_observer: Callable[[], Observer] | None = None,
+    *,
+    was_dormant: bool = False,
 ) -> NoReturn:
     """It is no child of the worker's, whose code may wait for all of those. It ends with the last that it traces."""
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        if os.fork():
+        if not was_dormant and os.fork():
             os._exit(0)
         for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, arrivals, replies, *kept}:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
-        tracer = SystemCallTracer([make_observer()] if make_observer else [])
+        tracer = SystemCallTracer([make_observer()] if make_observer else [], make_fence())
         fcntl.fcntl(arrivals, fcntl.F_SETOWN, os.getpid())
         fcntl.fcntl(arrivals, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
-        os.write(replies, b"%d" % os.getpid())
-        tracer.serve(arrivals, replies)
+        if not was_dormant:
+            os.write(replies, b"%d" % os.getpid())
+        tracer.serve(arrivals, replies, has_served=was_dormant)
     finally:
         os._exit(0)
 
 
 class SystemCallTracer:
-    def __init__(self, observers: list[Observer]) -> None:
+    def __init__(self, observers: list[Observer], fence: Fence | None = None) -> None:
         self._machine, self._observers, self._is_watching = MACHINES[os.uname().machine], observers, False
         self._names, self._interruptions = names_of_calls(self._machine), Interruptions()
         self._registers = (ctypes.c_uint64 * self._machine.register_count)()
@@ -109,8 +116,7 @@ class SystemCallTracer:
         self._with_programs: dict[object, SetUp] = {}
         """Those that have ended, and go on following the programs that they have left to be fed."""
         self._writes: Any = None
-        self._fence: Any = None
-        self._paused: set[int] = set()
+        self._fence = fence
         self._arriving: set[int] = set()
         """Those that are about to ask for something."""
         self._newborn: dict[int, int] = {}
@@ -123,15 +129,16 @@ class SystemCallTracer:
         self._filtered: dict[int, bool] = {}
         """Those that may have a late filter, and so cannot be let go. With each: whether it is sure to."""
 
-    def serve(self, arrivals: int, replies: int) -> None:
+    def serve(self, arrivals: int, replies: int, *, has_served: bool) -> None:
         """It waits for the first arrival however long that takes, since its worker may be paused."""
-        is_idle = has_served = False
+        is_idle = False
         while True:
             has_threads = self._serve_stops()
             self._judge_the_held()
             is_wanted = (
                 self._guards or self._programs.used or self._with_programs or time.monotonic() < self._kept_until
             )
+            is_wanted = is_wanted or bool(self._fence and self._fence.is_wanted)
             try:
                 if thread := int((text := os.read(arrivals, 64)) or 0):
                     os.write(replies, b"%d" % self._admit(thread))
@@ -142,14 +149,21 @@ class SystemCallTracer:
                 if is_idle and has_served and not (has_threads or is_wanted):
                     return
             # Its processor time counts as its worker's, so needless wakes would hide an item that hangs.
-            may_rest = (
-                (self._is_watching or self._programs.followed) and has_threads and not (self._held or self._newborn)
-            )
-            is_idle = not signal.sigtimedwait(
-                {signal.SIGCHLD, signal.SIGIO}, _REST_S if may_rest and is_idle else _IDLE_S
-            )
+            is_lasting = self._is_watching or self._programs.followed or self._follows_the_worker()
+            may_rest = is_lasting and has_threads and not (self._held or self._newborn)
+            is_idle = not self._is_woken_within(_REST_S if may_rest and is_idle else _IDLE_S)
             for thread in [*self._newborn] if is_idle else ():  # Its parent may have been killed.
                 self._born(thread, next(filter(None, self._threads.values()), None), False if self._filtered else None)
+
+    def _is_woken_within(self, seconds: float) -> bool:
+        until, fence = time.monotonic() + seconds, self._fence
+        while (left_s := until - time.monotonic()) > 0:
+            self.review_the_fence()
+            if signal.sigtimedwait({signal.SIGCHLD, signal.SIGIO}, min(left_s, fence.rest_s()) if fence else left_s):
+                return True
+            for thread in [*fence.held] if fence else ():
+                self._stopped(thread, cast("Fence", fence).held.pop(thread))
+        return False
 
     # What a thread may ask for
 
@@ -198,10 +212,10 @@ class SystemCallTracer:
         self._writes = observer
         self._observers.insert(0, observer)
 
-    def fence(self, thread: int, observer: Observer) -> None:
-        self._observers.insert(0, observer)
-        self._fence = observer
-        self._programs.usual_origin = Origin(is_a_librarys=True, outlives_batch_warnings=False)
+    def review_the_fence(self, thread: int = 0) -> None:
+        if self._fence and self._fence.review(self._threads, self._seize_the_family):
+            for each in self._threads.keys() - {thread}:
+                ptrace(_INTERRUPT, each, 0)
 
     def take_changes(self, thread: int, key: object) -> list[tuple[str, Any]]:
         """As many as fit an answer: of the set-up with that key, or else of `note_writes`."""
@@ -293,6 +307,38 @@ class SystemCallTracer:
             if any(self._seize(each) and _has_another_tracer(each) for each in others):
                 return False
         return True
+
+    def _follows_the_worker(self) -> bool:
+        return bool(self._fence and self._fence.follows_the_worker)
+
+    def _seize_the_family(self, process: int) -> bool:
+        """With the programs that it has started unseen."""
+        with contextlib.suppress(OSError):
+            self._seize_the_others(process)
+            for child in _children_of(process) - self._threads.keys() if process in self._threads else ():
+                if self._programs.adopt(child) and self._seize_the_family(child):
+                    self._programs.followed |= dict.fromkeys(_threads_beside(child), UNSEEN)
+                    cast("Fence", self._fence).note_a_program()
+                    self._programs.note_libraries(child)
+                else:
+                    self._programs.forget(child)
+        return process in self._threads
+
+    def _is_held_by_the_fence(self, thread: int, event: int, number: int) -> bool:
+        """`_registers` are the thread's."""
+        if not (fence := self._fence) or not fence.sees_every_call or thread in self._installing:
+            return False
+        if number == signal.SIGCONT or (event, number) == (_STOPPED, signal.SIGTRAP):
+            return fence.holds_as_it_wakes(thread)
+        register, value = self._machine.at_entry
+        if event != _FILTERED and not (number == _AT_A_CALL and self._registers[register] == value):
+            return False
+        code, *arguments = (self._registers[each] for each in self._machine.registers)
+        with contextlib.suppress(OSError):  # The thread has been killed, or hides its memory.
+            if not callable(verdict := fence.holds(thread, self._names.get(code, ""), arguments)):
+                return verdict
+            self._awaited.setdefault(thread, []).append(verdict)
+        return False
 
     def _against_any_write(self) -> list[AnyWrite]:
         return [each for each in self._guards.values() if isinstance(each, AnyWrite)]
@@ -408,6 +454,8 @@ class SystemCallTracer:
 
     def _forget(self, thread: int) -> _Guard | None:
         self._held.pop(thread, None)
+        if self._fence:
+            self._fence.held.pop(thread, None)
         self._interruptions.forget(thread)
         self._arriving.discard(thread)
         self._refused.pop(thread, None)
@@ -419,17 +467,17 @@ class SystemCallTracer:
 
     def _stopped(self, thread: int, status: int) -> None:
         event, number, programs = status >> 16, os.WSTOPSIG(status), self._programs
-        if self._fence and (number == signal.SIGCONT or thread in self._paused):
-            self._paused.discard(thread)
-            self._fence.woken()
-        if number in STOP_SIGNALS:
-            self._paused.add(thread)
+        self.review_the_fence(thread)
+        if number == signal.SIGURG and thread in programs.forks:  # It has no pipe to ask by.
+            self._arriving.add(thread)
         if event == _EXITING:
             programs.note_libraries(thread)
             ptrace(_CONTINUE, thread, 0)
             return
         if event in _BIRTHS and (child := _message_of(thread)):
-            programs.born(thread, child)
+            programs.born(
+                thread, child, follows_all=self._follows_the_worker() and cast("Fence", self._fence).is_wanted
+            )
             self._born(child, self._threads[thread], self._filtered.get(thread))
         elif event == _EXECUTED:  # It has taken the id of its process.
             is_filtered, guard = self._filtered.get(former := _message_of(thread)), self._forget(former)
@@ -439,10 +487,15 @@ class SystemCallTracer:
         vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
         if event not in _BIRTHS and not ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
             before = bytes(registers)
+            if self._fence and vector[1] == len(before) and self._is_held_by_the_fence(thread, event, number):
+                self._fence.held[thread] = status
+                return
             if event == _EXECUTED and former in programs.followed:
                 is_free = not (self._is_watching or thread in self._filtered or self._stops_at_every_call(thread))
                 programs.executed(former, thread, registers, can_be_let_go=is_free and vector[1] == len(before))
                 ptrace(_SET_OPTIONS, thread, _OPTIONS | _STOP_AT_EXIT)
+                if self._fence:
+                    self._fence.note_a_program()
             try:
                 if vector[1] != len(before):
                     raise OSError("fn ran a 32-bit program")
@@ -459,13 +512,18 @@ class SystemCallTracer:
             ptrace(_LISTEN, thread, 0)
         elif self._stops_at_every_call(thread):
             ptrace(_TO_THE_CALL, thread, passed_on)
-        elif self._is_watching or any(
-            thread in each for each in (self._filtered, programs.starting, programs.followed)
-        ):
-            ptrace(_CONTINUE, thread, passed_on)
+        elif self._is_kept(thread):
+            ptrace(_TO_THE_CALL if self._fence and self._fence.sees_every_call else _CONTINUE, thread, passed_on)
         else:
             ptrace(_DETACH, thread, passed_on)
             self._forget(thread)
+
+    def _is_kept(self, thread: int) -> bool:
+        kept = self._filtered, self._programs.starting, self._programs.followed
+        if self._is_watching or any(thread in each for each in kept):
+            return True
+        fence = self._fence
+        return bool(fence and fence.follows_the_worker and os.path.exists(f"/proc/{fence.worker}/task/{thread}"))
 
     def _inspect(self, thread: int, event: int, number: int) -> None:
         registers, machine = self._registers, self._machine
@@ -492,10 +550,6 @@ class SystemCallTracer:
             if call == "recvmsg":
                 self._interruptions.keep_header(thread, arguments[1])
         elif event == _FILTERED:
-            if call == "execve":
-                self._programs.note_script(thread, path_in(thread, arguments[:1]))
-            elif call == "mmap" and arguments[2] & 4 and thread in self._programs.followed:
-                self._awaited.setdefault(thread, []).append(lambda _: self._programs.note_libraries(thread))
             is_unjudged = thread in self._filtered and thread not in self._refused and self._only_set_up_of(thread)
             if is_unjudged and self._refuses(thread, call, arguments):
                 self._fail_the_call(thread)
@@ -556,6 +610,14 @@ class SystemCallTracer:
 def _threads_beside(thread: int) -> set[int]:
     """All those of its process."""
     return {*map(int, os.listdir(f"/proc/{thread}/task"))}
+
+
+def _children_of(process: int) -> set[int]:
+    children = set[int]()
+    for thread in _threads_beside(process):
+        with contextlib.suppress(OSError), open(f"/proc/{process}/task/{thread}/children", "rb") as file:
+            children.update(map(int, file.read().split()))
+    return children
 
 
 def _message_of(thread: int) -> int:

@@ -6,19 +6,17 @@ import errno
 import functools
 import os
 import pickle
+import select
+import signal
 import sys
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from treefold._engine.core.position import HAS_PROGRAMS, TRACE_FROM, TRACED_UNTIL, TRACER, new_position
 from treefold._engine.supervision.orphans import unmark
-from treefold._guards.tracing.system_calls import (
-    MACHINES,
-    install_filter,
-    names_of_calls,
-    stop_at_changes,
-    stop_at_closes,
-)
+from treefold._guards.tracing.fence import Fence
+from treefold._guards.tracing.system_calls import MACHINES, install_filter, names_of_calls, stop_at_closes
 from treefold._guards.tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
 from treefold._python.contexts import around_users_code
 from treefold._system.descriptors import is_open_as
@@ -27,14 +25,21 @@ from treefold._system.environment import VARIABLES_AT_START
 _PR_SET_PTRACER, _LEAKS, _NO_LEAK_CHECK = 0x59616D61, "LSAN_OPTIONS", "detect_leaks=0"
 _PROGRAM = """
 import posix, sys
-if posix.fork():  # Before it grows, since a child counts as the worker's memory.
+_, path, dormant, worker, folder = sys.argv
+if not dormant and posix.fork():  # Before it grows, since a child counts as the worker's memory.
     posix._exit(0)
 package = sys.modules["treefold"] = type(sys)("treefold")  # Its own text would import numpy.
-package.__path__ = [sys.argv[1]]
-from treefold._guards.tracing.tracer import become_the_tracer
-become_the_tracer(0, 1)
+package.__path__ = [path]
+if dormant:
+    from treefold._guards.tracing.dormant import is_woken
+    if not is_woken(0, 3):
+        posix._exit(0)
+from treefold._guards.tracing.tracer import Fence, become_the_tracer
+become_the_tracer(0, 1, lambda: Fence(int(worker), 3, folder) if folder else None, [3], was_dormant=bool(dormant))
 """
 _COMMAND = (sys.executable, "-I", "-S", "-c", _PROGRAM, __file__.rsplit("/", 3)[0])
+_IN_THE_BACKGROUND = ("/bin/sh", "-c", 'exec 4<&0; "$@" <&4 4<&- & echo $!', "sh")
+"""The worker need not wait for a Python to start."""
 _machine = MACHINES.get(os.uname().machine)
 _ASKING = next((code for code, call in names_of_calls(_machine).items() if call == "faccessat"), 0) if _machine else 0
 _libc = ctypes.CDLL(None)
@@ -48,9 +53,12 @@ class _Link:
     def __init__(self) -> None:
         self._lock, self._refusal = threading.RLock(), ""
         self._pipes: dict[int, os.stat_result] = {}
-        self._was_asked = False
+        self._was_asked = self._is_a_followed_fork = False
+        self.position = new_position()
+        self.fence: tuple[int, os.stat_result, str] | None = None
+        """A descriptor of the worker's position, its status, and the worker's temporary folder."""
 
-    def start(self, launch: Callable[[int, int], int]) -> None:
+    def start(self, launch: Callable[[int, int], int]) -> int:
         self._close()
         (arrivals, to_tracer), (from_tracer, replies) = os.pipe(), os.pipe()
         self._pipes = {each: os.fstat(each) for each in (to_tracer, from_tracer)}
@@ -61,10 +69,25 @@ class _Link:
             os.close(replies)
         with contextlib.suppress(ChildProcessError):
             os.waitpid(child, 0)
-        _libc.prctl(_PR_SET_PTRACER, *map(_long, (int(os.read(from_tracer, 64) or 0), 0, 0, 0)))
+        tracer = self.position[TRACER] = int(os.read(from_tracer, 64) or 0)
+        _libc.prctl(_PR_SET_PTRACER, *map(_long, (tracer, 0, 0, 0)))
+        return tracer
+
+    def keep_one_ready(self) -> None:
+        with self._lock:
+            poll = select.poll()
+            for descriptor in (pipes := self._own_pipes()):
+                poll.register(descriptor, 0)
+            is_needed = not self._refusal and (len(pipes) < 2 or poll.poll(0))
+            if is_needed and (tracer := self.start(functools.partial(_spawn, is_dormant=True))):
+                unmark(tracer)
 
     def ask(self, request: tuple[Any, ...]) -> Any:
         with self._lock:
+            if self._is_a_followed_fork:
+                signal.pthread_kill(threading.get_ident(), signal.SIGURG)
+                if answer := _send(request):
+                    return answer[0]
             self._was_asked = True
             if not self._refusal:
                 try:
@@ -88,7 +111,8 @@ class _Link:
 
     def start_anew(self) -> None:
         """In a fork."""
-        self._lock = threading.RLock()
+        self._is_a_followed_fork |= bool(self.position[TRACED_UNTIL])
+        self._lock, self.position, self.fence = threading.RLock(), new_position(), None
         self._close()
 
     def _arrive(self) -> int:
@@ -123,6 +147,32 @@ def end_an_idle_tracer() -> None:
     _link.dismiss()
 
 
+def use_a_fence(position: memoryview, descriptor: int, folder: str) -> None:
+    """Every tracer of this worker's will have one."""
+    _link.position, _link.fence = position, (descriptor, os.fstat(descriptor), folder)
+
+
+def keep_one_ready() -> None:
+    """A tracer that follows the worker once `TRACE_FROM` has come."""
+    _check_the_machine()
+    _link.keep_one_ready()
+
+
+def follow_the_worker_now() -> None:
+    """If it was to be followed soon."""
+    if (position := _link.position)[TRACE_FROM] and not position[TRACED_UNTIL]:
+        position[TRACE_FROM] = 1
+        with contextlib.suppress(OSError):
+            ask("review_the_fence")
+
+
+def has_seen_programs() -> bool:
+    """Since the last call."""
+    if has_seen := bool(_link.position[HAS_PROGRAMS]):
+        _link.position[HAS_PROGRAMS] = False
+    return has_seen
+
+
 def tell_if_traced(*request: Any) -> Any:
     return answer[0] if _machine and (answer := _send(request)) else None
 
@@ -145,7 +195,12 @@ def in_a_librarys_import() -> Iterator[None]:
 def watch_from_birth(make_observer: Callable[[], Observer], kept: int) -> None:
     """The observer is made in the tracer, a fork of this process in which that descriptor is kept."""
     _check_the_machine()
-    _link.start(lambda arrivals, replies: os.fork() or become_the_tracer(arrivals, replies, [kept], make_observer))
+    worker, fence = os.getpid(), _link.fence
+
+    def make_fence() -> Fence | None:
+        return fence and Fence(worker, kept, fence[2], is_for_good=True)
+
+    _link.start(lambda ins, outs: os.fork() or become_the_tracer(ins, outs, make_fence, [kept], make_observer))
     watch()
     stop_at_closes()
 
@@ -157,14 +212,6 @@ def watch() -> None:
         raise OSError("a thread has another tracer")
     install_filter(_machine)
     ask("watch")  # A thread may have been starting another.
-    os.environ[_LEAKS] = _without_a_leak_check()
-
-
-def watch_changes() -> None:
-    _check_the_machine()
-    if not ask("watch"):
-        raise OSError("a thread has another tracer")
-    stop_at_changes(REQUEST)
     os.environ[_LEAKS] = _without_a_leak_check()
 
 
@@ -194,10 +241,15 @@ def _check_the_machine() -> None:
         raise OSError(errno.ENOSYS, f"treefold does not know the system calls of {os.uname().machine}")
 
 
-def _spawn(arrivals: int, replies: int) -> int:
+def _spawn(arrivals: int, replies: int, *, is_dormant: bool = False) -> int:
     """A fork would run the libraries' hooks, and keep the job's memory in use."""
     actions = [(os.POSIX_SPAWN_DUP2, arrivals, 0), (os.POSIX_SPAWN_DUP2, replies, 1)]
-    child = os.posix_spawn(_COMMAND[0], _COMMAND, VARIABLES_AT_START, file_actions=actions)
+    folder = ""
+    if _link.fence and is_open_as(*_link.fence[:2]):
+        position, _, folder = _link.fence
+        actions.append((os.POSIX_SPAWN_DUP2, position, 3))
+    command = (*_IN_THE_BACKGROUND * is_dormant, *_COMMAND, "dormant" * is_dormant, str(os.getpid()), folder)
+    child = os.posix_spawn(command[0], command, VARIABLES_AT_START, file_actions=actions)
     unmark(child)  # It is small and mostly brief, and no job is to fail for its memory.
     return child
 

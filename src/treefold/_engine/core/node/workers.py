@@ -75,6 +75,8 @@ class WorkerState:
     """It is waiting for an answer from its driver."""
     is_held_up: bool = False
     """Its driver had no room for output at the last sample."""
+    is_at_the_fence: bool = False
+    """Its item waits for a lease."""
     waited_s: float = 0.0
     waited_at: float = -inf
     """For how long in all it has waited for streams, and when it was last seen to in this task."""
@@ -97,6 +99,12 @@ class WorkerState:
         self.idle_s = self.idle_s + seconds if is_same and activity == self.activity else 0.0
         self.stopping_s += seconds * self.ending
         self.item, self.activity, self.sampled_at = item, activity, now
+
+    def note_the_fence(self, is_there: bool) -> None:
+        """That wait is no stall. But it makes way for other jobs as a stall does, while its driver is silent."""
+        if self.is_at_the_fence and not is_there:
+            self.item_s = self.idle_s = 0.0
+        self.is_at_the_fence = is_there
 
     def note_wait(self, total_s: float, now: float) -> None:
         """A wait for a stream is no cost of the task. Nor is it a stall, unless the driver has called it off."""
@@ -130,7 +138,8 @@ class WorkerState:
 
     def running(self, task: Task, now: float) -> Running:
         # One that is dismissed counts as stopping, but its time for that has yet to run.
-        facts = (self.item, self.item_s, self.idle_s, self.stopping_s or SAMPLE_S * self.is_dismissed)
+        item_s, idle_s = (0.0, 0.0) if self.is_at_the_fence else (self.item_s, self.idle_s)
+        facts = (self.item, item_s, idle_s, self.stopping_s or SAMPLE_S * self.is_dismissed)
         return Running(task.span, now - self.since, task.kind == "map", task.id, *facts)
 
     @property
@@ -206,7 +215,7 @@ class WorkerTable:
         worker.stop_at, worker.is_to_stop = now + job.folding.sizing.longest_s(task), False
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
-        worker.is_held_up = worker.cuts_nothing = False
+        worker.is_held_up = worker.is_at_the_fence = worker.cuts_nothing = False
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
         worker.waited_at = -inf
         worker.has_mapped |= task.kind == "map"

@@ -1,0 +1,119 @@
+"""A worker's lease: an item changes a file that holds data only while no other node can have been given that item.
+
+A repeat also keeps a copy of what it empties, which is put back if it fails. The node writes the lease's terms into the
+worker's position. The worker obeys them in Python's own calls, and its tracer in those of compiled code and programs.
+"""
+
+import contextlib
+import io
+import os
+import stat
+import time
+from collections.abc import Callable, Collection
+
+from treefold._engine.core.position import AT_THE_FENCE, HAS_COPIES, IS_A_REPEAT, LEASE, NO_ITEM, TASK
+from treefold._system.durable_files import STAGING
+
+POLL_S = 0.01
+UNDO = ".undo"
+"""Follows the name of a worker's temporary folder in those of the files that say what to undo if its task fails."""
+_Opener = Callable[[bytes], contextlib.AbstractContextManager[int]]
+_BLOCK_BYTES, _STILL_WAITING_NS = 1 << 20, 250_000_000
+
+
+def now_ns() -> int:
+    """Unlike the monotonic clock, this one runs on while the machine is suspended."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+
+
+class Lease:
+    def __init__(self, position: memoryview, folder: str, opened: _Opener) -> None:
+        """`folder` is the worker's temporary one. A worker opens files in its own way, which keeps its locks."""
+        self.position, self._list, self._opened = position, folder + UNDO, opened
+        self._temporary = os.path.realpath(os.path.dirname(folder)) + "/"
+        self._attempt, self._seen = (0, NO_ITEM), set[str]()
+
+    @property
+    def left_s(self) -> float:
+        return max(self.position[LEASE] - now_ns(), 0) / 1e9
+
+    @property
+    def is_in_an_item(self) -> bool:
+        return bool(self.position[TASK] and self.position[0] != NO_ITEM)
+
+    def has_to_wait(self) -> bool:
+        """If so, the node is told that the worker does."""
+        if has_to := self.is_in_an_item and not self.left_s:
+            self.position[AT_THE_FENCE] = now_ns() + _STILL_WAITING_NS
+        return has_to
+
+    def status_of(self, path: str) -> os.stat_result | None:
+        """None unless it is a file that another attempt could write too."""
+        with contextlib.suppress(OSError, ValueError):
+            is_own = (real := os.path.realpath(path)).startswith((self._temporary, "/memfd:", "/proc/", "/sys/"))
+            if not (is_own or STAGING in real) and stat.S_ISREG((status := os.stat(path)).st_mode) and status.st_nlink:
+                return status
+        return None
+
+    def allows(self, path: str, *, is_emptying: bool) -> bool:
+        """Whether the file may be changed now. If not, ask again after `POLL_S`."""
+        needs_a_copy = is_emptying and self.position[IS_A_REPEAT]
+        if not self.is_in_an_item or (self.left_s and not needs_a_copy):
+            return True
+        if (holds_data := bool((status := self.status_of(path)) and status.st_size)) and self.has_to_wait():
+            return False
+        if needs_a_copy and self._is_news(path := os.path.realpath(path)) and holds_data:
+            with contextlib.suppress(OSError):  # If it then fails, the item is mapped once more.
+                self._keep(path)
+        return not (holds_data and self.has_to_wait())
+
+    def _is_news(self, path: str) -> bool:
+        """What an attempt has written itself is not worth a copy."""
+        if self._attempt != (attempt := (self.position[TASK], self.position[0])):
+            self._attempt, self._seen = attempt, set()
+        is_news = path not in self._seen
+        self._seen.add(path)
+        return is_news
+
+    def _keep(self, path: str) -> None:
+        self.position[HAS_COPIES], copy = True, f"{self._list}.{os.urandom(4).hex()}"
+        with io.FileIO(self._list, "a") as listing:
+            listing.write(os.fsencode(f"{self.position[0] - 1}\0{copy}\0{path}\0"))
+        self._copy(path, f"{copy}~", os.O_CREAT)
+        os.rename(f"{copy}~", copy)
+
+    def settle(self, failed: Collection[int]) -> set[int]:
+        """Puts back what those items have left shorter than they found it. Gives those whose files still differ."""
+        spoilt = set()
+        with contextlib.suppress(FileNotFoundError):
+            with io.FileIO(self._list) as listing:
+                words = iter(os.fsdecode(listing.read()).split("\0"))
+            for item, copy, path in zip(words, words, words, strict=False):
+                if int(item) in failed and not self._put_back(copy, path):
+                    spoilt.add(int(item))
+                for each in (copy, f"{copy}~"):
+                    with contextlib.suppress(OSError):
+                        os.unlink(each)
+            os.unlink(self._list)
+        return spoilt
+
+    def _put_back(self, copy: str, path: str) -> bool:
+        """A file that is no shorter may have other items' updates. Without a lease, any may have another attempt's."""
+        with contextlib.suppress(OSError):
+            if os.path.getsize(path) < os.path.getsize(copy) and self.left_s:
+                self._copy(copy, path, 0)
+                return True
+            with self._opened(os.fsencode(copy)) as kept, self._opened(os.fsencode(path)) as left:
+                while (block := os.read(kept, _BLOCK_BYTES)) == os.read(left, _BLOCK_BYTES):
+                    if not block:
+                        return True
+        return False
+
+    def _copy(self, source: str, target: str, flags: int) -> None:
+        """It does not empty the target first."""
+        with (
+            self._opened(os.fsencode(source)) as reader,
+            io.BufferedWriter(io.FileIO(os.open(target, os.O_WRONLY | flags, 0o600), "w")) as writer,
+        ):
+            while block := os.read(reader, _BLOCK_BYTES):
+                writer.write(block)

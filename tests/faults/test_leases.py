@@ -1,0 +1,193 @@
+"""An attempt that has been replaced changes no file, and a repeat that fails is undone."""
+
+import contextlib
+import ctypes
+import glob
+import operator
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+import treefold
+from tests.usercode.test_upgrades import start_node  # noqa: F401
+from treefold._engine.core.position import AT_THE_FENCE, POSITION_BYTES
+
+
+def until(has_happened):
+    deadline = time.monotonic() + 120
+    while not has_happened():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def mark(path, text="yes"):
+    """False if it was there. A link is no file that holds data."""
+    with contextlib.suppress(FileExistsError):
+        os.symlink(str(text), path)
+        return True
+    return False
+
+
+def is_traced():
+    return "TracerPid:\t0\n" not in Path("/proc/self/status").read_text()
+
+
+def node_of(worker):
+    return psutil.Process(worker).parent().parent()
+
+
+def is_at_the_fence(worker):
+    for link in glob.glob(f"/proc/{worker}/fd/*"):
+        with contextlib.suppress(OSError):
+            if "treefold-position" in os.readlink(link):
+                return bool(memoryview(Path(link).read_bytes()[:POSITION_BYTES]).cast("q")[AT_THE_FENCE])
+    return False
+
+
+def resume(processes):
+    for each in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            each.resume()
+
+
+@pytest.fixture
+def cluster(start_node, tmp_path):  # noqa: F811
+    nodes = [start_node(tmp_path / "site") for _ in range(2)]
+    try:
+        with treefold.Cluster([each.address for each in nodes], min_nodes=2) as cluster:
+            yield cluster
+    finally:
+        for node in (psutil.Process(each.pid) for each in nodes):
+            resume([node, *node.children(recursive=True)])
+
+
+def by_python(path, text, midway):
+    with open(path, "w") as file:
+        midway()
+        file.write(text)
+
+
+def by_c(path, text, midway):
+    c = ctypes.CDLL(None)
+    c.fopen.restype = ctypes.c_void_p
+    file = ctypes.c_void_p(c.fopen(bytes(path), b"w"))
+    midway()
+    c.fputs(text.encode(), file), c.fclose(file)
+
+
+def by_a_shell(path, text, midway):
+    subprocess.run(f": > {path}", shell=True, check=True)
+    midway()
+    subprocess.run(f"printf {text} > {path}", shell=True, check=True)
+
+
+def by_output(path, text, midway):
+    with treefold.output(path) as temporary:
+        by_c(temporary, text, midway)
+
+
+@pytest.mark.parametrize(
+    ("write", "is_open"),
+    [(by_python, False), (by_c, False), (by_a_shell, False), (by_c, True), (by_output, True)],
+)
+def test_a_node_that_wakes_after_the_call_leaves_its_files_alone(cluster, tmp_path, write, is_open):
+    def wait_for_the_pause():
+        until(is_traced)
+        if mark(tmp_path / "first", os.getpid()):
+            until((tmp_path / "woken").is_symlink)
+
+    def migrate(item):
+        if not is_open:
+            wait_for_the_pause()
+        write(shot, "whole", wait_for_the_pause if is_open else lambda: None)
+        mark(tmp_path / f"written by {os.getpid()}")
+        return item
+
+    (shot := tmp_path / "out/shot").parent.mkdir()
+    job = cluster.submit(migrate, operator.add, range(1))
+    until((tmp_path / "first").is_symlink)
+    worker = int(os.readlink(tmp_path / "first"))
+    family = (node := node_of(worker)).children(recursive=True)
+    for each in (node, *family):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            each.suspend()
+    job.result()
+    assert shot.read_text() == "whole"
+    shot.write_text("next round")
+    mark(tmp_path / "woken")
+    resume(family)
+    until(lambda: is_at_the_fence(worker) or (tmp_path / f"written by {worker}").is_symlink())
+    node.resume()
+    until(lambda: not psutil.pid_exists(worker))
+    assert shot.read_text() == "next round"
+    until(lambda: os.listdir(shot.parent) == ["shot"])
+
+
+@pytest.mark.parametrize(
+    ("write", "how"), [(by_python, "raises"), (by_a_shell, "raises"), (by_c, "dies"), (by_python, "is cancelled")]
+)
+def test_a_repeat_that_fails_leaves_the_file_as_it_was(cluster, tmp_path, write, how):
+    def fail():
+        if how == "raises":
+            raise FileNotFoundError("the first attempt has removed its input")
+        if how == "dies":
+            os.kill(os.getpid(), signal.SIGKILL)
+        mark(tmp_path / "emptied")
+        signal.pause()
+
+    def convert(item):
+        if shot.exists():
+            write(shot, "", fail)
+        write(shot, "rows", lambda: None)
+        node_of(os.getpid()).suspend()
+        return item
+
+    shot = tmp_path / "shot"
+    job = cluster.submit(convert, operator.add, range(1), retries=0)
+    if how == "is cancelled":
+        until((tmp_path / "emptied").is_symlink)
+        job.cancel()
+        until(lambda: shot.read_text() == "rows")
+    else:
+        with pytest.raises(FileNotFoundError if how == "raises" else treefold.WorkerCrashed):
+            job.result()
+    assert shot.read_text() == "rows"
+
+
+def test_a_node_that_is_back_leaves_the_files_that_imap_has_yielded(cluster, tmp_path):
+    def migrate(item):
+        if item:
+            return time.sleep(0.05)  # The call goes on.
+        if mark(tmp_path / "first", os.getpid()):
+            (node := node_of(os.getpid())).suspend()
+            until((tmp_path / "yielded").is_symlink)
+            node.resume()
+        (tmp_path / "0").write_text("whole")
+        mark(tmp_path / f"0 written by {os.getpid()}")
+        return item
+
+    values = cluster.imap(migrate, range(100_000))
+    assert next(values) == 0
+    (tmp_path / "0").write_text("the loop's")
+    worker = int(os.readlink(tmp_path / "first"))
+    mark(tmp_path / "yielded")
+    until(lambda: not psutil.pid_exists(worker) or (tmp_path / f"0 written by {worker}").is_symlink())
+    assert (tmp_path / "0").read_text() == "the loop's"
+    values.close()
+
+
+def test_a_job_is_traced_only_until_it_is_shown_to_write_nothing(start_node, tmp_path):  # noqa: F811
+    def fn(item):
+        if not item:
+            until(is_traced)
+        return [(is_traced(), "NoNewPrivs:\t1" in Path("/proc/self/status").read_text())]
+
+    has_no_new_rights = "NoNewPrivs:\t1" in Path("/proc/self/status").read_text()
+    with treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
+        seen = cluster.map_reduce(fn, operator.add, range(4), check_op=False)
+    assert seen == [(True, has_no_new_rights), *[(False, has_no_new_rights)] * 3]
