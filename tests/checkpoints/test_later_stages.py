@@ -6,7 +6,7 @@ import signal
 import pytest
 
 STAGES = """
-import operator, os, pathlib
+import operator, os, pathlib, sys
 import treefold
 
 def prepare(shot):
@@ -17,7 +17,7 @@ def solve(shot):
     pathlib.Path(f"work/image{shot}").write_text("image")
     return os.rmdir(f"work/todo{shot}") or 0
 
-treefold.map_reduce(prepare, operator.add, range(2), checkpoint="saved")
+treefold.map_reduce(prepare, operator.add, range(2), checkpoint="saved", ignore_files=sys.argv[1:])
 if not os.environ.get("SKIPS"):
     treefold.map_reduce(solve, operator.add, range(2), checkpoint="saved")
 if os.environ.get("DIES"):
@@ -33,6 +33,8 @@ def test_a_restart_finds_its_folders_as_the_killed_run_left_them(start_script, t
     (first := start_script(DIES="1")).communicate()
     assert first.returncode == -signal.SIGKILL
     printed, said = start_script(SKIPS=skips).communicate()
+    assert not printed and f"left in {tmp_path}/work/todo0" in said, said
+    printed, said = start_script("work/todo*", SKIPS=skips).communicate()
     assert printed == "image0 image1 input0 input1\n", said
 
 
@@ -69,7 +71,7 @@ def test_an_unfinished_call_misses_its_saved_items_markers_and_no_other_empty_fo
     (tmp_path / "done").mkdir()
     (tmp_path / "go").touch()
     printed, said = start_script().communicate()
-    if step == "a marker":
+    if step != "a work folder":
         assert not printed and f"left in {tmp_path}/done/" in said, said
         shutil.copytree(tmp_path / "away", tmp_path / "done", dirs_exist_ok=True)
         printed, said = start_script().communicate()
