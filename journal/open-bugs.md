@@ -97,7 +97,7 @@ Seven more minutes, at a load of 100 to 160, also broke `no_hang`: a call took 1
 | `record_of_two_appended_arrays_is_split` | Tried: a lock among a machine's workers from the first array until the file is closed, given up after 5 s. No record was split, but items that compute between their arrays ran one at a time: 8.3 s for 2.3 s on 4 workers. It was taken out. |
 | `line_left_open_beside_a_watched_job_is_cut` | Not tried again. The script waits for the job, the job for its rows, and they for the script's line, so [one has to give way](bugs/waiting-for-the-scripts-line-stalled-jobs.md). |
 | `retried_attempt_leaves_half_a_binary_record` | For text that a `with` closes, [tried and undone](bugs/a-retried-attempt-left-half-a-row.md). In a binary file nothing shows where a record ends, and to drop all would lose whole ones that the retry skips. |
-| `cached_set_up_resets_a_small_part`, `cached_delete_in_a_large_database_loses_rows`, `items_write_back_a_whole_file`, `librarys_rows_wait_for_its_imports_handler`, `copy_of_a_stream_writes_to_the_original` | Each is what a fix left. The file in `bugs/` that names the script says why. |
+| `items_write_back_a_whole_file`, `librarys_rows_wait_for_its_imports_handler`, `copy_of_a_stream_writes_to_the_original` | Each is what a fix left. The file in `bugs/` that names the script says why. |
 | `zarr_attributes_under_a_lock_are_refused`, `lock_file_with_a_pid_is_refused`, `cached_method_of_new_objects_is_refused` | Not tried. For the first, the lead is to draw turns [as for FITS](bugs/fits-updates-undid-each-other.md). The last has grown: such a method is now refused for any refill in place, and not only for one with zeros. |
 
 ## Storage
