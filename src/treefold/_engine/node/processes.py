@@ -33,6 +33,7 @@ from treefold._engine.supervision.protocol import (
     MARK,
     Ask,
     Computed,
+    CutShort,
     FromWorker,
     KeepParcel,
     Need,
@@ -326,7 +327,7 @@ class WorkerProcess:
         if isinstance(message, Stopped):  # also unasked, if it has no room for another leaf
             most, self._is_cut = self.task.span[1] - (not self._is_cut), False
             return self.task.span[0] < message.reached <= most
-        if self._is_cut and not isinstance(message, Raised):
+        if self._is_cut and not isinstance(message, Raised | CutShort):
             return False
         if isinstance(message, Need):
             self._needs = self.task

@@ -71,6 +71,8 @@ class Fence:
         """Until the next review."""
         if self.held:
             return POLL_S
+        if self._is_for_good and not self.is_wanted:  # Its filter stops at every open.
+            return float("inf")
         lease_s = float("inf") if self._has_lapsed else max(self._leased_until - now_ns(), 0) / 1e9
         return lease_s if self.follows_the_worker else min(lease_s, FIRST_LOOK_S)
 

@@ -157,24 +157,6 @@ def _stopping_at(machine: Architecture, calls: dict[int, str], only_if: dict[str
     return [*steps, (give, 0, 0, allow)]
 
 
-def stop_at_changes(request: int) -> None:
-    """At the calls that may change a file or run one, and at a `faccessat` of `request`."""
-    machine, equals, has_bits, writes = MACHINES[os.uname().machine], 0x15, 0x45, os.O_ACCMODE | os.O_TRUNC
-    only_if = {"open": (1, has_bits, writes), "openat": (2, has_bits, writes), "faccessat": (0, equals, request)}
-    calls = _those_of(_NAME_FILES | _WRITE, "open", "creat", "truncate", "ftruncate", "unlink", "rename", "execve")
-    steps = _stopping_at(
-        machine, _numbers(machine, calls | {"faccessat": _NAME_FILES["faccessat"]} | SHIELDED), only_if
-    )
-    code = _NAME_FILES["mmap"][machine.column] or 0
-    maps_code = [
-        (equals, 0, 3, code),
-        (0x20, 0, 0, 16 + 8 * 2),
-        (has_bits, 0, 1, mmap.PROT_EXEC),
-        (6, 0, 0, 0x7FF00000),
-    ]
-    _install(machine, [*steps[:-1], *maps_code, steps[-1]])
-
-
 def stop_at_closes() -> None:
     """And at `ftruncate` and the calls that may take a lock, beside those of `install_filter`."""
     machine, is_at_least = MACHINES[os.uname().machine], 0x35
