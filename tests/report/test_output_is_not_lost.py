@@ -90,6 +90,14 @@ def test_a_kept_file_that_cannot_be_flushed_fails_the_job(cluster):
         cluster.map_reduce(lambda _: rows().write(b"row\n"), operator.add, range(4))
 
 
+def test_but_no_later_one():
+    rows = functools.cache(lambda: open("/dev/full", "ab"))  # noqa: SIM115
+    with treefold.Cluster.local(1, 1) as cluster:
+        with pytest.raises(treefold.JobError, match="No space left"):
+            cluster.map_reduce(lambda _: rows().write(b"row\n"), max, [0])
+        assert cluster.map_reduce(abs, max, [7]) == 7
+
+
 def test_a_c_stream_that_cannot_be_flushed_fails_the_job():
     def write(_):
         libc = ctypes.CDLL(None)

@@ -92,8 +92,8 @@ def _words_in(line: str) -> list[str]:
 def take() -> set[str]:
     """The top-level modules that the commands since the last call import outright."""
     found = set[str]()
-    while program_builds.python_scripts:
-        guard.commands.add((os.path.dirname(script := program_builds.python_scripts.pop()), "", script))
+    while program_builds.commands.python_scripts:
+        guard.commands.add((os.path.dirname(script := program_builds.commands.python_scripts.pop()), "", script))
     while guard.commands:
         with contextlib.suppress(OSError, SyntaxError, ValueError, RecursionError):
             found |= _imports_of(*guard.commands.pop())

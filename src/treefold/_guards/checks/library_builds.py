@@ -4,20 +4,26 @@ import contextlib
 import io
 import re
 import tempfile
-from typing import ClassVar
 
-from treefold._guards.checks.looks import Looks
+from treefold._shipping.loading.other_files import unnoticed
 from treefold._shipping.pack import questions
 from treefold._shipping.pack.question import Ask
 from treefold._system.accounts import NameService
+from treefold._system.lifetimes import Lifetime, State
 from treefold._system.loaded_libraries import Loaded, users_libraries
 
 
-class _Process:
-    libraries: ClassVar[dict[str, Loaded]] = {}
-    """The first under each path."""
-    mapped_code: ClassVar[list[bytes]] = []
-    """Its size at the last look. That is far cheaper to read than the memory maps."""
+class _Process(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.libraries: dict[str, Loaded] = {}
+        """The first under each path."""
+        self.mapped_code: list[bytes] = []
+        """Its size at the last look. That is far cheaper to read than the memory maps."""
+
+
+_process = _Process()
 
 
 def are_outdated() -> bool:
@@ -32,27 +38,27 @@ class LibraryBuilds:
         self._ask, self._agreed, self._inherited = ask, 0, _shared()
 
     def difference(self, *, is_replaceable: bool) -> str:
-        with NameService.unwatched(), Looks.unnoticed():
+        with NameService.unwatched(), unnoticed():
             with contextlib.suppress(OSError):  # `fn` may have left no descriptor.
                 _look()
-            if self._agreed == len(_Process.libraries):
+            if self._agreed == len(_process.libraries):
                 return ""
             inherited, self._inherited = self._inherited, []
             if is_replaceable and any(each.is_outdated() for each in inherited):  # as by the job's `setup`
                 return "a shared library has been built again since an earlier call loaded it"
-        news, self._agreed = sorted(_shared(self._agreed)), len(_Process.libraries)
+        news, self._agreed = sorted(_shared(self._agreed)), len(_process.libraries)
         return self._ask(questions.OtherLibrary(tuple(news))) if news else ""
 
 
 def _shared(start: int = 0) -> list[Loaded]:
     """No other worker has those in the temporary folder."""
-    libraries = [*_Process.libraries.values()][start:]
+    libraries = [*_process.libraries.values()][start:]
     return [each for each in libraries if not each.path.startswith(f"{tempfile.gettempdir()}/")]
 
 
 def _look() -> None:
     with io.FileIO("/proc/self/status") as status:
         mapped_code = re.findall(rb"VmLib:.*", status.read(1 << 16))
-    if mapped_code != _Process.mapped_code:
-        _Process.libraries |= {it.path: it for it in users_libraries(lambda path: path not in _Process.libraries)}
-        _Process.mapped_code = mapped_code
+    if mapped_code != _process.mapped_code:
+        _process.libraries |= {it.path: it for it in users_libraries(lambda path: path not in _process.libraries)}
+        _process.mapped_code = mapped_code

@@ -142,8 +142,6 @@ class Looks(Guard):
     def is_in_the_missing_folder(self, path: Any) -> bool:
         return bool(missing_folder) and isinstance(path, str | bytes) and self._for_the_caller(os.fsdecode(path))[1]
 
-    unnoticed = staticmethod(unnoticed)
-
     @classmethod
     def notice(cls, path: Any, look: Look, *, is_opening: bool = False) -> None:
         self = cls._in_force

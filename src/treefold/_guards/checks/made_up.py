@@ -18,12 +18,15 @@ import numpy as np
 from treefold._python.mentions import mentions
 from treefold._python.objects import is_larger
 from treefold._shipping.pack.cache_entries import all_parts, is_a_librarys_object
+from treefold._system.lifetimes import Lifetime, State
 
 _LARGEST_BYTES, _LONGEST_NAME = 1 << 20, 4096
 _CLOCKS = frozenset({"now", "utcnow", "today", "time", "time_ns", "strftime"})
 
 
-class _Deeds(threading.local):
+class _Deeds(threading.local, State):
+    lifetime = Lifetime.WORKER
+
     def __init__(self) -> None:
         self.folders = self.draws = 0
         self.last_folder: Any = ""

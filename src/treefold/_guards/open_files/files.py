@@ -33,7 +33,7 @@ class OpenFiles(Guard):
     lifetime = Lifetime.WORKER
 
     def __init__(self) -> None:
-        self.failures: list[tuple[str, OSError]] = []
+        self.failures: list[tuple[Any, OSError]] = []
         """Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
         self.written: weakref.WeakSet[Any] = weakref.WeakSet()
         self.made_by_mkstemp: dict[int, os.stat_result] = {}
@@ -61,7 +61,10 @@ class OpenFiles(Guard):
         yield
         flush_all()
         spared_locks.close_the_harmless()
-        for name, error in self.failures:
+        for file in {file for file, _ in self.failures}.intersection(self.written):
+            self.written.discard(file)  # It is not to fail later jobs too.
+        for file, error in self.failures:
+            name = getattr(file, "name", file)
             raise JobError(f"fn left {name} open, and what items wrote to it could not be flushed: {error}") from error
 
 
@@ -123,7 +126,7 @@ def flush_all() -> None:
             with contextlib.suppress(BrokenPipeError, ValueError):  # Its program has ended, or it is closed.
                 file.flush()
         except OSError as error:
-            guard.failures.append((str(getattr(file, "name", file)), error))
+            guard.failures.append((file, error))
     try:
         with contextlib.suppress(BrokenPipeError):
             flush_c_streams()

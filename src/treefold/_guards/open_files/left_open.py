@@ -8,7 +8,7 @@ import stat
 import time
 from collections import Counter
 from collections.abc import Iterator
-from typing import Any, ClassVar
+from typing import Any
 
 from treefold._errors import JobError
 from treefold._guards.open_files import exit_handlers, files
@@ -30,17 +30,26 @@ from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.guard import Guard, Task
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._system.libc import descriptors_of_c_streams
-from treefold._system.lifetimes import Lifetime
+from treefold._system.lifetimes import Lifetime, State
+
+
+class _Outcome(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.lost = ""
+        """Output that this worker has failed to finish. It then ends."""
+        self.written_anew = Counter[str]()
+        """For the next `Unfinished`."""
+
+
+outcome = _Outcome()
 
 
 class LeftOpen(Guard):
     """Those that one job's tasks have left. A library may write to one, or free its lock, only as it closes it."""
 
     lifetime = Lifetime.JOB
-    lost: ClassVar[str] = ""
-    """Output that this worker has failed to finish. It then ends."""
-    written_anew: ClassVar[Counter[str]] = Counter()
-    """For the next `Unfinished`."""
 
     def __init__(self, ignored: IgnoredFiles) -> None:
         self._ignored = ignored
@@ -70,7 +79,7 @@ class LeftOpen(Guard):
     def unfinished(self) -> str:
         """An output that may lack what finished items have written to it, or nothing."""
         fed = [each.output for each in self._pipelines if each.is_open() and each.may_have_output()]
-        return self.lost or next(iter(self._unfinished_files() + fed), "")
+        return outcome.lost or next(iter(self._unfinished_files() + fed), "")
 
     def unfinished_files(self) -> dict[str, bool]:
         """With each path: whether it is known to take one writer at a time, as an archive or a compressor's does."""
@@ -164,9 +173,9 @@ class LeftOpen(Guard):
             collector.collect()
         released, closed_at = [self._close_files(), *map(Pipeline.close, self._pipelines)], time.monotonic()
         for each in self._pipelines:
-            LeftOpen.lost = each.wait_for_loss(closed_at) or self.lost
+            outcome.lost = each.wait_for_loss(closed_at) or outcome.lost
         self._pipelines, self._buffered = [], {}
-        return all(released) and not self.lost
+        return all(released) and not outcome.lost
 
     def _close_files(self) -> bool:
         written = [each for each in self._files if not each.only_reads() and each.is_open()]
@@ -194,14 +203,14 @@ class LeftOpen(Guard):
             try:
                 close()
             except OSError:  # as when the disk is full
-                LeftOpen.lost = next(iter(paths), self.lost)
+                outcome.lost = next(iter(paths), outcome.lost)
             except Exception:  # It has been closed by another.
                 continue
         if is_compiled:
             exit_handlers.run_those_of_compiled_code()
         bare = {held.path for held in self._buffered.values() if held.is_bare}
         if (left := bare.intersection(self._unfinished_files())) and self._may_python_yet_close_one():
-            LeftOpen.lost = min(left)
+            outcome.lost = min(left)
         return False
 
     def _may_python_yet_close_one(self) -> bool:

@@ -8,6 +8,8 @@ import struct
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from treefold._system.lifetimes import Lifetime, State
+
 _ELF, _ELF_64 = b"\x7fELF", b"\x7fELF\x02\x01"
 _HEADER, _SECTION = struct.Struct("<40xQ12xHH"), struct.Struct("<II16xQQ24x")
 _TAKES_NO_ROOM, _BUILD_ID = 8, b".note.gnu.build-id"
@@ -32,8 +34,17 @@ class ProgramFile(NamedTuple):
 
 
 _Opener = Callable[[bytes], contextlib.AbstractContextManager[int]]
-_known: dict[tuple[int, int], ProgramFile] = {}
-"""By device and inode."""
+
+
+class _Programs(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.known: dict[tuple[int, int], ProgramFile] = {}
+        """By device and inode."""
+
+
+_programs = _Programs()
 
 
 @contextlib.contextmanager
@@ -45,10 +56,10 @@ def plainly_opened(path: bytes) -> Iterator[int]:
 def examine(path: str, opened: _Opener = plainly_opened) -> ProgramFile:
     """A worker opens files in its own way, which keeps its locks."""
     status = os.stat(path)
-    if not (known := _known.get((status.st_dev, status.st_ino))) or known.changed_at != status.st_ctime:
+    if not (known := _programs.known.get((status.st_dev, status.st_ino))) or known.changed_at != status.st_ctime:
         with opened(os.fsencode(path)) as file:
             status = os.fstat(file)
-            known = _known[status.st_dev, status.st_ino] = _read(file, status)
+            known = _programs.known[status.st_dev, status.st_ino] = _read(file, status)
     return known
 
 
@@ -76,7 +87,7 @@ def as_a_script(path: str, opened: _Opener = plainly_opened) -> ProgramFile:
 
 def as_it_was(path: str, inode: int, head: bytes) -> ProgramFile:
     """For one that has been replaced. If it was never read, only the linker's digest can show it to be like another."""
-    if known := _known.get((os.stat(path).st_dev, inode)):
+    if known := _programs.known.get((os.stat(path).st_dev, inode)):
         return known
     with plainly_opened(os.fsencode(path)) as file:
         is_alike = _BUILD_ID_NOTE in head and os.pread(file, len(head), 0) == head

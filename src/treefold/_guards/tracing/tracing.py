@@ -21,6 +21,7 @@ from treefold._guards.tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Ob
 from treefold._python.contexts import around_users_code
 from treefold._system.descriptors import is_open_as
 from treefold._system.environment import VARIABLES_AT_START
+from treefold._system.lifetimes import Lifetime, State
 
 _PR_SET_PTRACER, _LEAKS, _NO_LEAK_CHECK = 0x59616D61, "LSAN_OPTIONS", "detect_leaks=0"
 _PROGRAM = """
@@ -47,8 +48,10 @@ _libc.getenv.restype = ctypes.c_char_p
 _long = ctypes.c_long
 
 
-class _Link:
+class _Link(State):
     """The pipes by which a thread that is not traced asks to be."""
+
+    lifetime = Lifetime.WORKER
 
     def __init__(self) -> None:
         self._lock, self._refusal = threading.RLock(), ""

@@ -22,6 +22,7 @@ from treefold._shipping.loading.gate import Flags, Gate
 from treefold._shipping.pack.arrays import extent_of
 from treefold._shipping.pack.snapshot import digest_of
 from treefold._system.libc import HUGE_PAGE_BYTES, map_over, reserve, whole_pages
+from treefold._system.lifetimes import Lifetime, State
 from treefold._values.arrays import Array
 from treefold._values.stream import gates
 
@@ -52,10 +53,18 @@ def _runs(extents: list[FileRange]) -> list[FileRange]:
     return runs
 
 
+class _Mapped(State):
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.runs = 0
+
+
+_mapped = _Mapped()
+
+
 class Mapping:
     """Extents in a row, each beginning on a page."""
-
-    _mapped_runs = 0
 
     def __init__(self, extents: list[FileRange], before_copying: Callable[[], None] = lambda: None) -> None:
         self._runs = _runs(extents)
@@ -64,7 +73,7 @@ class Mapping:
         self._region, self.address = reserve(self.nbytes)
         placed = (each for each in zip(self._starts, self._runs, strict=False) if each[1][0] != _GAP)
         by_size = sorted(placed, key=lambda each: -each[1][2])
-        count = min(len(by_size), max(_MOST_RUNS - Mapping._mapped_runs, 0))
+        count = min(len(by_size), max(_MOST_RUNS - _mapped.runs, 0))
         for start, run in by_size[:count]:
             map_over(self.address + start, *run, shared=False)
         Mapping._count(count)
@@ -80,7 +89,7 @@ class Mapping:
 
     @staticmethod
     def _count(runs: int) -> None:
-        Mapping._mapped_runs += runs
+        _mapped.runs += runs
 
     def view(self) -> memoryview:
         return self._region.data
