@@ -15,8 +15,9 @@ from test_out import SHAPE, SHOTS, assert_holds, dense, expected, new_array, win
 import treefold
 from treefold._driver import call, storer
 from treefold._driver.job import fail
+from treefold._engine.partials import staging
 from treefold._shipping.call import packed_job
-from treefold._stores.out import locks, out, staging, target, zarr_folder, zarr_store
+from treefold._stores.out import locks, out, target, zarr_folder, zarr_store
 
 UNTOUCHED, MARK = "out= is as it was before the call.", "treefold_unfinished"
 

@@ -19,6 +19,7 @@ from treefold._driver.steering import stop_jobs, with_live_callers
 from treefold._engine.core.job.sections import SAVES
 from treefold._options import CallOptions
 from treefold._report.progress import progress_sink
+from treefold._shipping.call.packed_job import PackedJob
 from treefold._stores.checkpoint.call import CheckpointedJob
 from treefold._stores.checkpoint.folder import CheckpointFolder
 from treefold._stores.checkpoint.warm_workers import WarmWorkers
@@ -49,8 +50,8 @@ class Checkpointing(Purpose):
         packed = weakref.ref(job := CheckpointedJob(fn, op, items, given, states_on_nodes=states_on_nodes, **how))
         return job
 
-    def prepare(self, launch: Launch, links: list[Link]) -> None:
-        call, preflight, packed, admit = self._call, self._preflight, launch.packed, launch.admit
+    def prepare(self, launch: Launch[PackedJob], links: list[Link]) -> None:
+        call, preflight, packed, admit = self._call, self._preflight, launch.source, launch.admit
         assert isinstance(packed, CheckpointedJob)
         self._session.printing.keep(admit.job, packed.output.transcript)
         packed.output.play = functools.partial(self._session.printing.play, admit.job, preflight.tick)

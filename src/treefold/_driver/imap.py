@@ -60,10 +60,10 @@ class Yielding(Purpose):
     def empty_result(self, given: CallOptions) -> None:
         return None
 
-    def prepare(self, launch: Launch, links: list[Link]) -> None:
+    def prepare(self, launch: Launch[PackedJob], links: list[Link]) -> None:
         self._source.prepare(launch, links)
         launch.admit.in_order, launch.taker = True, self._yielder
-        launch.policy = replace(launch.policy, agenda=self._yielder.begin(launch.packed))
+        launch.policy = replace(launch.policy, agenda=self._yielder.begin(launch.source))
 
 
 def start_imap(

@@ -7,12 +7,13 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, Protocol
 
+from treefold._driver.reporting import Tally
+from treefold._driver.source import Recipient
 from treefold._engine.core.job.goals import Agenda, Destination
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.messages import NodeId
 from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.tree import Span
-from treefold._shipping.call.packed_job import PackedJob
 from treefold._shipping.call.parts import Held, Merge, Parts
 
 
@@ -24,13 +25,16 @@ class Delivered(NamedTuple):
 
 
 News = Delivered | BaseException
+Encode = Callable[[Held, Span], memoryview]
 
 
 class RunningJob(Protocol):
     """What the thread may ask of it, and tell it."""
 
-    def merge_on_a_worker(self, meanwhile: Callable[[], None], operands: dict[Span, Held], span: Span) -> list[Any]:
-        """A `Merge` that first takes what it is to call, again and again, while it waits."""
+    def merge_on_a_worker(
+        self, operands: dict[Span, Held], encode: Encode, meanwhile: Callable[[], None]
+    ) -> memoryview | None:
+        """It calls `meanwhile` again and again while it waits. None if the job has been stopped."""
 
     def note_taken(self, sections: int, seconds: float) -> None:
         """So many have been in all, and the last of them took so long."""
@@ -59,22 +63,35 @@ class Taker:
     def note_delivery(self, has_result: bool) -> None:
         pass
 
+    @property
+    def saved(self) -> Ranges | None:
+        """The items that a later run would resume. None if it saves nothing."""
+        return None
+
+    @property
+    def cannot_save(self) -> bool:
+        """Whether its last save has failed."""
+        return False
+
+    def add_to(self, tally: Tally) -> None:
+        """As the job ends."""
+
 
 class Merger(Taker):
-    def __init__(self, packed: PackedJob, parts: Parts[Any], *, uses_disk: bool = False) -> None:
+    def __init__(self, recipient: Recipient, parts: Parts[Any], *, uses_disk: bool = False) -> None:
         super().__init__()
-        self._packed, self._parts, self._uses_disk = packed, parts, uses_disk
+        self._recipient, self._parts, self._uses_disk = recipient, parts, uses_disk
         self._news: list[News] = []
         """What has been taken from the inbox, and is yet to be dealt with."""
         self._added = 0
 
     def agenda(self) -> Agenda:
-        agenda = Agenda.for_the_rest(self._packed.count, self._parts.done, self.destination)
+        agenda = Agenda.for_the_rest(self._recipient.count, self._parts.done, self.destination)
         return agenda._replace(processor=self._parts.processor)
 
     def run(self, job: RunningJob) -> Any:
         """It gives the root's value."""
-        self._packed.take_callers_settings()
+        self._recipient.take_callers_settings()
         try:
             while not (result := self._take(job)):
                 self._news = self._news or [self.inbox.get()]
@@ -95,12 +112,17 @@ class Merger(Taker):
             if self._read_inbox() and all(isinstance(each, Delivered) for each in self._news):
                 self._take_news(job, merges=False)
 
+        def merge_on_a_worker(operands: dict[Span, Held], span: Span) -> list[Any]:
+            encode = functools.partial(self._recipient.moment.run, self._recipient.sections.encode)
+            stored = job.merge_on_a_worker(operands, encode, take_meanwhile)
+            return [] if stored is None else [self._recipient.sections.decode(stored, span)]
+
         self._read_inbox()
         self._take_news(job, merges=True)
         merged = None
         while merged != self._added:  # Each merge may have to wait for a core, and sections come meanwhile.
             merged = self._added
-            self._merge(functools.partial(job.merge_on_a_worker, take_meanwhile))
+            self._merge(merge_on_a_worker)
         job.note_merged(self._added)
         return [self._parts.result()] if self._parts.is_complete else []
 
@@ -113,7 +135,7 @@ class Merger(Taker):
     def _take_news(self, job: RunningJob, *, merges: bool) -> None:
         began, error = time.monotonic(), next((each for each in self._news if isinstance(each, BaseException)), None)
         self._added += self._add_news(job)
-        self._merge(functools.partial(self._packed.sections.merge, self._parts.processor) if merges else None)
+        self._merge(functools.partial(self._recipient.sections.merge, self._parts.processor) if merges else None)
         if merges and self._uses_disk:
             self._parts.set_aside()
         job.note_taken(self._added, time.monotonic() - began)
@@ -122,15 +144,15 @@ class Merger(Taker):
 
     def _add_news(self, job: RunningJob) -> int:
         """It says how many were sections."""
-        news, self._news, values = self._news, [], self._packed.sections
+        news, self._news, values = self._news, [], self._recipient.sections
         value_of = values.to_use_up if self.destination is Destination.CALLER else values.decode
         for each in news:
             if isinstance(each, Delivered):
-                self._packed.delivery.note_bad_items(each.span, each.bad_items)
+                self._recipient.note_bad_items(each.span, each.bad_items)
                 self._parts.add(each.span, value_of(each.stored, each.span), each.processor)
         return sum(isinstance(each, Delivered) for each in news)
 
     def _merge(self, merge: Merge | None) -> None:
         """None while a worker has some of the parts to merge."""
-        if merge and self._parts.merge_siblings(merge) and self._parts.done == [(0, self._packed.count)]:
+        if merge and self._parts.merge_siblings(merge) and self._parts.done == [(0, self._recipient.count)]:
             self._parts.add_up(merge)

@@ -1,22 +1,25 @@
 """What differs between calls as they start. `imap`, `persist` and `checkpoint=` each have a subclass."""
 
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 from treefold._driver.links import Link
 from treefold._driver.merger import Taker
+from treefold._driver.source import Source
 from treefold._engine.core.job.policy import Policy
 from treefold._engine.core.messages import Admit
 from treefold._ops.initial import empty_result
 from treefold._options import CallOptions
 from treefold._shipping.call.packed_job import PackedJob
 
+AnySource = TypeVar("AnySource", bound=Source)
+
 
 @dataclass
-class Launch:
+class Launch(Generic[AnySource]):
     """A job that is about to go to the loop."""
 
-    packed: PackedJob
+    source: AnySource
     admit: Admit
     policy: Policy
     taker: Taker | None = None
@@ -33,5 +36,5 @@ class Purpose:
     def empty_result(self, given: CallOptions) -> Any:
         return empty_result(given["initial"])
 
-    def prepare(self, launch: Launch, links: list[Link]) -> None:
+    def prepare(self, launch: Launch[PackedJob], links: list[Link]) -> None:
         pass

@@ -13,9 +13,8 @@ from itertools import count
 from typing import Any
 
 from treefold._driver.collector import new_root
-from treefold._driver.merger import Delivered, Taker
+from treefold._driver.merger import Delivered, Encode, Taker
 from treefold._driver.reporting import Tally
-from treefold._driver.saver import Saver
 from treefold._engine.core import ranges
 from treefold._engine.core.job.coordinator import TICK_S, Coordinator
 from treefold._engine.core.job.goals import Agenda
@@ -27,7 +26,6 @@ from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.pool import Cancelled, Pool, Scope, in_background
 from treefold._engine.wire.protocol import PullPiece
 from treefold._engine.wire.streams import pull_value, saying_later, send_value
-from treefold._shipping.call.packed_job import PackedJob
 from treefold._shipping.call.parts import Held
 
 LAST_SAVE_S = 2.0  # a failed job's error waits so long for the sections that had come
@@ -39,6 +37,7 @@ class _Request:
     """For a merge on a worker."""
 
     operands: dict[Span, Held]
+    encode: Encode
     value: Future[memoryview] = field(default_factory=Future)
 
 
@@ -48,13 +47,12 @@ class Receiver:
     def __init__(
         self,
         merger: Taker,
-        packed: PackedJob,
         coordinator: Coordinator,
         post: Callable[[Callable[[], None]], None],
         is_over: Callable[[], bool],
     ) -> None:
         """`post` has the loop call a function, and then decide."""
-        self.merger, self._packed, self._coordinator, self._post = merger, packed, coordinator, post
+        self.merger, self._coordinator, self._post = merger, coordinator, post
         self.is_over, self._is_stopped = is_over, False
         self._thread: threading.Thread | None = None
         self._delivered = 0
@@ -63,7 +61,7 @@ class Receiver:
         self._request: _Request | None = None
         self._serials = count(1)
         self._awaited: list[tuple[ranges.Ranges, asyncio.Future[bool]]] = []
-        self._count_saved_items(self._saved)
+        self._count_saved_items(self.merger.saved)
 
     def start(self, settle: Callable[[Callable[[], Any]], None]) -> None:
         """`settle` is called in the new thread, with a function that gives the root's value."""
@@ -89,22 +87,17 @@ class Receiver:
     def end(self, tally: Tally) -> None:
         self.stop(CancelledError(), waits=False)
         self._tell_the_waiting(is_final=True)
-        self._count_saved_items(self._saved)
-        if isinstance(self.merger, Saver):
-            tally.items_resumed, tally.checkpoint_notes = self.merger.items_resumed, self.merger.notes
+        self._count_saved_items(self.merger.saved)
+        self.merger.add_to(tally)
 
     def _tell_the_waiting(self, *, is_final: bool) -> None:
         for items, outcome in self._awaited:
-            is_saved = not ranges.subtract(items, self._saved)
+            is_saved = not ranges.subtract(items, self.merger.saved or [])
             if (is_saved or is_final) and not outcome.done():
                 outcome.set_result(is_saved)
 
-    @property
-    def _saved(self) -> ranges.Ranges:
-        return self.merger.work.saved if isinstance(self.merger, Saver) else []
-
-    def _count_saved_items(self, saved: ranges.Ranges) -> None:
-        if isinstance(self.merger, Saver):
+    def _count_saved_items(self, saved: ranges.Ranges | None) -> None:
+        if saved is not None:
             self._coordinator.items_saved = ranges.size(saved)
 
     def _hold_rounds_if_full(self) -> None:
@@ -128,7 +121,7 @@ class Receiver:
             raise Cancelled
         try:
             with saying_later(channel):
-                stored = self._packed.moment.run(self._packed.sections.encode, held, pull.span)
+                stored = request.encode(held, pull.span)
         except Exception as error:
             with contextlib.suppress(InvalidStateError):
                 request.value.set_exception(error)
@@ -155,7 +148,9 @@ class Receiver:
 
     # In the merger's thread
 
-    def merge_on_a_worker(self, meanwhile: Callable[[], None], operands: dict[Span, Held], span: Span) -> list[Any]:
+    def merge_on_a_worker(
+        self, operands: dict[Span, Held], encode: Encode, meanwhile: Callable[[], None]
+    ) -> memoryview | None:
         def begin() -> None:
             self._request = request
             if self._is_stopped:
@@ -163,14 +158,14 @@ class Receiver:
             else:
                 self._coordinator.remote_merge.request(sorted(operands))
 
-        request = _Request(operands)
+        request = _Request(operands, encode)
         self._post(begin)
         while not (self._is_stopped or wait([request.value], TICK_S).done or request.value.done()):
             meanwhile()
         try:
-            return [] if self._is_stopped else [self._packed.sections.decode(request.value.result(), span)]
+            return None if self._is_stopped else request.value.result()
         except CancelledError:  # the reason is in the inbox
-            return []
+            return None
 
     def note_taken(self, sections: int, seconds: float) -> None:
         def note() -> None:
@@ -184,7 +179,7 @@ class Receiver:
 
     def note_merged(self, sections: int) -> None:
         """Only now does `Progress` tell of a save, so that `read_checkpoint` has all of that."""
-        saved, has_failed = self._saved, isinstance(self.merger, Saver) and bool(self.merger.work.failure)
+        saved, has_failed = self.merger.saved, self.merger.cannot_save
 
         def note() -> None:
             self._coordinator.sections.unreceived = self._delivered - sections

@@ -12,6 +12,7 @@ from treefold._driver.merger import Merger, Taker
 from treefold._driver.receiver import Receiver
 from treefold._driver.reporting import Tally
 from treefold._driver.run_puller import RunPuller
+from treefold._driver.source import Recipient, Source
 from treefold._driver.storer import Storer
 from treefold._engine.core.job.coordinator import Coordinator
 from treefold._engine.core.job.direct_runs import PullRun
@@ -22,21 +23,21 @@ from treefold._engine.core.stand_ins import Makers
 from treefold._engine.core.tree import Span
 from treefold._engine.wire.pool import Pool, Scope, in_background_for
 from treefold._shipping.call.dense_sections import hold
-from treefold._shipping.call.packed_job import PackedJob
 from treefold._shipping.call.parts import Parts
+from treefold._stores.out.out import Out
 
 
 class Owner(Protocol):
     """What it needs of a `Run`."""
 
     job: Job[Any]
-    packed: PackedJob | None
+    source: Source | None
     coordinator: Coordinator
     tally: Tally
 
     def post(self, action: Callable[[], None]) -> None: ...
-    def check_kinds(self, packed: PackedJob) -> None: ...
-    def finish(self, deliver: Callable[[PackedJob], Any]) -> None: ...
+    def check_kinds(self, source: Source) -> None: ...
+    def finish(self, deliver: Callable[[Recipient], Any]) -> None: ...
     def refuse(self, error: BaseException) -> None: ...
     def fail(self, error: BaseException) -> None: ...
 
@@ -44,11 +45,14 @@ class Owner(Protocol):
 class Receiving:
     """Lives on the session's event loop, but for the collector's callbacks."""
 
-    def __init__(self, run: Owner, packed: PackedJob, pool: Pool) -> None:
+    def __init__(self, run: Owner, recipient: Recipient | None, out: Out | None, pool: Pool) -> None:
         self._run, self._coordinator, self._tally, self._pool = run, run.coordinator, run.tally, pool
         admit = run.coordinator.admit
-        out = packed.out if admit.stores else None
-        self._storer = Storer(admit.job, pool, packed, out, self._broke, run.refuse) if out else None
+        self._storer = (
+            Storer(admit.job, pool, recipient, out, self._broke, run.refuse)
+            if recipient and out and admit.stores
+            else None
+        )
         store = self._storer.store if self._storer else None
         self.collector = Collector(admit.job, pool, self._collected, self._broke, run.fail, store)
         self.collector.may_borrow = admit.in_order
@@ -62,13 +66,13 @@ class Receiving:
 
     def collect(self, plan: CollectRoot) -> bool:
         """True if that has finished the job: the root came in a status, and a caller that waits does the rest."""
-        part, packed = plan.part, self._run.packed
+        part, recipient = plan.part, source.recipient if (source := self._run.source) else None
         holder = self._coordinator.members[part.inbound[0].peer.id].heard.status
         tiny = holder.tiny if holder and not (part.chunk_bytes or part.goal or part.stores) else []
         root = dict(tiny).get(self._coordinator.goals.whole, b"")
         if holder and root:
             plan = replace(plan, makers=dict(holder.pieces)[self._coordinator.goals.whole].makers)
-        is_at_hand = root and packed and not (packed.is_submitted or self.sections)
+        is_at_hand = root and recipient and not (recipient.is_submitted or self.sections)
         if is_at_hand and not self._coordinator.repeats.hold_up_the_end(time.monotonic()):  # The loop cannot wait.
             self.collector.received_bytes += len(root)
             self._take_root(memoryview(root), plan.makers)
@@ -92,32 +96,39 @@ class Receiving:
         if self.sections:
             in_background_for(self._run.fail, collect, self.sections)
 
-    def in_sections(self, packed: PackedJob, taker: Taker | None = None) -> Receiver:
-        """From now on, if the job has had none so far."""
+    def in_sections(self, recipient: Recipient | None, taker: Taker | None = None) -> Receiver:
+        """From now on, if the job has had none so far. One with no recipient has had a taker from its start."""
         if self.sections:
             return self.sections
-        is_cut_by_losses = not self._coordinator.admit.streamed  # Its sections then come in any order.
-        chosen = taker or Merger(packed, Parts(packed.count, hold, keeps_the_edge=False), uses_disk=is_cut_by_losses)
-        job, is_submitted = self._run.job, packed.is_submitted
+        chosen, job = taker or self._merger_for(recipient), self._run.job
 
-        def last_step(value: Any) -> Any:
-            result = packed.finish(lambda op: value)
-            chosen.note_delivery(not (is_submitted and job.done()))
+        def last_step(recipient: Recipient, value: Any) -> Any:
+            result = recipient.finish(lambda op: value)
+            chosen.note_delivery(not (recipient.is_submitted and job.done()))
             return result
+
+        def deliver(value: Any, recipient: Recipient) -> Any:
+            step = functools.partial(last_step, recipient, value)
+            return step() if recipient.is_submitted else step  # a caller that waits takes it itself
 
         def settle(root: Callable[[], Any]) -> None:
             try:
-                step = functools.partial(last_step, root())
-                self._tally.bad_items = packed.bad_items()
-                self._run.finish(lambda _: step() if is_submitted else step)  # a caller that waits takes it itself
+                value = root()
+                self._tally.bad_items = recipient.bad_items() if recipient else {}
+                self._run.finish(functools.partial(deliver, value))
             except BaseException as error:
                 self._run.refuse(error)
             if job.cancelled():
                 chosen.note_delivery(False)
 
-        self.sections = Receiver(chosen, packed, self._coordinator, self._run.post, job.done)
+        self.sections = Receiver(chosen, self._coordinator, self._run.post, job.done)
         self.sections.start(settle)
         return self.sections
+
+    def _merger_for(self, recipient: Recipient | None) -> Merger:
+        assert recipient
+        is_cut_by_losses = not self._coordinator.admit.streamed  # Its sections then come in any order.
+        return Merger(recipient, Parts(recipient.count, hold, keeps_the_edge=False), uses_disk=is_cut_by_losses)
 
     def end_rounds(self) -> None:
         self.collector.close()
@@ -146,23 +157,23 @@ class Receiving:
         self._take_section(pull.run, value, makers, accepts)
 
     def _take_root(self, root: memoryview, makers: Makers, storer: Storer | None = None) -> None:
-        def deliver(packed: PackedJob) -> Any:
+        def deliver(recipient: Recipient) -> Any:
             errors = self._coordinator.attempts.stand_ins.errors_in(makers)
-            packed.delivery.note_bad_items(self._coordinator.goals.whole, errors)
-            self._tally.result_bytes, self._tally.bad_items = len(root), packed.bad_items()
+            recipient.note_bad_items(self._coordinator.goals.whole, errors)
+            self._tally.result_bytes, self._tally.bad_items = len(root), recipient.bad_items()
             self._tally.result_bytes += storer.note_delivery() if storer else 0
-            return packed.deliver(root)
+            return recipient.deliver(root)
 
         self._run.finish(deliver)
 
     def _take_section(self, span: Span, value: memoryview, makers: Makers, accepts: Callable[[float], bool]) -> None:
         def take() -> None:
-            if (packed := self._run.packed) and accepts(time.monotonic()):
+            if (source := self._run.source) and accepts(time.monotonic()):
                 self._tally.result_bytes = max(self._tally.result_bytes, len(value))
-                self.in_sections(packed).take(span, value, makers)
+                self.in_sections(source.recipient).take(span, value, makers)
 
-        if packed := self._run.packed:
-            self._run.check_kinds(packed)
+        if source := self._run.source:
+            self._run.check_kinds(source)
             self._run.post(take)
 
     def _pull_broke(self, pull: PullRun) -> None:

@@ -36,7 +36,7 @@ class FirstRun(NamedTuple):
 
 
 Homes = dict[NodeId, Ranges]
-Launcher = Callable[[Call, Launch], None]
+Launcher = Callable[[Call, Launch[RepeatedJob]], None]
 
 
 def start_repair(

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from treefold._driver.collector import check_room_for, new_root, share_out
+from treefold._driver.source import Recipient
 from treefold._engine.core.grid import Box, Grid, Stage
 from treefold._engine.core.job.reduction import CollectRoot, Reduction
 from treefold._engine.core.job.storing import BoxId, Storing, StoringPlan, Writers, lane_bytes
@@ -23,7 +24,6 @@ from treefold._engine.wire.frames import BadFrame
 from treefold._engine.wire.pool import Cancelled, Pool, Scope
 from treefold._engine.wire.protocol import Later, SumBox, Summed, Survey, Surveyed, Working
 from treefold._errors import OutOfMemory
-from treefold._shipping.call.packed_job import PackedJob
 from treefold._sizes import format_size
 from treefold._stores.out.out import Out
 from treefold._stores.out.remainder import Remainder
@@ -54,14 +54,14 @@ class Storer:
         self,
         job: JobId,
         pool: Pool,
-        packed: PackedJob,
+        recipient: Recipient,
         out: Out,
         on_broken: Callable[[int, NodeId | None], None],
         on_refused: Callable[[BaseException], None],
     ) -> None:
         """`on_refused` gets an error that is the call's own, such as a wrong shape or a full disk."""
         self._job, self._pool, self._out, self._on_broken, self._on_refused = job, pool, out, on_broken, on_refused
-        self._moment, self._codec, self._readers = packed.moment, packed.inputs.originals(), packed.readers
+        self._moment, self._codec, self._readers = recipient.moment, recipient.originals(), recipient.readers
         self._storing, self._lock = Storing(), threading.Lock()
         self._remainder: Remainder | None = None
         self._signature = b""

@@ -9,11 +9,11 @@ from treefold._driver.job import Job
 from treefold._driver.loop import CLOSED
 from treefold._driver.merger import Delivered, RunningJob, Taker
 from treefold._driver.reporting import Tally
+from treefold._driver.source import Recipient
 from treefold._engine.core.job.goals import Agenda
 from treefold._ops.bad_items import warning_for
 from treefold._options import CallOptions, run_serially
 from treefold._shipping.call.delivery import warn
-from treefold._shipping.call.packed_job import PackedJob
 from treefold._system.waiting import longest_nap_s
 from treefold._values.ownership import Ownership
 
@@ -27,23 +27,23 @@ class Yielder(Taker):
         self._job, self._pid, self._count = job, os.getpid(), 0
         self._tally, self._bad_items = tally, dict[int, str]()
         self._has_warned = False
-        self._packed: PackedJob | None = None
+        self._recipient: Recipient | None = None
         self._runs = runs = queue.SimpleQueue[tuple[list[Any], Callable[[int], None]] | None]()
         """Each has its values, the last first, and whom to tell once they are taken. None follows the job's end."""
         job.add_done_callback(lambda _: runs.put(None))
 
-    def begin(self, packed: PackedJob) -> Agenda:
+    def begin(self, recipient: Recipient) -> Agenda:
         """The coordinator adds the goals."""
-        self._packed, self._count = packed, packed.count
+        self._recipient, self._count = recipient, recipient.count
         return Agenda()
 
     def run(self, job: RunningJob) -> None:
-        packed, self._packed = self._packed, None
-        assert packed
-        packed.take_callers_settings()
+        recipient, self._recipient = self._recipient, None
+        assert recipient
+        recipient.take_callers_settings()
         early: dict[int, Delivered] = {}
         reached = taken = 0
-        while reached < packed.count:
+        while reached < recipient.count:
             if isinstance(news := self.inbox.get(), BaseException):
                 raise news
             assert isinstance(news, Delivered)
@@ -51,13 +51,13 @@ class Yielder(Taker):
             del news
             job.note_taken(taken, 0.0)
             while reached in early:
-                reached = self._pass_on(early.pop(reached), packed, job)
+                reached = self._pass_on(early.pop(reached), recipient, job)
 
-    def _pass_on(self, run: Delivered, packed: PackedJob, job: RunningJob) -> int:
-        packed.check()  # not sooner, since an earlier item may have written to what these read
-        packed.delivery.note_bad_items(run.span, run.bad_items)
+    def _pass_on(self, run: Delivered, recipient: Recipient, job: RunningJob) -> int:
+        recipient.check()  # not sooner, since an earlier item may have written to what these read
+        recipient.note_bad_items(run.span, run.bad_items)
         self._bad_items |= run.bad_items
-        values = packed.sections.decode(run.stored, run.span, LEAST_UNCOPIED_SHARE * len(run.stored))
+        values = recipient.sections.decode(run.stored, run.span, LEAST_UNCOPIED_SHARE * len(run.stored))
         self._runs.put((values[::-1], job.note_yielded))
         return run.span[1]
 

@@ -38,7 +38,7 @@ class Manifest(NamedTuple):
     """Of the caller's earlier calls: the files that were emptied and kept open, and the caches that set up outputs."""
     persistence: Persistence
     out: Any = None
-    """A `_stores.out.parts.Expected`, if the call has `out=`."""
+    """A `_ops.wanted.Expected`, if the call has `out=`."""
 
     def streamed_buffers(self) -> list[int]:
         """By their numbers in the job, in which this is the first."""

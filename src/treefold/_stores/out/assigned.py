@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from treefold._engine.core.grid import Box, Index
+from treefold._engine.partials.staging import as_stored, is_zero
 from treefold._libraries import datasets, zarr_arrays
-from treefold._stores.out.staging import as_stored, is_zero
 from treefold._stores.out.target import RetryOn, Target
 from treefold._system.disk_files import temporary_file
 from treefold._system.durable_files import status_of

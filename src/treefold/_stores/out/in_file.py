@@ -15,11 +15,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from treefold._engine.core.grid import Box
+from treefold._engine.partials.staging import as_stored
 from treefold._libraries.datasets import Dataset
 from treefold._stores.out.assigned import Assigned
 from treefold._stores.out.file_marks import FileMark, Turn
 from treefold._stores.out.regions import Region, is_of_an_mmap, map_under
-from treefold._stores.out.staging import as_stored
 from treefold._stores.out.target import MARK, RetryOn
 from treefold._system import mapped_writes, spared_locks
 from treefold._system.descriptors import open_paths

@@ -6,16 +6,19 @@ import importlib
 import os
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError
 from typing import Any
 
 import numpy as np
 
+from treefold._engine.core.grid import Box, Grid
 from treefold._engine.partials.splitting import replaced
 from treefold._errors import JobTimeout, OutOfMemory
 from treefold._libraries import datasets, zarr_arrays
 from treefold._libraries.jax import is_jax_array
+from treefold._ops.wanted import Expected, KeyPath, Wanted
 from treefold._python.collector import object_at
 from treefold._python.containers import children_of, container_kind, is_literal
 from treefold._python.notes import add_note
@@ -26,12 +29,12 @@ from treefold._stores.out.assigned import Assigned
 from treefold._stores.out.file_marks import Turn
 from treefold._stores.out.in_file import InDataset, InMemory
 from treefold._stores.out.overlap import are_written_together, overlap
-from treefold._stores.out.parts import Expected, KeyPath, Wanted, by_boxes
 from treefold._stores.out.target import MARK, RetryOn, Target
 from treefold._stores.out.zarr_folder import ZarrFolder
 from treefold._stores.out.zarr_store import ZarrStore
 from treefold._system.memory_maps import memory_maps
-from treefold._values.window import densify
+from treefold._values.boxes import region
+from treefold._values.window import Window, densify
 
 _UNTOUCHED = "out= is as it was before the call."
 _TOUCHED = (
@@ -151,7 +154,7 @@ class Out:
         for path, array in rest.items():
             target = self.targets[path]
             target.start_over(())
-            for box, numbers in by_boxes(array, target.grid, skips_zeros=target.skips_zeros):
+            for box, numbers in _by_boxes(array, target.grid, skips_zeros=target.skips_zeros):
                 self._check_wanted()
                 target.staged[box] = target.stage(box, numbers)
         result = densify(replaced(value, self._given))
@@ -216,6 +219,23 @@ class Out:
         self._check_wanted()
         if self._deadline is not None and time.monotonic() > self._deadline:
             raise JobTimeout("the job timed out while it waited for another call that writes to its netCDF-3 file")
+
+
+def _by_boxes(array: Any, grid: Grid, *, skips_zeros: bool) -> Iterator[tuple[Box, Any]]:
+    """A Window may be larger than the machine, so only one box at a time is made dense."""
+    if type(array) is not Window:
+        yield from ((box, array[(*box.slices, ...)]) for box in grid)
+        return
+    patches = defaultdict(list)
+    for patch in array._boxes.values():
+        for box in grid.touching(*patch[:2]):
+            patches[box].append(patch)
+    for box in patches if skips_zeros else grid:
+        numbers = np.zeros(box.shape, array.dtype)
+        for start, stop, data in patches.get(box, ()):
+            low, high = tuple(map(max, start, box.start)), tuple(map(min, stop, (each.stop for each in box.slices)))
+            numbers[region(low, high, box.start)] = data[region(low, high, start)]
+        yield box, numbers
 
 
 def _target_for(array: Any, name: str, retry_on: RetryOn) -> Target:

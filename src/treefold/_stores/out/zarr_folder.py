@@ -17,12 +17,12 @@ from numpy.typing import NDArray
 
 from treefold._engine.core.grid import Box, Stage
 from treefold._engine.core.job.storing import BOX_COPIES
+from treefold._engine.partials.staging import is_zero, stage_box
 from treefold._libraries import zarr_arrays
 from treefold._libraries.zarr_attributes import Attribute, Document, documents, editing
 from treefold._stores.out import takeover
 from treefold._stores.out.locks import taking_a_turn
 from treefold._stores.out.stage_folder import StageFolder
-from treefold._stores.out.staging import is_zero, stage_box
 from treefold._stores.out.target import MARK, RetryOn, Target
 from treefold._system.durable_files import exchange, exists, is_folder, sync_and_close, write_new
 from treefold._system.threads import Threads

@@ -17,6 +17,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from treefold._engine.core.grid import Box
+from treefold._engine.partials.staging import as_stored
 from treefold._libraries import zarr_arrays
 from treefold._libraries.object_stores import NO_SUCH_VERSION, Conflict, Version, Versioned, as_os_errors, versioned
 from treefold._libraries.zarr_attributes import Attribute, Document, documents, editing
@@ -24,7 +25,6 @@ from treefold._libraries.zarr_encoding import Encoder
 from treefold._stores.out import takeover
 from treefold._stores.out.assigned import Assigned
 from treefold._stores.out.stage_folder import StageFolder
-from treefold._stores.out.staging import as_stored
 from treefold._stores.out.target import MARK, RetryOn
 from treefold._system.durable_files import sync_and_close
 from treefold._system.threads import Threads

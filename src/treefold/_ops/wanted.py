@@ -1,17 +1,14 @@
 """Which parts of a value `out=` names, and whether they fit their targets. Workers ask that too."""
 
-from collections import defaultdict
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from treefold._engine.core.form import Form
-from treefold._engine.core.grid import Box, Grid, Index
+from treefold._engine.core.grid import Index
 from treefold._errors import OutOfMemory
 from treefold._libraries.torch import is_tensor, numbers_of, numpy_type
 from treefold._python.containers import children_of, container_kind
-from treefold._values.boxes import region
 from treefold._values.window import Window
 
 KeyPath = tuple[Any, ...]
@@ -79,23 +76,6 @@ class Expected(NamedTuple):
                 _check_striped(wanted, wanted.part_of(value, "a partial result", may_lack=True), self.has_initial)
             elif self.why_no_room and _has_an_array(wanted, value):
                 raise OutOfMemory(f"{form.why_whole}, so {self.why_no_room}")
-
-
-def by_boxes(array: Any, grid: Grid, *, skips_zeros: bool) -> Iterator[tuple[Box, Any]]:
-    """A Window may be larger than the machine, so only one box at a time is made dense."""
-    if type(array) is not Window:
-        yield from ((box, array[(*box.slices, ...)]) for box in grid)
-        return
-    patches = defaultdict(list)
-    for patch in array._boxes.values():
-        for box in grid.touching(*patch[:2]):
-            patches[box].append(patch)
-    for box in patches if skips_zeros else grid:
-        numbers = np.zeros(box.shape, array.dtype)
-        for start, stop, data in patches.get(box, ()):
-            low, high = tuple(map(max, start, box.start)), tuple(map(min, stop, (each.stop for each in box.slices)))
-            numbers[region(low, high, box.start)] = data[region(low, high, start)]
-        yield box, numbers
 
 
 def _check_striped(wanted: Wanted, part: Any, has_initial: bool) -> None:
