@@ -15,9 +15,10 @@ from typing import Any
 from treefold._driver.job import Reporter
 from treefold._driver.session import Session
 from treefold._engine.wire.pool import in_background
+from treefold._launch.callers import next_call_number
 from treefold._stores.checkpoint.script import script
 from treefold._system.signal_actions import Action
-from treefold._system.under_run import REPORT_FILE, is_under_run, next_call_number
+from treefold._system.under_run import REPORT_FILE, is_under_run
 from treefold._system.waiting import Latch
 
 SAVE_S: dict[int, float] = {signal.SIGUSR1: 90.0, signal.SIGUSR2: 90.0, signal.SIGTERM: 25.0}

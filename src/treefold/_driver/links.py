@@ -53,9 +53,9 @@ from treefold._engine.wire.protocol import (
     Welcome,
 )
 from treefold._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, ImpureFunction, JobError
+from treefold._launch.callers import note_caller
 from treefold._launch.key import key_source
 from treefold._libraries.arithmetic import for_a_job
-from treefold._system.under_run import note_caller
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 SILENCE = "it does not answer"
