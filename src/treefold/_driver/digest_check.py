@@ -6,15 +6,15 @@ from treefold._engine.core.blocks import DIGEST_BYTES
 from treefold._engine.core.holdings import Repair
 from treefold._engine.core.job.goals import Agenda
 from treefold._errors import InputChanged
-from treefold._shipping.call.recipes import RepeatedJob
+from treefold._shipping.call.repeated_job import RepeatedJob
 
 
 class DigestCheck(Taker):
     """Parcels count only with the right digests, so it only words the error, or notes those that are to count."""
 
-    def __init__(self, repair: Repair, packed: RepeatedJob) -> None:
+    def __init__(self, repair: Repair, source: RepeatedJob) -> None:
         super().__init__()
-        self._series, self._left, self._packed = repair.series, repair.items, packed
+        self._series, self._left, self._source = repair.series, repair.items, source
         self._new_digests = repair.digests
 
     def agenda(self) -> Agenda:
@@ -27,7 +27,7 @@ class DigestCheck(Taker):
         while self._left:
             if isinstance(news := self.inbox.get(), BaseException):
                 raise news
-            start, digests = news.span[0], self._packed.sections.decode(news.stored, news.span)
+            start, digests = news.span[0], self._source.digests_in(news.stored, news.span)
             if self._new_digests and self._is_like_the_first_run(news):
                 self._new_digests[DIGEST_BYTES * start : DIGEST_BYTES * news.span[1]] = digests
             else:
@@ -38,7 +38,7 @@ class DigestCheck(Taker):
 
     def _is_like_the_first_run(self, section: Delivered) -> bool:
         stand_ins = ranges.union((item, item + 1) for item in section.bad_items)
-        is_same_kind = section.processor == self._packed.processor
+        is_same_kind = section.processor == self._source.processor
         return is_same_kind and stand_ins == ranges.intersect(self._series.stand_ins, [section.span])
 
     def _compare(self, start: int, digests: bytes) -> None:

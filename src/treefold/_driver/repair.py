@@ -22,7 +22,8 @@ from treefold._engine.core.messages import Admit, NodeId
 from treefold._engine.core.ranges import Ranges
 from treefold._engine.wire.pool import in_background_for
 from treefold._engine.wire.protocol import CallsNeed
-from treefold._shipping.call.recipes import Recipe, RepeatedJob
+from treefold._shipping.call.recipes import Recipe
+from treefold._shipping.call.repeated_job import RepeatedJob
 
 
 class FirstRun(NamedTuple):
@@ -51,8 +52,8 @@ def start_repair(
 
 def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, priority: int, job: Job[Any]) -> None:
     recipe, admit, policy, processor = repair.series.recipe
-    check = DigestCheck(repair, packed := RepeatedJob(recipe, is_compared=repair.digests is None))
-    packed.processor = processor.result() or packed.processor
+    source = RepeatedJob(recipe, processor.result() or recipe.processor, is_compared=repair.digests is None)
+    check = DigestCheck(repair, source)
     admit = msgspec.structs.replace(admit, job=secrets.token_hex(6), name=f"repair of {admit.name or 'persist'}")
     admit.priority, admit.items_resumed = priority, admit.count - ranges.size(repair.items)
     job.id, job.name, call = admit.job, admit.name, Call(None, job)
@@ -61,4 +62,4 @@ def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, pr
     session.heads.add(job, need)
     session.witnesses.add(job, need, call.tally.called_at)
     policy = replace(policy, agenda=check.agenda(), homes=homes, away_since={}, written=repair.series.written)
-    launch(call, Launch(packed, admit, policy, check))
+    launch(call, Launch(source, admit, policy, check))

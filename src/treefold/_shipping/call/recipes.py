@@ -4,7 +4,6 @@ Of the program's objects a recipe holds only those that its values name, so the 
 """
 
 import mmap
-import operator
 import os
 import threading
 import weakref
@@ -13,22 +12,21 @@ from typing import IO, Any
 
 from treefold._engine.core.blocks import digest
 from treefold._errors import JobError
-from treefold._options import CallOptions, with_defaults
-from treefold._shipping.call.live_answers import LiveAnswers
 from treefold._shipping.call.packed_job import PackedJob
 from treefold._shipping.pack import questions
 from treefold._shipping.pack.buffers import memory_of
 from treefold._shipping.pack.earlier_states import EarlierStates
-from treefold._shipping.pack.mapped_files import MapContent, MustSendMap, TakesAnyStamp
+from treefold._shipping.pack.mapped_files import MapContent
 from treefold._shipping.pack.persistence import Named
 from treefold._shipping.pack.question import Question
 from treefold._system.disk_files import temporary_file
 from treefold._system.libc import map_file, punch_hole, whole_pages
 
-_ABOUT_THE_INPUTS = (
+ABOUT_THE_INPUTS = (
     questions.Globals,
     questions.CopyForAnImport,
     questions.GlobalNames,
+    questions.HintedNames,
     questions.Variable,
     questions.OtherVariables,
     questions.HeldClasses,
@@ -110,7 +108,7 @@ class RecordedJob(PackedJob):
             self.named.add(question.names, self.inputs.originals())
             return question.reply(None)
         parts = super().answer(question)
-        if isinstance(question, _ABOUT_THE_INPUTS):
+        if isinstance(question, ABOUT_THE_INPUTS):
             self.saved_answers[question] = self.file.save(parts)
         return parts
 
@@ -127,53 +125,5 @@ class Recipe:
         later = range(len(job.inputs.manifest.parts), self.part_count)
         self.parts = {number: job.file.save(job.answers.answer(questions.Part(number))) for number in later}
         self.imports, bad_items = job.answers.imports(), job.bad_items()
-        self.facts = {name: getattr(job, name) for name in ("count", "folder", "libraries", "processor", "page_items")}
+        self.folder, self.libraries, self.processor = job.folder, job.libraries, job.processor
         self.verdicts = [each for each in job.answers.live.verdicts.items() if each[0] in bad_items]
-
-
-class RepeatedJob(PackedJob):
-    """The caller's side is that of a job with no inputs. All that goes to nodes comes from the recipe."""
-
-    def __init__(self, recipe: Recipe, *, is_compared: bool) -> None:
-        """If its values are compared with the first, they show whether a file with another stamp holds the same."""
-        self._recipe, self._is_compared = recipe, is_compared
-        options: CallOptions = with_defaults({"check_op": False})
-        super().__init__(bytes, operator.add, range(1), options, is_submitted=False, workers=1)
-        vars(self).update(recipe.facts)
-        self.blocks = [block.view() for block in recipe.blocks]
-        self.digests = b"".join(block.name for block in recipe.blocks)
-        self.answers.live = LiveAnswers(recipe.files, recipe.builds, set(), ())
-        self.inputs.calls_builds = recipe.builds
-
-    @property
-    def requirements(self) -> dict[str, str]:
-        return self._recipe.requirements
-
-    def page(self, number: int) -> list[memoryview]:
-        return [self._recipe.pages[number].view()]
-
-    def answer(self, question: Question[Any]) -> list[memoryview]:
-        """A question that is new gets what there was. The values' digests show whether that was enough."""
-        recipe = self._recipe
-        if isinstance(question, _ABOUT_THE_INPUTS) and (saved := recipe.answers.get(question)):
-            return [saved.view()]
-        match question:
-            case questions.Part(number):
-                return [recipe.parts[number].view()]
-            case questions.PartCount():
-                return question.reply(recipe.part_count)
-            case questions.Globals(_, name):
-                return question.reply((recipe.part_count, [name] if name else []))
-            case questions.EarlyImports():
-                return question.reply(recipe.imports)
-            case TakesAnyStamp():
-                return question.reply(self._is_compared)
-            case questions.OtherLibrary() if self._is_compared:
-                return question.reply("")
-            case MustSendMap(address):
-                return question.reply(MapContent(address) in recipe.answers)
-            case (
-                questions.Wrote() | questions.Changed() | questions.NamedByValues()
-            ):  # The first run has settled those.
-                return question.reply(None)
-        return super().answer(question)
