@@ -15,8 +15,9 @@ from treefold._driver.persisted import Persisted, Zipped
 from treefold._engine.wire.pool import in_background
 from treefold._errors import JobTimeout
 from treefold._ops.accumulate import add_block, block_length, count_in_items, replace_block, with_scalars, zeros
-from treefold._options import NOT_FOR_IMAP, NOT_FOR_PERSIST, CallOptions, run_serially, shows_options, with_defaults
+from treefold._options import NOT_FOR_IMAP, NOT_FOR_PERSIST, CallOptions, shows_options, with_defaults
 from treefold._report.report import Report
+from treefold._serial import run_serially
 from treefold._shipping.call.iterators import as_sequence, in_blocks
 from treefold._system.waiting import seconds_until
 from treefold._values.add import add

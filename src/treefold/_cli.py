@@ -209,6 +209,7 @@ def _node(args: argparse.Namespace) -> int:
     from treefold._engine.node.footprint import count_shared_pages
     from treefold._engine.node.on_demand import OnDemand
     from treefold._launch.slurm_job import own_machine, own_rack
+    from treefold._node import INSPECTOR
 
     if args.sums_resident_sizes or (machine and machine.sums_resident_sizes):
         count_shared_pages()
@@ -233,6 +234,7 @@ def _node(args: argparse.Namespace) -> int:
         rack=args.rack or own_rack(),
         on_ready=lambda address: supervised.announce(address, own_machine() if machine else ""),
         stop_fd=0 if args.supervised else None,
+        inspector=INSPECTOR,
         most_nodes=args.most_nodes,
         on_demand=args.on_demand and OnDemand(args.on_demand),
     )

@@ -68,3 +68,7 @@ class JobCancelled(JobError):
 
 class RemoteError(JobError):
     """User code raised an exception that cannot be rebuilt in the caller's process."""
+
+
+class Unguarded(JobError):
+    """Code has to run again, and no tracer can keep it from changing files. Users catch it as a `JobError`."""

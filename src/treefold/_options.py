@@ -8,9 +8,9 @@ from collections.abc import Callable, Container, Iterable, Sequence
 from types import FunctionType, MethodType
 from typing import Annotated, Any, TypedDict, TypeVar, cast, get_args
 
+from treefold._ops.arguments import check_arguments
 from treefold._ops.bad_items import OnError
 from treefold._ops.initial import NO_INITIAL
-from treefold._ops.serial import check_arguments, serial_map_reduce
 from treefold._report.model import Progress
 from treefold._sizes import parse_size
 
@@ -185,18 +185,6 @@ def _is_a_pattern(value: object) -> bool:
 
 def _is_an_amount(value: object) -> bool:
     return isinstance(value, numbers.Real) and not isinstance(value, bool) and 0 <= float(value) < 2**62
-
-
-def run_serially(fn: Any, op: Any, items: Iterable[Any], given: CallOptions) -> Any:
-    return serial_map_reduce(
-        fn,
-        op,
-        items,
-        initial=given["initial"],
-        setup=given["setup"],
-        check_op=given["check_op"],
-        on_error=given["on_error"],
-    )
 
 
 def shows_options(without: Container[str] = (), **defaults: Any) -> Callable[[_Function], _Function]:

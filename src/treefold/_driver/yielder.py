@@ -12,7 +12,8 @@ from treefold._driver.reporting import Tally
 from treefold._driver.source import Recipient
 from treefold._engine.core.job.goals import Agenda
 from treefold._ops.bad_items import warning_for
-from treefold._options import CallOptions, run_serially
+from treefold._options import CallOptions
+from treefold._serial import run_serially
 from treefold._shipping.call.delivery import warn
 from treefold._system.waiting import longest_nap_s
 from treefold._values.ownership import Ownership

@@ -12,7 +12,7 @@ from treefold._errors import ImpureFunction, NotSerializable
 from treefold._libraries.writers import SAVERS
 from treefold._ops.gathering import only_gathers
 from treefold._ops.plan import OpPlan
-from treefold._ops.trial import runs_without_writes
+from treefold._ops.trial import WriteGuard, runs_without_writes
 from treefold._python.comparisons import compared_by, hold_only_data, may_compare_objects, tables_named_by
 from treefold._python.objects import compares_by_identity, reachable
 from treefold._python.reached import reach_of
@@ -24,8 +24,8 @@ _UNGUARDED_EFFECTS = SAVERS | {"mkdir", "makedirs", "mkdtemp", "execute", "execu
 
 
 class TellingApart:
-    def __init__(self, op: Callable[[Any, Any], Any], plan: OpPlan) -> None:
-        self._op, self._plan = op, plan
+    def __init__(self, op: Callable[[Any, Any], Any], plan: OpPlan, guard: WriteGuard) -> None:
+        self._op, self._plan, self._guard = op, plan, guard
         self._verdicts: dict[frozenset[type], tuple[bool, bool, set[str]]] = {}
 
     def put_back(self, stack: list[Any], ownership: Ownership) -> bool:
@@ -84,7 +84,7 @@ class TellingApart:
         else:
             return None
         pairs = trial.origins.pairs()
-        has_run = runs_without_writes(self._op, copies)
+        has_run = runs_without_writes(self._op, copies, self._guard)
         changed = {id(each) for copy, each in pairs if not are_same(copy, each)} if has_run else None
         trial.settle([], undo=True)
         return changed

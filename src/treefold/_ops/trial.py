@@ -4,13 +4,12 @@ import contextlib
 import reprlib
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
 from treefold._engine.core.tree import Span, children, floor_power_of_two
-from treefold._errors import NotAssociative
-from treefold._guards.tracing.write_guard import Unguarded, without_writes
+from treefold._errors import NotAssociative, Unguarded
 from treefold._libraries.torch import is_tensor
 from treefold._ops.initial import NO_INITIAL, columns_and_leaves, number_type, numeric_parts
 from treefold._ops.known_ops import runs_no_users_code
@@ -30,6 +29,8 @@ _MOST_PLACED = 1 << 20  # A larger array is never sorted.
 
 Operand = Callable[[], Any]
 """It gives a new copy of one value."""
+WriteGuard = Callable[[str, Callable[[str], Exception], str], contextlib.AbstractContextManager[None]]
+"""It keeps a block from changing files. It takes what that does, the error for a path, and a remedy."""
 
 
 @dataclass(eq=False)
@@ -91,10 +92,13 @@ def is_all_zeros(value: Any) -> bool:
 class Trial:
     """Its methods raise if two groupings clearly differ. An exception from `op` proves nothing."""
 
-    def __init__(self, op: Callable[[Any, Any], Any], initial: Any, *, may_cancel: bool = True) -> None:
+    def __init__(
+        self, op: Callable[[Any, Any], Any], initial: Any, guard: WriteGuard, *, may_cancel: bool = True
+    ) -> None:
         """If the values `may_cancel`, a difference that is small beside any of them may be rounding."""
         self._op, self._ownership, self._may_cancel = op, Ownership(op, copies_closures=True), may_cancel
         self._initial = [] if initial is NO_INITIAL else [self.operand(initial)]
+        self._guard = guard
         self._nudging: np.random.Generator | None = None
 
     def operand(self, value: Any) -> Operand:
@@ -160,7 +164,7 @@ class Trial:
         if runs_no_users_code(self._op, operands):
             return contextlib.nullcontext()
         what = "op is to be tried on copies of its values"
-        return without_writes(what, _would_write, "check_op=False skips the trial. ")
+        return self._guard(what, _would_write, "check_op=False skips the trial. ")
 
     def _compare(self, serial: "_Described", loop: Operand, grouped: Operand, values: list[Operand]) -> None:
         tree = _Described(grouped())
@@ -352,11 +356,16 @@ REMEDY = (
 )
 
 
-def runs_without_writes(op: Callable[[Any, Any], Any], copies: list[Any]) -> bool:
+def refuse_to_run(what: str, refusal: Callable[[str], Exception], remedy: str) -> NoReturn:
+    """The `WriteGuard` of those who were given none."""
+    raise Unguarded(f"{what}, and nothing here can keep that from changing your files. {remedy}")
+
+
+def runs_without_writes(op: Callable[[Any, Any], Any], copies: list[Any], guard: WriteGuard) -> bool:
     """It is stopped before its first. Any error of its own is ignored, since it may look a copy up in vain."""
     what = "op compares objects, so it is first run on copies of its values"
     try:
-        with without_writes(what, _would_write), contextlib.suppress(Exception):
+        with guard(what, _would_write, ""), contextlib.suppress(Exception):
             op(*copies)
     except NotAssociative:
         return False

@@ -14,6 +14,7 @@ from treefold._engine.core.node.allowances import Allowance, Use
 from treefold._engine.core.node.use import use_of
 from treefold._engine.node.account_protocol import CancelFor, Roll, RootSays, Terms
 from treefold._engine.node.daemon import Node
+from treefold._engine.node.inspector import Inspector
 from treefold._engine.node.presence import serve
 from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.control import Control
@@ -44,8 +45,8 @@ class _Handed(socket.socket):
 
 
 class _AccountsNode(Node):
-    def __init__(self, terms: Terms, listener: _Handed, stop: Callable[[], None]) -> None:
-        super().__init__(listener, terms.key, terms.workers, terms.memory, terms.rack, stop, 0, None)
+    def __init__(self, terms: Terms, listener: _Handed, stop: Callable[[], None], inspector: Inspector) -> None:
+        super().__init__(listener, terms.key, terms.workers, terms.memory, terms.rack, stop, 0, None, inspector)
         self._stop, self._used_at = stop, self._loop.time()
         self._told: Use | None = None
         self._report: asyncio.TimerHandle | None = None
@@ -100,12 +101,8 @@ class _AccountsNode(Node):
         super()._answer(channel, request)
 
 
-def main() -> None:
+def run_accounts_node(inspector: Inspector) -> None:
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     terms = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Terms)
     with _Handed(terms) as listener:
-        serve(lambda stop: _AccountsNode(terms, listener, stop), [], None, lambda address: None, None)
-
-
-if __name__ == "__main__":
-    main()
+        serve(lambda stop: _AccountsNode(terms, listener, stop, inspector), [], None, lambda address: None, None)

@@ -142,7 +142,7 @@ def _start(account: pwd.struct_passwd, fds: tuple[int, int]) -> subprocess.Popen
     }
     become = [sys.executable, "-I", "-S", "-c", _BECOME, account.pw_name, str(account.pw_uid), str(account.pw_gid)]
     return subprocess.Popen(
-        [*become, sys.executable, "-P", "-m", "treefold._engine.node.account_node"],
+        [*become, sys.executable, "-P", "-m", "treefold._node"],
         env=variables,
         cwd="/",
         stdin=subprocess.PIPE,

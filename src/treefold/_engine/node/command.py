@@ -5,6 +5,7 @@ import socket
 from collections.abc import Callable
 
 from treefold._engine.node.daemon import Node
+from treefold._engine.node.inspector import Inspector
 from treefold._engine.node.on_demand import OnDemand
 from treefold._engine.node.presence import Presence, serve
 from treefold._engine.node.root_node import RootNode
@@ -23,6 +24,7 @@ def run_node(
     rack: str,
     on_ready: Callable[[str], None],
     stop_fd: int | None,
+    inspector: Inspector,
     most_nodes: int = 0,
     on_demand: OnDemand | None = None,
 ) -> None:
@@ -39,7 +41,7 @@ def run_node(
     def make(stop: Callable[[], None]) -> Presence:
         if key.startswith(NODES_KEY):
             return RootNode(listener, key, workers, memory, rack, stop)
-        return Node(listener, key, workers, memory, rack, stop, most_nodes, on_demand)
+        return Node(listener, key, workers, memory, rack, stop, most_nodes, on_demand, inspector)
 
     with listen_at(listen) as listener:
         if not advertise and is_loopback(listener.getsockname()[0]) and (far := [*filter(_is_elsewhere, seeds)]):

@@ -16,6 +16,7 @@ from treefold._engine.core.timings import DRIVER_UNUSED_S, PEER_UNUSED_S
 from treefold._engine.node.client import Client
 from treefold._engine.node.gateway import forward
 from treefold._engine.node.head import Head
+from treefold._engine.node.inspector import Inspector
 from treefold._engine.node.listener import Listener
 from treefold._engine.node.on_demand import OnDemand
 from treefold._engine.node.presence import Presence
@@ -55,7 +56,6 @@ from treefold._engine.wire.protocol import (
     WasCancelled,
     Welcome,
 )
-from treefold._guards.evidence.states import state_of
 from treefold._libraries.arithmetic import dispatch, processor, this_machine
 from treefold._system.file_stamps import stamp_at
 from treefold._system.gpus import GPU, gpu_models, visible_gpus
@@ -79,14 +79,15 @@ class Node(Presence):
         on_left: Callable[[], None],
         most_nodes: int,
         on_demand: OnDemand | None,
+        inspector: Inspector,
     ) -> None:
-        self._on_demand = on_demand
+        self._on_demand, self._inspector = on_demand, inspector
         self._workers, self._memory, self._rack = workers, memory, rack
         self._keys = credentials(key)
         self._id, self._processor = secrets.token_hex(8), processor()
         self._machine = this_machine()
         self._dispatch = dispatch(self._machine) | ({GPU: gpu_models()} if visible_gpus() else {})
-        self._runtime = Runtime(self._id, workers, memory, on_left, self._drop_idle_connections)
+        self._runtime = Runtime(self._id, workers, memory, on_left, self._drop_idle_connections, inspector)
         self._runtime.scheduler.store.may_get_an_heir = bool(on_demand)
         self._lag = Lag()
         self._peers = Pool(self._dial, self._lag)
@@ -210,7 +211,7 @@ class Node(Presence):
                 answer: Stamp | States = Stamp(ask.path, stamp_at(ask.path))
             else:
                 python, _ = runtime.pythons.choose(ask.python)
-                states = (state_of(how, os.fsdecode(name), python) for how, name in ask.uses)
+                states = (self._inspector.state_of(how, os.fsdecode(name), python) for how, name in ask.uses)
                 answer = States(ask.serial, [*map(os.fsencode, states)])
             with contextlib.suppress(RuntimeError):  # the node has stopped
                 self._loop.call_soon_threadsafe(control.send, answer)

@@ -48,7 +48,6 @@ from treefold._engine.supervision.protocol import (
     framed,
 )
 from treefold._engine.wire.protocol import Logged, Output
-from treefold._guards.evidence.states import Use, uses_left_in
 from treefold._system.libc import memfd_create
 
 LONGEST_LINE = 8 << 20
@@ -130,8 +129,8 @@ class WorkerProcess:
         self.its_fds = [its_socket.detach(), its_out, its_error, its_logs.detach(), its_position]
         self.last_item: int | None = None
         """The item that it was on when it exited."""
-        self.last_uses: list[Use] = []
-        """What it had used and not told of when it exited, if it was watched."""
+        self.last_log: tuple[bytes, bool] | None = None
+        """The end of its tracer's log when it exited, if it was watched, and whether there was more."""
         self._pipes = {1: out, 2: error}
         self._unfinished_lines = {1: b"", 2: b""}
         self._received, self._unsent, self._tail = bytearray(), bytearray(), b""
@@ -254,7 +253,7 @@ class WorkerProcess:
         self.result, self.output, self.loaded, self.last_item = None, None, {}, self.item()
         if (log_bytes := os.fstat(self._position).st_size - POSITION_BYTES) > 0:
             log = os.pread(self._position, LONGEST_LOG_BYTES, POSITION_BYTES + max(log_bytes - LONGEST_LOG_BYTES, 0))
-            self.last_uses = uses_left_in(log, is_cut=log_bytes > LONGEST_LOG_BYTES)
+            self.last_log = log, log_bytes > LONGEST_LOG_BYTES
         os.close(self._position)
         how = f"exited with status {code}" if code >= 0 else f"died of signal {-code} ({signal.strsignal(-code)})"
         if self._offence:

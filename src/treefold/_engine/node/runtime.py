@@ -24,6 +24,7 @@ from treefold._engine.node.block_store import BlockStore
 from treefold._engine.node.broadcast import STARVED_S
 from treefold._engine.node.chronicle import Chronicle
 from treefold._engine.node.client import Client
+from treefold._engine.node.inspector import Inspector
 from treefold._engine.node.job_transfers import JobTransfers
 from treefold._engine.node.offers import offer
 from treefold._engine.node.owners import Owners
@@ -57,7 +58,13 @@ _log = logging.getLogger("treefold.node")
 
 class Runtime:
     def __init__(
-        self, node: NodeId, workers: int, memory: int, on_left: Callable[[], None], drop_idle: Callable[[], None]
+        self,
+        node: NodeId,
+        workers: int,
+        memory: int,
+        on_left: Callable[[], None],
+        drop_idle: Callable[[], None],
+        inspector: Inspector,
     ) -> None:
         share_one_heap()
         reset_float_state()  # The threads that add partials inherit it.
@@ -84,6 +91,7 @@ class Runtime:
             self._store.read_only_fds,
             self.gpus,
             self.pythons,
+            inspector,
         )
         # A log that nobody reads must not block the loop.
         self._logger = Threads(1, "treefold-log") if _log.isEnabledFor(logging.INFO) else None

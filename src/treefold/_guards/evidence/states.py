@@ -216,6 +216,10 @@ def uses_left_in(tail: bytes, *, is_cut: bool) -> list[Use]:
     return [Use("unwatched", "a worker died with more files in use than its node can tell of", SPECIAL)]
 
 
+def notes_left_in(tail: bytes, is_cut: bool) -> list[bytes]:
+    return [use.as_a_note() for use in uses_left_in(tail, is_cut=is_cut)]
+
+
 def look_at(path: str) -> tuple[str, str]:
     """Its state, which outlasts a reboot, and its path without links. Where a link leads is part of the state."""
     try:

@@ -8,7 +8,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from treefold._errors import JobError
+from treefold._errors import Unguarded
 from treefold._libraries.cache_folders import VARIABLES
 from treefold._python.contexts import around_users_code
 from treefold._system.environment import VARIABLES_AT_START
@@ -30,10 +30,6 @@ class _Buffers(State):
 
 
 buffers = _Buffers()
-
-
-class Unguarded(JobError):
-    """Code has to run again, and no tracer can keep it from changing files."""
 
 
 def refuse_unless_vouched_for(what: str, why: object, remedy: str = "") -> None:

@@ -11,6 +11,7 @@ from treefold._ops import joins
 from treefold._ops.bad_items import warning_for
 from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL
+from treefold._ops.trial import WriteGuard
 from treefold._python.frames import callers
 from treefold._python.notes import show_item
 from treefold._shipping.call.copies import InputCopies
@@ -28,8 +29,8 @@ Op = Callable[[Any, Any], Any]
 
 
 class Delivery:
-    def __init__(self, inputs: PackedInputs, initial: Any) -> None:
-        self._inputs, self.initial = inputs, initial
+    def __init__(self, inputs: PackedInputs, initial: Any, write_guard: WriteGuard) -> None:
+        self._inputs, self.initial, self.write_guard = inputs, initial, write_guard
         self.frozen_op: Callable[[], Op] = lambda: inputs.op
         """Gives `op` as it was at the call."""
         self._initials_ownership: Ownership | None = None
@@ -76,7 +77,7 @@ class Delivery:
         """`load` takes `op`, and gives the root's value."""
         self.add_warning(warning_for(bad_items))
         self._show_warnings()
-        folder, initial = Folder(self._inputs.fn, self.frozen_op()), self.initial
+        folder, initial = Folder(self._inputs.fn, self.frozen_op(), guard=self.write_guard), self.initial
         if self._initials_ownership:
             folder.ownership = self._initials_ownership
         else:

@@ -97,7 +97,7 @@ class SectionValues:
             return [joins.merge({half: copy.copy(held.look()) for half, held in pair.items()}, span, op)]
         if not all(_merges_alike_anywhere(held.look(), plan, nodes_processor) for held in pair.values()):
             return []
-        folder = Folder(self._inputs.fn, op, check_op=self._inputs.manifest.check_op)
+        folder = Folder(self._inputs.fn, op, check_op=self._inputs.manifest.check_op, guard=self._delivery.write_guard)
         try:
             with default_float_state(), np.errstate(all="raise"):  # Only a worker has what `setup` and `fn` set.
                 return [folder.merge_stored({half: held.copy for half, held in pair.items()}, span)]

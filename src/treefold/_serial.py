@@ -3,15 +3,19 @@
 import itertools
 import warnings
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from treefold._guards.tracing import write_guard
+from treefold._ops.arguments import check_arguments
 from treefold._ops.bad_items import BadItems, OnError, warning_for
 from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL, empty_result
 from treefold._ops.thread_pools import in_one_thread
 from treefold._python.notes import show_place
 from treefold._values.float_state import default_float_state
+
+if TYPE_CHECKING:
+    from treefold._options import CallOptions
 
 
 def serial_map_reduce(
@@ -35,7 +39,7 @@ def serial_map_reduce(
     if not first:
         return empty_result(initial)
     bad_items = BadItems(on_error) if on_error is not None else None
-    folder = Folder(fn, op, initial, check_op, bad_items)
+    folder = Folder(fn, op, initial, check_op, bad_items, guard=write_guard.without_writes)
 
     def fold() -> Any:
         if setup:
@@ -49,7 +53,7 @@ def serial_map_reduce(
             root = in_one_thread(fold)
         if bad_items and bad_items.found:
             warnings.warn(warning_for(bad_items.found), stacklevel=2)
-        last_step = Folder(fn, op)
+        last_step = Folder(fn, op, guard=write_guard.without_writes)
         root = folder.ownership.without_copied_leaves(folder.ownership.with_originals(root))
         return last_step.finish(last_step.ownership.copy(initial), root)
     except BaseException as error:
@@ -59,11 +63,13 @@ def serial_map_reduce(
         raise
 
 
-def check_arguments(fn: object, op: object, setup: object, on_error: object) -> None:
-    for name, function in (("fn", fn), ("op", op)):
-        if not callable(function):
-            raise TypeError(f"{name} must be callable, not {type(function).__name__}; the order is (fn, op, items)")
-    if setup is not None and not callable(setup):
-        raise TypeError(f"setup must be a function that takes no arguments, not {type(setup).__name__}")
-    if on_error is not None and not callable(on_error):
-        raise TypeError(f"on_error must be a function of the item and the exception, not {type(on_error).__name__}")
+def run_serially(fn: Any, op: Any, items: Iterable[Any], given: "CallOptions") -> Any:
+    return serial_map_reduce(
+        fn,
+        op,
+        items,
+        initial=given["initial"],
+        setup=given["setup"],
+        check_op=given["check_op"],
+        on_error=given["on_error"],
+    )
