@@ -67,6 +67,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 
 - [Checkpoints](checkpoints.md)
 - [A restart and the files that saved items left](files-that-items-left.md)
+- [No lease, no overwriting, and `treefold.output`](leases.md)
 - [imap: values in order, in bounded memory](imap.md)
 - [persist: values that stay on the nodes](persist.md)
 - [Summing into storage](out.md)

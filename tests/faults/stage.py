@@ -1,6 +1,7 @@
 """A small cluster on the test bed with one traced job, and the phases at which a test can catch that job."""
 
 import contextlib
+import os
 import signal
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -75,7 +76,7 @@ class Stage:
         return zygote
 
     def workers(self, host):
-        return _children(self.zygote(host))
+        return [*filter(is_a_worker, _children(self.zygote(host)))]
 
     def kill(self, *hosts):
         self.ended.update(hosts)
@@ -91,6 +92,13 @@ class Stage:
 
     def _counters(self):
         return np.array([self.bed.bytes(host) for host in range(self.bed.hosts)])
+
+
+def is_a_worker(process):
+    """A zygote's other children, such as tracers, are in a worker's group."""
+    with contextlib.suppress(ProcessLookupError):
+        return os.getpgid(process.pid) == process.pid
+    return False
 
 
 def _children(process):

@@ -10,7 +10,7 @@ from treefold._engine.core.timings import PATIENCE_S
 from treefold._engine.node.processes import WorkerProcess
 from treefold._engine.supervision.lease import now_ns
 
-_SUSPENDED_NS = 50_000_000
+_SUSPENDED_NS, _LATELY_S = 50_000_000, 60.0
 
 
 class Leases:
@@ -18,11 +18,15 @@ class Leases:
         self._scheduler = scheduler
         self._offset_ns, self._woke_at = now_ns() - time.monotonic_ns(), float("-inf")
         """The node's clock stands still while the machine is suspended, so a lease from before then is void."""
+        self._waited_at = float("-inf")
 
     def renew(self, processes: Iterable[WorkerProcess]) -> None:
         offset_ns, now = now_ns() - time.monotonic_ns(), time.monotonic()
         if offset_ns > self._offset_ns + _SUSPENDED_NS:
             self._offset_ns, self._woke_at = offset_ns, now
+        if now < self._waited_at + _LATELY_S:  # In a loop of small calls that overwrite, each would wait for its first.
+            for job in self._scheduler.jobs.values():
+                job.awaits_a_lease |= job.leased_until <= PATIENCE_S and job.state != "waiting" and job.may_write
         for process in processes:
             if process.task and process.task.kind == "map":
                 self._renew(process, now)
@@ -37,6 +41,7 @@ class Leases:
         elif is_at_the_fence:
             self._scheduler.retire(process.id)
         worker.note_the_fence(is_at_the_fence)
+        self._waited_at = now if is_at_the_fence else self._waited_at
         if worker.job and (is_at_the_fence or words[TRACED_UNTIL] or words[HAS_COPIES]):
             may_have_to_undo = bool(words[HAS_COPIES] and words[IS_A_REPEAT])
             worker.job.awaits_a_lease |= is_running_out(worker.job, now, may_have_to_undo=may_have_to_undo)

@@ -1,0 +1,66 @@
+# No lease, no overwriting
+
+## The problem
+
+A node that is silent for 1.5 s loses its items, but may only be paused or cut off. Its attempt could later empty a file that another attempt had finished, or that the script had written since.
+A repeat of a finished item could empty the file and then fail. Scripts showed both with no error.
+
+## The rule
+
+An item changes a file that holds data only under a lease. The driver returns the node's own clock from its last report in each ping and order, and the lease runs for 1.5 s from that reading. No clocks are compared.
+Workers check it against `CLOCK_BOOTTIME`, since the monotonic clock stands still in a suspended machine. A repeat copies what it empties, and the copy is put back if it fails.
+
+## Who sees compiled code's writes
+
+| Option | Result |
+|---|---|
+| Trace every worker from birth, with a seccomp filter (the prototype) | Passed twelve scripts. 0.3 ms a written file and 30 ms a first call. A filter cannot be taken off: four tests broke, as programs lost setuid rights and debuggers. In a whole test run, a third of the machine spun on one kernel lock. |
+| Trace only once a job is seen to write (reasoned) | A job of one wave, with a compiled writer, is never covered. |
+| Stop workers when the lease lapses (reasoned) | A pure job would stand idle while its caller is paused. |
+| A timer's signal, or a handler of `SIGCONT` (reasoned) | It cuts sleeps short in pure code, and holds one thread only. |
+| `LD_PRELOAD` around `open` (reasoned) | It needs no `ptrace`, but misses files that are open already, static programs and direct calls. |
+| **A tracer with no filter, until the job is shown to write nothing** | Chosen. |
+
+Under a lease the tracer lets every call pass unseen. It stops at calls only once the lease has lapsed, and in a repeat. So it can let go, and it also holds writes to files that are open already, which the prototype did not.
+It begins 0.1 s into a job. Until then it is a bare Python that has loaded nothing, and it ends after 10 s of short calls. Python's own calls are held by an audit hook, which is added at the first open for writing, since any hook slows `id`.
+
+A pure job thus pays for one dormant process a worker, and for a tracer during its first items if those are long. Local nodes have neither.
+
+On a loaded machine with one worker, a small pure call took 42 and 46 ms at best, against 49 and 42 ms before. The node used 89 MB against 84 and 87. No quiet machine was timed.
+
+## Wrong guesses
+
+- *Pings are enough.* A job has no lease until its first report has been answered. Small calls that overwrite took 241 and 287 ms, against 65 and 78 ms before. A node now asks for orders when a worker depends on the lease, and in its first report if one has waited lately.
+- *A repeat whose lease has once lapsed is a zombie.* A ping comes 1.15 s after the report that it answers at worst, so load alone can cause a lapse. Only a worker that is being ended, or whose item `imap` has yielded, gets no renewal.
+- *Hold every write without a lease.* A job that streams new files would stop when its caller is paused. The tracer notes open files' sizes and times as the lease lapses, and lets an item go on while nobody else changes them. After a pause it has no such note, and holds them.
+- *The node puts copies back.* A slow disk would stop its loop. A fork of the zygote does, before the worker counts as ended.
+- *Always put the copy back.* That would undo other items' updates of a shared file. Only a file that is shorter goes back, and for any other difference the item is mapped once more.
+
+## `treefold.output`
+
+Hadoop's commit as the default was rejected: an item's own programs would read the old file, and locks would split. So it is explicit.
+Each attempt has a folder of its own, so the file keeps its whole name and `glob` finds no draft. A lock tells a dead attempt's folder from a live one's. Folders are refused, since NFS cannot swap two in one step.
+
+## Builds
+
+A library's data used to be unknown once its file was replaced. A second map of its first page, grown by `mremap`, shows the old file whole, whatever loaded it.
+The guess that spared all libraries younger than the call is gone. It was there for workers that race to fill a compile cache, whose builds differ in `__FILE__`. Those folders are now blanked in the digest.
+
+## Faults
+
+| Id | Fault | Outcome | Test or reason |
+|---|---|---|---|
+| Z1 | A node wakes after the call | Mended where a lease reaches | `test_a_node_that_wakes_after_the_call_leaves_its_files_alone` |
+| Z2 | A repeat misses its input | Mended | `test_a_repeat_that_fails_leaves_the_file_as_it_was` |
+| Z3, P3 | An attempt rewrites what `imap` has yielded | Mended | `test_a_node_that_is_back_leaves_the_files_that_imap_has_yielded` |
+| Z4 | The call fails or is cancelled in a repeat | Mended, unless the caller or that machine is lost | As Z2. Without a lease, to put a copy back could undo a later run's work. |
+| R7 | An earlier run's paused worker | Mended where a lease reaches | Its script passes, and Z1's test has a case with a checkpoint. |
+| B1 | A program is installed during the call | Open | The kernel does not say who wrote a file. |
+| B2 | A program that no tracer follows | Mended for forks, and for compiled code after a job's first 0.1 s | `test_only_nodes_with_the_same_build_take_part`. Without `ptrace`, nothing shows what was executed. |
+| B3 | A script with no `#!` line | Mended | The same |
+| B4 | A plug-in that is unloaded | Mended on x86-64, if the program names `dlclose` | The same. A trap at `_dl_debug_state` needs no filter. |
+| B5 | A library is rebuilt or replaced | Refused by name | `test_a_library_that_is_replaced_in_the_task_that_loaded_it_has_to_be_alike` |
+| B6 | A relative `LD_LIBRARY_PATH` | Refused by name | `test_a_relative_library_path_gives_no_build_of_an_earlier_folder`. A zygote for each folder was not built. |
+| T1 | An ignored signal cuts a call short | Open, and now also in jobs that write | The kernel wakes any traced thread for such a signal. Common calls are resumed, and others can be shielded only under a filter. |
+
+Two kinds of sound program are now refused: workers that each build one path with `__TIME__` or with folders of other lengths, and B6 where workers happen to have the right build. Items that overwrite files wait for a paused caller.
