@@ -56,4 +56,15 @@ Under those, with a new `$TMPDIR`, inversions with Devito, torch and h5py resume
 
 A finished call does not resume if its items' log has grown, since the script would find later rounds' rows. The soak's callers share a log, so a kill between a call's return and the soak's note of that got the restart refused.
 No marker at the return can close that gap. But there are no later rounds until another call begins, so the flag is now set then, by a call of any kind. What the script itself has added stays, as when a loop is run again.
-This also restores the check that 40 items resume although `shots.log` has grown. The soak was not run with it.
+This also restores the check that 40 items resume although `shots.log` has grown. The killed script "a log that the script adds to" no longer holds its last item back. The soak was not run with it.
+
+## A lost machine that was writing an output
+
+Its item is repeated, and a later restart is still refused, since the machine may only have been cut off. Two cures were worked through, and neither was built.
+
+| Option | Why not |
+|---|---|
+| The repeat puts a new file in the old one's place, as a restart does | The first attempt would then finish into a file with no name. If the repeat failed and was undone, the old half would pass for whole. |
+| Trust the lease | It holds a write only if the machine sees that the file has changed, and NFS's client may answer from its cache. |
+
+The lead is to map such items once more at the restart, for their files alone, as `repeats` does within a job.

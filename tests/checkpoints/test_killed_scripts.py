@@ -86,11 +86,7 @@ RESTARTS = {
     ),
     "a log": ("call(log); result = len({line for each in glob.glob('out/log*') for line in open(each)})", 32),
     "a log that the script adds to": (
-        "def unfinished_at_first(i):\n"
-        "    while i == 31 and not os.path.exists('restarted'): time.sleep(0.01)\n"
-        "    log(i)\n"
-        "os.environ.get('DIES') or os.mkdir('restarted')\n"
-        "[log(0, each) for each in glob.glob('out/log*')]; call(unfinished_at_first)\n"
+        "[log(0, each) for each in glob.glob('out/log*')]; call(log)\n"
         "result = treefold.last_report().items_resumed > 0",
         True,
     ),

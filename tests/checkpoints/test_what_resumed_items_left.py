@@ -432,6 +432,7 @@ def test_a_file_with_saved_items_records_or_prints_must_still_have_them(call, wr
         with writing_to(mode) as fn:
             assert call(fn)[1] == resumes
         assert Path("qc.log").read_text().count("rms of") == 4
+        call(abs)
         restart()
     with open("qc.log", "a") as log:
         print("a later round", file=log)
