@@ -90,3 +90,31 @@ One could not be restored:
   A node whose first items were long seemed late, and what was taken back left it four partials in one round of 400 MB. The wait now allows for eight rounds' time, within the cadence's limit. It is 28.4 s of 124.4 again, and the row requires a quarter.
 - The simulator checks what a kill would lose under churn too.
 - Its check for one partial skipped jobs with sections. A node there rightly has one for each span that it is dealt. So in a healthy job it now requires one round a section, and without `rebalance` that no item moves unless it was overdue.
+
+## Sixteen checks that were loosened between f0e4781 and 90993cce
+
+Each was read again after e7ff702b. Nine are as strict as they were, or bounded by their cause.
+
+| Check | Now |
+|---|---|
+| Items that a checkpointed call maps | Restored last. The count is exact again, with no excuse for a silent node, since those tests now [suspect none](steady-tests.md#a-long-patience). |
+| The simulator's `NoNodesLeft` | Restored. A node that lives counts, however it is cut off. |
+| The soak's `saves_are_kept` | Restored. It has no excuse. |
+| The simulator's limit for a hang | Restored. A bad item has only the tries that `retries` gives. |
+| Attempts never overlap | Restored, under the product's own patience |
+| The simulator's partials and repeats | [Bounded by their causes](simulator.md#owners-of-waits-sites-and-checks-that-were-restored) |
+| Streams over a slow link | One case has it. |
+| A log record comes once | Restored |
+| A job resumes although its log has grown | Restored, by a change of the product |
+
+The other seven are still looser. The first six need a change of the product, so no edit of a test restores them.
+
+| Check | What passes that did not | What holds it |
+|---|---|---|
+| Killed scripts finish | Most are refused with `InputChanged`. | Each row but one has one exact outcome, and a refusal is a strict expected failure. |
+| A node keeps to its memory while an item grows at full speed | An overshoot while the node waits for a core | The paced case must pass. The one at full speed runs, and may fail. |
+| A repeat that writes the same bytes costs no save | A refusal, if no close was seen | A strict expected failure. The empty marker passes again. |
+| A resumed round does not find later rounds' files | It finds them. | A known bug's script |
+| Nodes go on whenever the caller is paused | They stand idle after an early pause. | A known bug's script |
+| `read_checkpoint` gives all that is saved in a row | It gives only what has been merged. | A strict expected failure |
+| `.ci/run` runs every layout, and every test with the libraries and on the newest Python | Faults of one layout or environment | `.ci/full`. Those runs would take several times [the time that CI has](test-time.md). |

@@ -49,3 +49,26 @@ These make nodes suspected. Two of 406 tests failed.
 | Test | Cause | Change |
 |---|---|---|
 | Each of HDF5's own writes fails in turn | The test's. Its fault was an exception in a Python file object. h5py leaves that pending and calls `flush`, which Python finds only if its cache of methods happens to hold it. Otherwise the call raised `AttributeError`, which the test did not expect. `sys._clear_type_cache()` before the fault made it fail every time. | The fault is a failed `pwrite` on a real file, which is also the driver that users have. |
+
+## A long patience
+
+A node that is silent for 1.5 s is suspected, and its items are mapped again. On a machine whose host takes a third of its processor time, that turns any test into a test of faults, and two tests had grown excuses for it.
+
+| Option | Why not |
+|---|---|
+| Patch `PATIENCE_S` | Twelve modules import it, leases depend on it, and a patch reaches no script or node. |
+| A `sitecustomize` for the tests | Several tests have their own, and it would import treefold into every program that they start. |
+| A mark on each test | There are 9,000, and a cluster is shared by a file. |
+| **A least figure for the loop's lag, from a private variable** | Chosen. The product already excuses a silence of 50 times its lag, in verdicts, dials and transfers, so this adds no path. |
+
+`tests/patience.py` sets it for each file of seven folders that names no way to kill or pause a process. A wrong guess either leaves a test as it was, or makes a paused node take 30 s to be noticed.
+The tests of faults, nodes, launchers and the wire keep the defaults.
+
+| Test | It passed if | Now |
+|---|---|---|
+| Three of checkpoints that count mapped items | A silent node's items were mapped twice | The count is exact. |
+| What a killed node has delivered is not mapped again | Any node had gone silent | It runs twice. With the default patience, only a file that the silent node itself wrote is excused. With the long one, none is. |
+| A running job can be given a cadence | The test's thread was quicker than the job | Its items wait at a gate. |
+| An idle worker that gets SIGTERM is replaced | The zygote told the node within 0.3 s | It waits until the zygote sleeps, and the node has answered since. |
+
+Most of the tests' other sleeps poll a gate, give an item a length that the product is to measure, or wait for something that must not happen, which a slow machine can only hide.
