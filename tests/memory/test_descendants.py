@@ -47,8 +47,9 @@ def in_the_background(folder):
 
 @pytest.mark.timeout(60)
 @pytest.mark.parametrize("fn", [in_a_fork, left_to_two_forks, in_the_background])
-def test_the_node_counts_it(fn, tmp_path):
-    with WatchedNode(workers=1, memory=2000 * MB) as node:
+@pytest.mark.parametrize("memory", [2000 * MB, 20_000 * MB], ids=["memory is short", "it is ample"])
+def test_the_node_counts_it(fn, memory, tmp_path):
+    with WatchedNode(workers=1, memory=memory) as node:
         job = node.cluster.submit(fn, max, [tmp_path])
         wait_until((tmp_path / "held").exists)
         wait_until(lambda: node.status()["memory_used_bytes"] >= 300 * MB)

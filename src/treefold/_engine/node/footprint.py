@@ -65,13 +65,17 @@ class Gauge:
     def __init__(self, pid: int, inherited_bytes: int) -> None:
         self._pid, self._inherited_bytes = pid, inherited_bytes
         self._fds: list[int] = []
+        self._has_children = False
         self._tables_bytes, self._tables_pages, self._tables_due = 0, 0, 0.0
 
-    def family_bytes(self, now: float) -> int:
+    def family_bytes(self, now: float, searches: bool = True) -> int:
+        """Unless it `searches`, one that had no children is taken to have none."""
         try:
             for name in ("statm", f"task/{self._pid}/children")[len(self._fds) :]:
                 self._fds.append(os.open(f"/proc/{self._pid}/{name}", os.O_RDONLY))
-            if not os.pread(self._fds[1], 1, 0):
+            if searches:
+                self._has_children = bool(os.pread(self._fds[1], 1, 0))
+            if not self._has_children:
                 return self._own_bytes(now)
         except OSError:  # it has ended, or no descriptor is left
             self.close()

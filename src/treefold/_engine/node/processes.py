@@ -84,6 +84,7 @@ class WorkerProcess:
         self._messages_since_peak = 0
         self._gauge: Gauge | None = None
         self.orphans: list[int] = []
+        self._orphans_bytes = 0
         """Its descendants that the zygote has adopted."""
         self.task: Task | None = None
         self.preparing: JobId | None = None
@@ -157,14 +158,14 @@ class WorkerProcess:
 
         self._loop.add_reader(fd, read_if_there_is_room)
 
-    def private_bytes(self) -> int:
+    def private_bytes(self, searches: bool = True) -> int:
         """The pages that a fork has copied look like those it shares, so they are allowed for and not measured."""
         now = time.monotonic()
         if self.pid and (self.task or self.preparing or now >= self._measure_at):
             self._gauge = self._gauge or Gauge(self.pid, self.inherited_bytes)
-            self._private_bytes = WORKER_BYTES + self._gauge.family_bytes(now)
-            if self.orphans:
-                self._private_bytes += orphans_bytes(self.orphans)
+            if searches := searches or not self.task:
+                self._orphans_bytes = orphans_bytes(self.orphans)
+            self._private_bytes = WORKER_BYTES + self._gauge.family_bytes(now, searches) + self._orphans_bytes
             if not self.task:  # there may be eight idle ones for each core
                 self._gauge.close()
             self._measure_at = now + IDLE_MEASURE_S

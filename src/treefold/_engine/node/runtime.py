@@ -308,7 +308,7 @@ class Runtime:
 
     def _tick(self) -> None:
         self._timer = self._loop.call_later(IDLE_TICK_S, self._tick)  # It is brought forward below.
-        self._tasks.measure()
+        self._tasks.measure(self.scheduler.budget.measure_in_s(_PROCESSORS))
         if self._loop.time() >= self._decide_at or not self.scheduler.budget.is_far_from_full():
             self._decide()
         else:
