@@ -23,7 +23,9 @@ A flush writes the index, then truncates the file, and last writes the superbloc
 | Write the new end into the superblock ourselves, before the flush | Chosen. HDF5 has no call for it, and the field's place is in the format's specification. |
 
 `H5Dget_storage_size` first gives the cached chunks their places. One more byte at the end keeps the flush from shortening the file, which would repeat the second option's fault.
-A superblock is written only if its present checksum can be reproduced, and only if the file has grown. Without this step all four cases of the test fail.
+A superblock is written only if its present checksum can be reproduced, and only if the file has grown. Without this step the test fails for all three libraries.
+The byte was a wrong guess for files with `fs_strategy="page"`, whose end must stay at a page's: they are filled up to that instead.
+The cost is the spare room, which is lost: after 20 calls that rewrote 16 kB with other compressed sizes, a file had 126 kB for 99. One with no chunks had one byte more.
 HDF5 still has no journal: a kill in the middle of an index can leave that dataset unreadable.
 
 ## O2: conditional writes

@@ -235,6 +235,17 @@ def test_a_repair_that_fails_for_longer_than_an_outage_fails_the_call(cluster, t
     assert values[0] == 6
 
 
+def test_an_item_that_crashes_in_a_repair_is_named(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(custody, "OUTAGE_S", 0)
+    broken = tmp_path / "broken"
+    values = cluster.persist(lambda shot: os._exit(1) if shot and broken.exists() else shot, range(2), retries=0)
+    broken.touch()
+    for holder in holders(cluster):
+        kill(holder)
+    with pytest.raises(treefold.JobError, match=r"again failed: .*item 1 killed its worker"):
+        values[1]
+
+
 @pytest.mark.parametrize("fault", [kill, psutil.Process.suspend])
 def test_those_that_are_lost_before_their_copy_are_made_anew(cluster, monkeypatch, fault):
     finish, struck = persist.Persisting.finish, []

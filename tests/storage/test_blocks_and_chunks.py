@@ -130,7 +130,13 @@ call.finish(numpy.random.default_rng(0).random((256, 256), "f4"))
 
 @pytest.mark.parametrize(
     ("kind", "options"),
-    [("h5py", {"userblock_size": 1024}), ("h5py", {"libver": "v108"}), ("netCDF4", {}), ("tables", {})],
+    [
+        ("h5py", {"userblock_size": 1024}),
+        ("h5py", {"libver": "v108"}),
+        ("h5py", {"fs_strategy": "page"}),
+        ("netCDF4", {}),
+        ("tables", {}),
+    ],
 )
 def test_after_a_kill_in_hdf5s_flush_the_rerun_spares_a_later_dataset(tmp_path, kind, options):
     pytest.importorskip(kind)
@@ -147,6 +153,7 @@ def test_after_a_kill_in_hdf5s_flush_the_rerun_spares_a_later_dataset(tmp_path, 
         store(noise, file["a"])
     with h5py.File(path) as file:
         assert np.array_equal(file["later"], -noise) and np.array_equal(file["a"], noise)
+    assert "fs_strategy" not in options or path.stat().st_size % 4096 == 0
 
 
 @pytest.fixture
