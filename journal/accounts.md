@@ -54,7 +54,8 @@ They cannot be made right, so they refuse. The first idea was to refuse whenever
 So a guest is a caller of another uid whose working folder or home is the very same on the node.
 
 Refusing every program would refuse Devito's compiler, and libraries that run `uname` as they load. Those are allowed, by the stack that starts them. Devito, matplotlib, numba, pandas, scipy and h5py ran for a guest.
-Devito at first did not: its cache has mode 700, so the node's temporary folder is now exempt from the test of closed outputs.
+A guest's workers are still always traced, so on a machine with a load of 95, importing torch took over 90 s in one, and 4 s in the owner's.
+Devito at first did not run: its cache has mode 700, so the node's temporary folder is now exempt from the test of closed outputs.
 
 The imitation could not all go. One person's node on a machine without their home still needs a home for libraries, and compiled code still needs the tracer. What went is the second home for workers of the caller's own account, and the guess at whether the umask had closed a folder.
 
@@ -71,6 +72,8 @@ Tests are in `tests/sharing/`. For a group's cluster, `test_files_and_programs_g
 | A5 | A closed folder looks empty without `ptrace` | Refused | `test_a_node_that_cannot_trace_serves_only_its_owner` |
 | A6 | `mkdtemp` is closed to the caller | Refused | `test_an_output_that_is_closed_to_the_guest_is_refused` |
 | A7 | The umask closes files | Refused | The same |
+
+With the refusal of uid 0, the check of a node's certificate, the refusal of members and the allowances taken out, six tests of a group's cluster failed. With no caller taken for a guest, twelve of the guests' did.
 
 A1 to A3 remain on a node with a shared key that lacks the caller's home, or is a root that may not enter it. Nothing there tells a colleague from one person with two machines, whose programs must keep running.
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shlex
 import signal
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -85,6 +86,8 @@ def _stop(node):
 
 @contextlib.contextmanager
 def a_machine():
+    if subprocess.call(["unshare", "--mount", "true"]):
+        pytest.skip("it needs mount namespaces")
     with tempfile.TemporaryDirectory(dir="/tmp", ignore_cleanup_errors=True) as top, contextlib.ExitStack() as stack:
         os.chmod(top, 0o755)
         yield Machine(Path(top), stack)
