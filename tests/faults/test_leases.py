@@ -92,10 +92,17 @@ def by_output(path, text, midway):
 
 
 @pytest.mark.parametrize(
-    ("write", "is_open"),
-    [(by_python, False), (by_c, False), (by_a_shell, False), (by_c, True), (by_output, True)],
+    ("write", "is_open", "has_checkpoint"),
+    [
+        (by_python, False, False),
+        (by_c, False, False),
+        (by_a_shell, False, False),
+        (by_c, True, False),
+        (by_c, True, True),
+        (by_output, True, False),
+    ],
 )
-def test_a_node_that_wakes_after_the_call_leaves_its_files_alone(cluster, tmp_path, write, is_open):
+def test_a_node_that_wakes_after_the_call_leaves_its_files_alone(cluster, tmp_path, write, is_open, has_checkpoint):
     def wait_for_the_pause():
         until(is_traced)
         if mark(tmp_path / "first", os.getpid()):
@@ -109,7 +116,8 @@ def test_a_node_that_wakes_after_the_call_leaves_its_files_alone(cluster, tmp_pa
         return item
 
     (shot := tmp_path / "out/shot").parent.mkdir()
-    job = cluster.submit(migrate, operator.add, range(1))
+    options = {"checkpoint": tmp_path / "saved", "same_inputs": True} if has_checkpoint else {}
+    job = cluster.submit(migrate, operator.add, range(1), **options)
     until((tmp_path / "first").is_symlink)
     worker = int(os.readlink(tmp_path / "first"))
     family = (node := node_of(worker)).children(recursive=True)

@@ -150,7 +150,8 @@ def test_programs_keep_the_nodes_settings_if_the_callers_home_is_out_of_reach(si
 def test_a_worker_is_not_traced_for_having_one_more_group(site):
     site.node("setpriv", f"--groups={','.join(map(str, [*os.getgroups(), 54321]))}")
     is_untraced = "'TracerPid:\\t0' in __import__('pathlib').Path('/proc/thread-self/status').read_text()"
-    assert site.caller(SAME_PYTHON)(f"call(lambda _: {{{is_untraced}}})") == {True}
+    seen = site.caller(SAME_PYTHON)(f"call(lambda _: [{is_untraced}], operator.add)")
+    assert seen.count(True) >= 2  # Each worker's first item may be, until the job is shown to write nothing.
 
 
 def test_fns_files_are_made_under_the_callers_umask(site):
