@@ -13,6 +13,7 @@ import pytest
 
 import treefold
 from tests.checkpoints.test_what_resumed_items_left import Task, call, data_files, restart  # noqa: F401
+from tests.faults.test_leases import is_at_the_fence
 from tests.memory.gauge import wait_until
 from treefold._guards.evidence.states import LEFT, TAKEN_OVER, state_of
 from treefold._launch.local import LocalNodes
@@ -63,7 +64,13 @@ def test_an_earlier_runs_worker_is_shut_out_or_its_damage_is_named(start_script,
             written_at = (tmp_path / "trace").stat().st_mtime
             wait_until(lambda: time.time() > written_at + 0.02)  # A tick of the file system's clock.
             (tmp_path / "first goes on").touch()
-            wait_until((tmp_path / "spoiler waits").exists)
+            if is_linked:
+                wait_until(lambda: any(is_at_the_fence(each.pid) for each in node.children(recursive=True)))
+                assert (tmp_path / "trace").read_bytes() == b"whole"
+                with open(tmp_path / "backup", "r+b") as file:  # as a writer would that no lease holds
+                    file.write(b"draft")
+            else:
+                wait_until((tmp_path / "spoiler waits").exists)
         (tmp_path / "second goes on").touch()
         printed, said = second.communicate()
     assert (not printed and "trace changed after its item" in said) if is_linked else printed == "whole\n", said
