@@ -8,8 +8,10 @@ Found by an independent model tester. An `OSError` came between two prints of on
 
 **Tried and undone.** A `with` that an `OSError` ended set its half row aside until the task's outcome was known. An independent model tester's item caught the error and compressed the file, which lost that row.
 
-**Still open.** A half that was flushed, a binary record, and a file that the error closes: `tests/known_bugs/output/retried_attempt_leaves_half_a_binary_record.py`.
+**Still open.** A half that was flushed, a binary record, and a file that the error closes.
 
 **Cost.** None.
 
 **Test.** `test_an_attempt_that_is_retried_leaves_no_half_row` and the next.
+
+**Since then.** See [files and rows](../files-and-rows.md).

@@ -9,7 +9,9 @@
 **Fix.** Each thread has its own, and the array is written out before `tofile` returns, in one write with what came before it.
 To leave `tofile` alone would be simpler, but numpy then writes a header and two pieces, and workers' arrays are torn again.
 
-**Cost, and still open.** Another worker's record can land between two arrays of one item, as at 90993cce: `tests/known_bugs/output/record_of_two_appended_arrays_is_split.py`.
+**Cost, and still open.** Another worker's record can land between two arrays of one item, as at 90993cce.
 To hold the first back was this bug, since a worker cannot see every reader. A lock until the file is closed would let a paused worker stop the others.
 
 **Test.** `tests/report/test_output_is_not_lost.py`: `test_an_array_goes_out_at_once_in_one_write_with_its_header`, `test_the_arrays_of_an_items_threads_and_forks_all_arrive`.
+
+**Since then.** See [files and rows](../files-and-rows.md).

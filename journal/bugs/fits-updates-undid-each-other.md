@@ -7,8 +7,10 @@ Found by an independent model tester. Items each set their own row under `mode="
 **Fix.** A worker draws a turn from the caller as it opens the file, and tells which parts it wrote back. The job is refused if another worker wrote the same part in between, and either changed it. So maps, a unit for each item and the user's own lock still work. To refuse any two workers, as for a shelf, would have broken those.
 Of a mapped table only the converted columns count. At first all did, which refused items that read a name and stored a number.
 
-**Still open.** The error comes after the loss. Other code that reads a file and writes it back is not seen, since the kernel shows a write and not what it was made from: `tests/known_bugs/output/items_write_back_a_whole_file.py`.
+**Still open.** The error comes after the loss. Other code that reads a file and writes it back is not seen, since the kernel shows a write and not what it was made from.
 
 **Cost** (not measured). Two questions to the caller for each update, and two more reads of what is written back.
 
 **Test.** `tests/usercode/test_write_backs.py`.
+
+**Since then.** See [files and rows](../files-and-rows.md).

@@ -10,3 +10,5 @@ At first that refused a job which had given up on a call after `get(timeout)`, a
 **Cost.** An endless `imap` on a pool that is kept raises `JobError` after 20 s.
 
 **Test.** `test_also_to_one_of_multiprocessing`.
+
+**Since then.** See [files and rows](../files-and-rows.md).
