@@ -206,6 +206,6 @@ def test_another_machine_has_the_same_file_only_on_a_networks_file_system(path, 
     assert stamp_on("one", "nfs4") == stamp_on("two", "nfs4")
     stamp = stamp_on("one", "ext4")
     assert stamp != stamp_on("two", "ext4")
-    driver = types.SimpleNamespace(ask=lambda *question: (False, []))  # another node has the file
+    driver = types.SimpleNamespace(ask=lambda question: False)  # another node has the file
     with pytest.raises(OSError, match="not the file"):
         Loader([pickle.dumps(DeferredCall(map_again, bytes(path), stamp, 0, 100, 0))], [], driver).load()
