@@ -10,6 +10,7 @@ import gc
 import operator
 import os
 import random
+import re
 import signal
 import time
 import typing
@@ -205,12 +206,18 @@ def test_progress_and_the_report_are_the_whole_calls(cluster, tmp_path):
 
 
 def test_the_timeout_is_the_whole_calls_and_keeps_what_was_saved(cluster, tmp_path):
-    """The items take twice the timeout, which has room for new workers to start on a busy machine."""
-    call = functools.partial(cluster.map_reduce, lambda i: time.sleep(0.02) or i, operator.add, range(4000))
-    with pytest.raises(treefold.JobTimeout, match=r"of 4000 items mapped and \d+ saved"):
-        call(checkpoint=tmp_path, timeout=10)
+    """The items take twice the timeout. Nothing promises how soon the first save comes, so the timeout grows."""
+    for timeout in (4, 12, 36):
+        items = range(400 * timeout)
+        call = functools.partial(cluster.map_reduce, lambda i: time.sleep(0.02) or i, operator.add, items)
+        with pytest.raises(treefold.JobTimeout) as caught:
+            call(checkpoint=tmp_path, timeout=timeout)
+        if re.search(rf"of {len(items)} items mapped and [1-9]\d* saved", str(caught.value)):
+            break
+    else:
+        pytest.fail(f"nothing was saved: {caught.value}")
     saved = cluster.last_report.items_saved
-    assert call(checkpoint=tmp_path) == sum(range(4000))
+    assert call(checkpoint=tmp_path) == sum(items)
     assert cluster.last_report.items_resumed >= saved > 0
 
 

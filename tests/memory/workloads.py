@@ -27,6 +27,10 @@ def distinct_model(nbytes, seed=0):
     return np.arange(nbytes // 8, dtype=float) + seed / 2
 
 
+def scaling(model, size):
+    return lambda item: model[:size] * item
+
+
 def _waits_for_a_core(due_at, pid):
     """Even an idle core takes a while to wake. A node that sleeps for longer is late by its own fault."""
     late_s = time.monotonic() - due_at

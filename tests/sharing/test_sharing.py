@@ -17,7 +17,7 @@ import pytest
 
 import treefold
 from tests.memory.gauge import MB, OUTGROWS, WatchedNode, either_pace, punctual_node, wait_until
-from tests.memory.workloads import dense_job, distinct_model, filled, own_add
+from tests.memory.workloads import dense_job, distinct_model, filled, own_add, scaling
 from tests.sharing.gates import Gates
 
 OTHER_DRIVER = """
@@ -55,7 +55,7 @@ def test_forty_drivers_at_once_get_their_own_answers():
         with treefold.Cluster([one.address, two.address], min_nodes=2, key=one.key) as cluster:
             model, op = distinct_model(20 * MB, seed), own_add if seed % 2 else operator.add
             everyone.wait()
-            result = cluster.map_reduce(lambda item: model[:250_000] * item, op, range(20 + seed))
+            result = cluster.map_reduce(scaling(model, 250_000), op, range(20 + seed))
         return np.array_equal(result, model[:250_000] * sum(range(20 + seed)))
 
     everyone = threading.Barrier(40)
