@@ -29,7 +29,24 @@ A checkpoint's file still holds only the members.
 
 ## Cost
 
-COSTS
+Processor time to pickle items, in milliseconds. Each is the best of five, on a loaded machine.
+
+| Items | Before | First version | Now |
+|---|---|---|---|
+| 300,000 floats | 6 | 6 | 6 |
+| 100,000 tuples of a float and a text | 25 | 272 | 53 |
+| 20,000 paths | 40 | 56 | 43 |
+| 20,000 of pandas' timestamps | 47 | 346 | 68 |
+| 20,000 UUIDs | 275 | 712 | 488 |
+| 500 frames | 48 | 223 | 67 |
+| 20,000 sets of two strings | 5 | 84 | 17 |
+| 5,000 sets of 40 integers | 12 | 239 | 219 |
+| One set of 500,000 integers | 122 | 641 | 564 |
+
+The first version took libraries' objects off the pickler's short path, and copied the memo whenever a float's bytes looked like a set's opcodes. A tiny result takes 11 to 12 microseconds either way.
+
+The search for items in what `fn` captures took 0.85 s for 500,000 tuples. If all of those are the items, each page must be able to refer to each: that job took 126 and 211 s.
+It was dropped once for that cost, and is back because the answer was wrong. The lead is still to let each page name its own paths.
 
 ## Each fault
 

@@ -1,6 +1,5 @@
 """The containers that `treefold.add` looks into: how to take one apart and build another like it."""
 
-import contextlib
 import copy
 import dataclasses
 import operator
@@ -153,13 +152,18 @@ def attributes(value: Any) -> dict[str, Any]:
 def dict_and_slots(value: Any) -> dict[str, Any]:
     """The same, more slowly. No code of its class runs."""
     kind: Any = type(value)
-    held = {}
-    with contextlib.suppress(AttributeError):
-        held = {**object.__getattribute__(value, "__dict__")}
+    held = {**object.__getattribute__(value, "__dict__")} if _has_a_dict(kind) else {}
     for name, slot in slots_of(kind).items():
-        with contextlib.suppress(AttributeError):
+        try:  # `suppress` would take three times as long.
             held[name] = slot.__get__(value)
+        except AttributeError:
+            continue
     return held
+
+
+@lru_cache(maxsize=256)
+def _has_a_dict(kind: type) -> bool:
+    return any("__dict__" in vars(base) for base in kind.__mro__)
 
 
 @lru_cache(maxsize=256)

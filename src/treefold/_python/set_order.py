@@ -6,7 +6,11 @@ process, and a loop's order of those differs from run to run too.
 
 import ctypes
 import functools
+import gc
+import io
+import itertools
 import operator
+import pickle
 from typing import Any
 
 import numpy as np
@@ -15,6 +19,7 @@ from numpy.typing import NDArray
 _NUMBERS = frozenset(
     {int, float, complex, bool} | {each for each in np.sctypeDict.values() if issubclass(each, np.number)}
 )
+_FIRST_MEMBERS = _NUMBERS | {tuple}
 _SMALL_TABLE = 8
 _MEMBER, _REMOVED = 1, 2
 
@@ -25,12 +30,23 @@ class _Set(ctypes.Structure):
     _fields_ = tuple((name, ctypes.c_ssize_t) for name in ("references", "type", "fill", "used", "mask", "table"))
 
 
+def written_by(pickler: Any) -> list[Any]:
+    """The objects in its memo. The collector lists them ten times as fast, but not in the first releases of 3.11."""
+    return gc.get_referents(pickler) if _collector_sees_memos() else [each for _, each in pickler.memo.copy().values()]
+
+
+def sets_of_numbers(objects: list[Any]) -> list[Any]:
+    """By their first members."""
+    sets = itertools.compress(objects, map({set, frozenset}.__contains__, map(type, objects)))
+    return [each for each in sets if len(each) > 1 and type(next(iter(each))) in _FIRST_MEMBERS]
+
+
 def slots_to_keep(members: Any) -> bytes | None:
     """What each slot of a set or a frozenset holds. None if pickle's own copy is as good, or none can be."""
     if len(members) < 2 or not (_are_numbers(members) and _is_laid_out_as_expected()):
         return None
     slots, plain = _slots(members), type(members)([*members])
-    return None if _slots(plain) == slots and all(map(operator.is_, plain, members)) else slots
+    return None if all(map(operator.is_, plain, members)) and _slots(plain) == slots else slots
 
 
 def with_slots(kind: type, members: list[Any], slots: bytes) -> Any:
@@ -60,7 +76,7 @@ def copy_of(members: Any) -> Any:
 
 def _are_numbers(members: Any) -> bool:
     """Or tuples of them. A NaN is hashed by its address."""
-    if (first := type(next(iter(members), 0))) not in _NUMBERS and first is not tuple:
+    if type(next(iter(members), 0)) not in _FIRST_MEMBERS:
         return False
     kinds = {*map(type, members)}
     if kinds == {int}:
@@ -79,6 +95,12 @@ def _table(members: Any) -> NDArray[np.intp]:
 def _slots(members: Any) -> bytes:
     keys = _table(members)[:, 0]
     return bytes(((keys != 0).astype(np.uint8) + (keys == _dummy())).tobytes())
+
+
+@functools.cache
+def _collector_sees_memos() -> bool:
+    (pickler := pickle.Pickler(io.BytesIO())).dump(written := {1})
+    return any(each is written for each in gc.get_referents(pickler))
 
 
 @functools.cache

@@ -45,6 +45,11 @@ class _Fields(NamedTuple):
     """Those that it works out again, or is known to pass on."""
     dropped: frozenset[str]
     """The texts in its pickling hooks. One that names a field, and passes on nothing for it, means to drop it."""
+    has_slots_that_count: bool = False
+
+    def any_count_in(self, obj: Any) -> bool:
+        """Most objects have none, so this has to be quick."""
+        return self.has_slots_that_count or any(map(self.counts, getattr(obj, "__dict__", ())))
 
     def counts(self, name: Any) -> bool:
         if type(name) is not str or name in self.skipped:
@@ -73,7 +78,9 @@ def fields_of(kind: Any) -> _Fields | None:
     skipped |= _declared_fields(kind, hooks)
     methods = {name for name in librarys if type(getattr(kind, name, None)) is types.FunctionType}
     fields = _Fields(frozenset(librarys - methods), frozenset(users), frozenset(skipped), dropped)
-    return fields if kind.__dictoffset__ or any(map(fields.counts, slots)) else None
+    if any(map(fields.counts, slots)):
+        return fields._replace(has_slots_that_count=True)
+    return fields if kind.__dictoffset__ else None
 
 
 def with_lost_fields(obj: Any, parts: Any, protocol: int, sendable: Callable[[str, Any], Any]) -> Any:
@@ -82,8 +89,9 @@ def with_lost_fields(obj: Any, parts: Any, protocol: int, sendable: Callable[[st
     `sendable` is given the name and the value of a field that the program has set, and which may have no pickle.
     """
     kind: Any = type(obj)
-    if not (fields := fields_of(kind)) or not any(map(fields.counts, held := dict_and_slots(obj))):
+    if not (fields := fields_of(kind)) or not fields.any_count_in(obj):
         return parts
+    held = dict_and_slots(obj)
     if type(parts := obj.__reduce_ex__(protocol) if parts is NotImplemented else parts) is not tuple:
         return parts
     make, arguments, state, items, entries, set_state = Reduced(*parts)

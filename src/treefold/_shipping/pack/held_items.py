@@ -23,7 +23,8 @@ _NUMBERS, _CONTAINERS = ATOMS - TEXTS, (list, tuple, dict)
 def places_of_items(items: Sequence[Any], known: list[Any], sent: Iterable[Any]) -> Places:
     """`known` is what a page can refer to already, and `sent` holds the job's functions."""
     codes = (each.__code__ for each in sent if type(each) is types.FunctionType)
-    if not (any(map(_is_opened, known)) and any(map(uses_is, codes)) and (held := _ids_below(known))):
+    may_tell = any(map(_is_opened, known)) and any(map(uses_is, codes)) and not _NUMBERS.issuperset(map(type, items))
+    if not (may_tell and (held := _ids_below(known))):
         return []
     wanted, found = held & _ids_in(items, {*map(id, known)}), []
     for path, elements in _containers_in(known):

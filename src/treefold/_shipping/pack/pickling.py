@@ -32,7 +32,7 @@ from treefold._python.collector import no_collections
 from treefold._python.mentions import mentions
 from treefold._python.objects import HEAP_TYPE, compares_by_identity
 from treefold._python.reductions import reducer_of_subclass, set_attributes
-from treefold._python.set_order import slots_to_keep, with_slots
+from treefold._python.set_order import sets_of_numbers, slots_to_keep, with_slots, written_by
 from treefold._shipping.pack import hints
 from treefold._shipping.pack.arrays import LARGE_BYTES
 from treefold._shipping.pack.classes import take_apart
@@ -131,7 +131,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return with_new_hashes(obj, reduction) if hash_fields(kind) else self.with_its_fields(obj, reduction)
 
     def with_its_fields(self, obj: Any, reduction: Any) -> Any:
-        if not self.carries_lost_fields or type(obj) in self.dispatch_table or type(obj) in _REDUCERS:
+        if not self.carries_lost_fields or type(obj) in self.dispatch_table:
             return reduction
         return with_lost_fields(obj, reduction, 5, self.sendable)
 
@@ -216,10 +216,9 @@ def _sets_to_keep(pickler: Pickler, make: Callable[[], Pickler]) -> bool:
     """Whether it has written a set that would load in another order. It then knows of all its sets."""
     if not any(end.search(frame) for frame in pickler.frames for end in _SET_ENDS):
         return False
-    if not (sets := [each for _, each in pickler.memo.copy().values() if type(each) in (set, frozenset)]):
+    if not (sets := sets_of_numbers(written_by(pickler))):
         return False
-    primed = make().memo.copy()
-    pickler.sets = {id(each): (each, None) for each in sets if id(each) in primed}
+    pickler.sets = {id(each): (each, None) for each in sets_of_numbers(written_by(make()))}  # It was primed with those.
     return any([*map(pickler.reference_to_set, sets)])
 
 
