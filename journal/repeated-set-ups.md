@@ -18,7 +18,7 @@ The tracer compared samples afterwards: 256 pages of a file, and the first rows 
 
 ## How it works
 
-- A run waits only if it, or one that has returned, had an existing file open for updating or has looked at a file that is newer than the job. The second covers `if not exists(path): create and fill`. A pure loader waits for nobody.
+- A run waits only if it, or one that has returned, had an existing file open for updating, has filled a new one, or has looked at one that is newer than the job. The last covers `if not exists(path): create and fill`. The second was added when 1 of 18 runs of a shared database was refused: the run that made it had passed one that was still inserting. A pure loader waits for nobody.
 - A dead run never reports. So the wait ends 20 s after twice the first run's time. A run that has been passed, and has overwritten, fails the job. That error comes after the loss.
 - A repeat's `write` of the bytes that are there becomes an `lseek`, and its `pwrite` an empty one. Its shared maps are private while it runs, and their written pages are compared as they go. A program's map cannot be shared again, so it is refused.
 - A write to SQLite's journal or log counts as a change of the database. A copy from the log does not, since any reader may make it.

@@ -104,7 +104,7 @@ def is_first_at(folder):
     return False
 
 
-def racing(volume, monkeypatch, slow, quick):
+def racing(volume, monkeypatch, slow, quick, prepare=lambda: None):
     """One worker's run ends with `slow`, once the caller has heard that the other has done `quick`."""
     end, folder = set_ups.SetUpRecord.end, volume.parent
 
@@ -116,7 +116,7 @@ def racing(volume, monkeypatch, slow, quick):
     @functools.cache
     def start():
         if is_first := is_first_at(folder):
-            volume.write_bytes(bytes(640_000)) if not volume.exists() else None
+            prepare()
             (folder / "begun").mkdir()
         wait_until((folder / "begun").exists)
         if is_first:
@@ -133,14 +133,19 @@ def racing(volume, monkeypatch, slow, quick):
     return fn
 
 
-@pytest.mark.parametrize("is_there", [True, False])
-def test_items_wait_for_a_slow_run_that_began_before_any_had_returned(cluster, volume, monkeypatch, is_there):
+@pytest.mark.parametrize("maker", ["the script", "the slow run", "the quick run"])
+def test_items_wait_for_a_slow_run_that_began_before_any_had_returned(cluster, volume, monkeypatch, maker):
+    def make():
+        with open(volume, "xb") as file:
+            file.write(bytes(640_000))
+
     def wipe():
         mapped(volume).fill(-1)
 
-    if not is_there:
+    if maker != "the script":
         volume.unlink()
-    cluster.map_reduce(racing(volume, monkeypatch, wipe, wipe if is_there else volume.exists), max, range(2))
+    steps = {"the script": [wipe], "the slow run": [volume.exists, make], "the quick run": [make]}[maker]
+    cluster.map_reduce(racing(volume, monkeypatch, wipe, *steps), max, range(2))
     assert mapped(volume)[:, 0].tolist() == [1, 1] + [-1] * 6
 
 
