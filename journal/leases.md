@@ -55,7 +55,7 @@ The guess that spared all libraries younger than the call is gone. It was there 
 | Z3, P3 | An attempt rewrites what `imap` has yielded | Mended | `test_a_node_that_is_back_leaves_the_files_that_imap_has_yielded` |
 | Z4 | The call fails or is cancelled in a repeat | Mended, unless the caller or that machine is lost | As Z2. Without a lease, to put a copy back could undo a later run's work. |
 | R7 | An earlier run's paused worker | Mended where a lease reaches | Its script passes, and Z1's test has a case with a checkpoint. |
-| B1 | A program is installed during the call | Open | The kernel does not say who wrote a file. |
+| B1 | A program is installed during the call | Open | Without the guess that a young program is an item's own, three tests of sound programs failed: their items write or link programs under one name. The kernel does not say who wrote a file. |
 | B2 | A program that no tracer follows | Mended for forks, and for compiled code after a job's first 0.1 s | `test_only_nodes_with_the_same_build_take_part`. Without `ptrace`, nothing shows what was executed. |
 | B3 | A script with no `#!` line | Mended | The same |
 | B4 | A plug-in that is unloaded | Mended on x86-64, if the program names `dlclose` | The same. A trap at `_dl_debug_state` needs no filter. |

@@ -14,7 +14,7 @@ from collections.abc import Callable, Collection
 from treefold._engine.core.position import AT_THE_FENCE, HAS_COPIES, IS_A_REPEAT, LEASE, NO_ITEM, TASK
 from treefold._system.durable_files import STAGING
 
-POLL_S = 0.01
+POLL_S, _RENEWAL_S = 0.01, 3.0
 UNDO = ".undo"
 """Follows the name of a worker's temporary folder in those of the files that say what to undo if its task fails."""
 _Opener = Callable[[bytes], contextlib.AbstractContextManager[int]]
@@ -97,10 +97,17 @@ class Lease:
             os.unlink(self._list)
         return spoilt
 
+    def _is_renewed_soon(self) -> bool:
+        """Load alone can make it lapse for a moment."""
+        until = time.monotonic() + _RENEWAL_S
+        while not self.left_s and time.monotonic() < until:
+            time.sleep(POLL_S)
+        return bool(self.left_s)
+
     def _put_back(self, copy: str, path: str) -> bool:
         """A file that is no shorter may have other items' updates. Without a lease, any may have another attempt's."""
         with contextlib.suppress(OSError):
-            if os.path.getsize(path) < os.path.getsize(copy) and self.left_s:
+            if os.path.getsize(path) < os.path.getsize(copy) and self._is_renewed_soon():
                 self._copy(copy, path, 0)
                 return True
             with self._opened(os.fsencode(copy)) as kept, self._opened(os.fsencode(path)) as left:
