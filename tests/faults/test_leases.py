@@ -7,6 +7,7 @@ import operator
 import os
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -199,3 +200,37 @@ def test_a_job_is_traced_only_until_it_is_shown_to_write_nothing(start_node, tmp
     with treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
         seen = cluster.map_reduce(fn, operator.add, range(4), check_op=False)
     assert seen == [(True, has_no_new_rights), *[(False, has_no_new_rights)] * 3]
+
+
+PAUSED_CALLER = """
+import operator, os, signal, sys, time, treefold
+
+def fn(caller):
+    while "TracerPid:\\t0\\n" in open("/proc/self/status").read():
+        time.sleep(0.02)
+    os.kill(caller, signal.SIGSTOP)
+    time.sleep(3)  # The lease lapses.
+    with open("new", "wb", buffering=0) as new, open("log", "ab", buffering=0) as log:
+        for file in (new, log) * 2:
+            file.write(b"row ")
+    os.symlink(str(os.getpid()), "written")
+    with open("old", "w") as old:
+        return old.write("later")
+
+with treefold.Cluster(sys.argv[1]) as cluster:
+    cluster.map_reduce(fn, operator.add, [os.getpid()])
+"""
+
+
+def test_only_overwriting_waits_for_a_paused_caller(start_node, tmp_path):  # noqa: F811
+    (tmp_path / "old").write_text("earlier"), (tmp_path / "log").write_text("head ")
+    command = [sys.executable, "-c", PAUSED_CALLER, start_node(tmp_path / "site").address]
+    with subprocess.Popen(command, cwd=tmp_path) as caller:
+        try:
+            until((tmp_path / "written").is_symlink)
+            until(lambda: is_at_the_fence(os.readlink(tmp_path / "written")))
+            texts = [(tmp_path / name).read_text() for name in ("new", "log", "old")]
+        finally:
+            caller.send_signal(signal.SIGCONT)
+    assert texts == ["row row ", "head row row ", "earlier"]
+    assert caller.returncode == 0 and (tmp_path / "old").read_text() == "later"
