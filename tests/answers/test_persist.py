@@ -95,9 +95,11 @@ def test_values_keep_their_classes_and_their_identities(cluster):
     with cluster.persist(lambda _: Shot(kind, marker, survey), range(4)) as shots:
         assert gather(cluster, lambda shot: type(shot).__name__, shots) == ["Shot"] * 4
         assert all(gather(cluster, lambda it: it == Shot(kind, marker, survey), shots))
+        assert type(shots[1]) is Shot and shots[1].kind is kind and shots[1].marker is marker
         survey.depth = 7
         assert gather(cluster, lambda shot: (shot.survey.depth, survey.depth), shots) == [(0, 7)] * 4
-        assert type(shots[1]) is Shot and shots[1].kind is kind and shots[1].marker is marker
+        with pytest.raises(treefold.InputChanged, match="Survey of yours"):
+            shots[1]
 
 
 def test_values_of_any_kind_stay_as_they_are(cluster):
