@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import glob
 import os
 import time
 
@@ -52,7 +53,7 @@ def test_saturated_cores_and_links(new_stage):
     core = {max(os.sched_getaffinity(0))}
     for host in stage.hosts:
         for pid in stage.bed.pids(host):
-            for thread in os.listdir(f"/proc/{pid}/task"):
+            for thread in glob.glob("*", root_dir=f"/proc/{pid}/task"):  # A tracer's launcher ends at once.
                 with contextlib.suppress(ProcessLookupError):  # It has ended since the listing.
                     os.sched_setaffinity(int(thread), core)
     trace, drivers = stage.trace, [stage.cluster.start_driver() for _ in range(2)]
