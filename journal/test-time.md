@@ -49,3 +49,43 @@ After [the mends of unsteady tests](steady-tests.md), four runs in a row passed.
 | bcbcbc24 | A load of up to 140 | 949 |
 | 965ef0d8, twice | The simulator at idle priority, and at first a soak | 723; 753 |
 | 5aeebbe5 | The simulator, and a record of calls under faults | 800 |
+
+## Sharing cores, and where the processor's time goes
+
+By e7ff702b `.ci/run` took 23 minutes, and the aim was 12. **The aim is not shown.** Both runs below shared a 32-core virtual machine with seven other users, whose host took 30 to 45% of its time, and neither was left to finish.
+
+| Change | Gain |
+|---|---|
+| "rest" has a further process for each core of the other lanes, which waits until its lane has ended | Not measured. The tests of faults keep their cores to themselves, as before. |
+| One wheel serves five environments, and the README's command builds for the sixth. Debian's Python and the newest still build from source, after their tests. | Two builds fewer, of 20 s each. The tests now also run on what users install. |
+| Lanes await the libraries, and not mypy | 25 s or more of each lane's wait |
+| Debian's Python goes before the newest, which has to wait for the libraries | Its lane's cores were idle for those three minutes. |
+| `OPENBLAS_THREAD_TIMEOUT=4` | `import numpy` on 32 cores took 0.69 s of the processor, and takes 0.16. |
+| No garbage collection while tests are collected | Not measured by itself |
+
+A process's affinity is set once, before its first test. Moving it between tests would leave a module's cluster on the old cores. Priorities cannot protect a lane, since Linux shares cores by session first.
+
+**The thousand jobs.** A tenth come from a new driver and a tenth raise, so they start about 300 workers in turn. Those jobs took 70% of the time.
+Each worker imported the module of the test's functions, and through it pytest, with every system call traced and every package's build noted. Without that import, 100 jobs took 33 s in place of 66, at a load of 50.
+At a load of 200 the test still passed 300 s. It bounds no time, so it now has 900. The forty drivers had the same import.
+
+**One lock of the kernel.** `perf` showed 35% of all cores' time waiting for `tasklist_lock`, at a load of 170 and with every worker traced. When the host takes away a core that is in its queue, all behind it wait.
+
+| Waiter | Share of all time |
+|---|---|
+| Reads of `/proc/PID/task/PID/children`, by which nodes look for workers' programs | 17% |
+| `ptrace` | 9% |
+| `wait` | 7% |
+
+A node read that file for each worker at every tick. While its memory is ample it now does so four times a second, and with four sleeping items it used 6.5% of a core in place of 11.5%, in one run of each.
+A later sample, at a load of 300, had 11 to 12% for those reads, since nodes with little memory still search at every tick. With idle cores the lock does not show at all.
+Tests with many round trips to a tracer suffer most: one of 1,200 merges took 112 s in such a spell, and about 15 s outside it.
+
+### Not done
+
+- **Other workers that import pytest.** Any function of a test's module has each new worker import it, for about 0.35 s, and every checkpointed call has new workers. A zygote that had it loaded would not be the product's.
+- **Collection.** Each of the 34 processes of "rest" takes up to 18 s of the processor, half of it to rewrite assertions. A pass that fills pytest's cache first would take as long as it saves.
+- **A faster interpreter.** Debian's optimised build ran a seed of the simulator 12% sooner than pyenv's, in one run.
+- **Bytecode.** The source, the standard library and the libraries were already compiled.
+
+`tests/longest.tsv` only orders the tests, and ignores names that have gone. Its newer rows are a third of the times under load. It lists few on purpose: they all start at once, and a list of 143 made the first minutes the busiest.

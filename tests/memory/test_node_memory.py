@@ -203,6 +203,7 @@ def test_a_node_needs_no_room_in_dev_shm(testbed):
     assert subprocess.check_output(command, cwd=os.path.dirname(__file__) + "/../..") == b""
 
 
+@pytest.mark.timeout(900)  # It starts 300 workers one after another, and bounds no time.
 def test_a_thousand_jobs_leave_a_node_as_ten_did():
     def settled():
         wait_until(lambda: not node.status()["jobs"])
