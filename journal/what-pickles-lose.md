@@ -10,10 +10,10 @@
 | Refuse any difference | Not built. Libraries drop caches and locks on purpose. |
 | Send the fields that the reduction does not pass on, and compare where the object is rebuilt anyway | Chosen (`_values/lost_fields`). |
 
-The rule was tried on 227 ordinary objects of some 40 packages and the standard library. Ten needed fields sent beside their pickles. The first version failed for three, and none is refused now:
+The rule was tried on 227 ordinary objects of some 40 packages and the standard library. Thirteen had fields sent beside their pickles. The first version failed for three, and none is refused now:
 - It put back the time that joblib's `Memory` drops, which would have changed a checkpoint's identity in each run. A field that a hook names and gives nothing for now stays dropped.
 - It sent the wrapper that torch's scheduler puts on its optimizer, which has no pickle. A library's closure is now left alone.
-- A class of sympy's has `None` for its module.
+- A class of sympy's has `None` for its module, and an attribute that imports Sage when it is read.
 
 We first took a field as passed on if the very object was among the reduction's parts. A field that held 3 was then lost, since `random.Random`'s version is 3 too. Integers now count only under their own name.
 Putting back a kept hash undid its renewal, so those classes are left to `kept_hashes`.

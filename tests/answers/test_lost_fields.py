@@ -65,6 +65,13 @@ def test_what_a_library_means_to_renew_is_left_to_it(library):
 
 
 @ROUTES
+def test_no_descriptor_of_a_class_is_run(send):
+    """This one has no module, and an attribute that imports Sage."""
+    call = pytest.importorskip("sympy").Function("f")(1)
+    assert send([call]) == [call]
+
+
+@ROUTES
 def test_an_object_that_a_process_has_once_is_not_changed(send, monkeypatch):
     monkeypatch.setattr(logger := logging.getLogger("survey"), "shots", shots := [1], raising=False)
     assert send([logger])[0] is logger

@@ -76,7 +76,7 @@ def fields_of(kind: Any) -> _Fields | None:
         skipped |= set() if is_users else derived_fields(base)
     dropped = frozenset().union(*(mentions(f.__code__).strings for hook in hooks for f in _functions_in(hook)))
     skipped |= _declared_fields(kind, hooks)
-    methods = {name for name in librarys if type(getattr(kind, name, None)) is types.FunctionType}
+    methods = {name for name in librarys if type(inspect.getattr_static(kind, name, None)) is types.FunctionType}
     fields = _Fields(frozenset(librarys - methods), frozenset(users), frozenset(skipped), dropped)
     if any(map(fields.counts, slots)):
         return fields._replace(has_slots_that_count=True)
