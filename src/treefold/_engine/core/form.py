@@ -52,6 +52,8 @@ class Form(Struct, frozen=True, array_like=True):
     """The XOR of a random number for each worker's task that it is the sum of. Two attempts at an item differ in it."""
     sample: frozenset[int] = frozenset()
     """Each `SAMPLE_BYTES` of the dense form have one fixed place. These are those that it covers. See `node/apart`."""
+    depends_on_kind: bool = False
+    """Whether another kind of processor would combine it to other numbers."""
 
 
 def making_of(forms: Iterable[Form]) -> int:

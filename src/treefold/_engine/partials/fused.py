@@ -79,6 +79,8 @@ class FusedValue:
         nbytes = aligned(self._places.nbytes) + side_bytes if side_bytes else self._places.nbytes
         blank = tuple(self._blank()) if is_sparse else ()
         self.form = Form(nbytes, signature, self._dense_places.nbytes, is_sparse, side_bytes=side_bytes, blank=blank)
+        if any(leaf.operation.depends_on_kind for leaf in (*dense.scalars, *dense.arrays)):
+            self.form = msgspec.structs.replace(self.form, depends_on_kind=True)
 
     def write_into(self, out: memoryview, each: Callable[..., Iterable[int]] = map, threads: float = 1) -> None:
         """`out` may be where an operand is stored densely and with no side. With `threads`, `each` is a pool's map."""

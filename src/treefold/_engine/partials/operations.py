@@ -38,6 +38,11 @@ class Operation(Struct, frozen=True, array_like=True):
         """Whether two zeros give zero, so that what neither operand touches can be skipped."""
         return not self.name.startswith("logaddexp")
 
+    @property
+    def depends_on_kind(self) -> bool:
+        """IEEE 754 leaves their rounding, or the sign of their zeros, to libm and to numpy's choice of loop."""
+        return self.name in ("hypot", "logaddexp", "logaddexp2", "fmax", "fmin")
+
     def on_scalars(self, left: Any, right: Any) -> Any:
         function = _FOR_SCALARS.get(self.name) or self.ufunc
         return function(right, left) if self.swapped else function(left, right)

@@ -39,6 +39,7 @@ from treefold._engine.core.node.steps import (
     WorkInProgress,
     are_numbers,
     combining,
+    for_an_imitator,
     side_bytes,
     with_makers_of,
     with_making,
@@ -75,7 +76,7 @@ class Folding:
         )
         self._mergeable: Ranges = []
         self._copies = Copies(admit.job, ledger, commands)
-        self._awaits_maps = True
+        self._awaits_maps, self._imitates = True, False
         self._most_side_bytes = SIDE_BYTES
         self._probe: Span | None = None
         self._again = Again()
@@ -86,6 +87,7 @@ class Folding:
     # Events
 
     def obey(self, orders: Orders) -> None:
+        self._imitates = bool(orders.python)
         self.backlog.obey(orders)
         self.evidence.obey(orders)
         if orders.again.serial != self._again.serial:
@@ -147,7 +149,8 @@ class Folding:
             if form.nbytes != self._copies.awaited[0].form.nbytes:
                 return False
             copy = self._copies.arrived()
-            self._take_in(Partial(copy.span, value, msgspec.structs.replace(copy.form, makers=form.makers)))
+            form = msgspec.structs.replace(copy.form, makers=form.makers)
+            self._take_in(Partial(copy.span, value, for_an_imitator(form) if self._imitates else form))
         elif value == self.shelf.drivers_merge.fetching:
             self.shelf.drivers_merge.fetched(form)
         else:
@@ -166,6 +169,7 @@ class Folding:
     ) -> Task | None:
         """Gives its remainder, which has begun in the same worker."""
         step, remainder = self.running.pop(task.id), None
+        form = for_an_imitator(form) if self._imitates else form
         seconds = max(seconds, checking.seconds)  # Only the first leaves out waits for a stream, which may overlap.
         self.work.busy_s += seconds
         if step.kind == "map" and checking.may_have_written and not task.is_dry:

@@ -83,6 +83,14 @@ def side_bytes(partials: tuple[Partial, ...]) -> int:
     return sum(partial.form.side_bytes for partial in partials)
 
 
+def for_an_imitator(form: Form) -> Form:
+    """Only its workers compute as the job's kind does. With no signature, the node leaves the partial to them."""
+    if not form.depends_on_kind:
+        return form
+    why = "op's bits depend on the processor, and a node only imitates the job's"
+    return replace(form, signature=b"", dense_bytes=0, sparse=False, blank=(), making=0, why_whole=why)
+
+
 def with_makers_of(operands: tuple[Partial, ...], form: Form) -> Form:
     return replace(form, makers=in_a_row(each.form.makers for each in operands)) if operands[0].form.makers else form
 
