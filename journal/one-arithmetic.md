@@ -28,3 +28,9 @@ a value from such a node is right, or else its look at the folder raised.
 
 **Cost.** A job on a fixed set of machines now waits for ever, unless it has a `timeout`, where it once finished with other bits. Four tests of starting again became tests of waiting.
 Nothing here has run on two real types of processor.
+
+**What a second tester found.** Only workers imitate. The node's own process adds partials with its own numpy and libm, and the trial's sample of 4,096 pairs missed that
+`logaddexp` then gives other bits, and other ones in each run. Refusing such nodes would have cost every sum its extra nodes, so they instead leave the five operations that
+IEEE 754 does not fix to their workers. A sum differs only in which of two NaNs it keeps. numpy's choice follows the loop and the place in the array, so swapping the operands does not mend it,
+and a node cannot see that two NaNs have met without another pass. That stays a known bug.
+A repair also computed as its node's own kind, and raised `InputChanged`, once the first run's kind had gone. It now asks for an imitator first. It does not wait for the lost kind, since most values do not depend on it.

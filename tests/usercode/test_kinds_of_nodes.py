@@ -128,9 +128,17 @@ def test_a_newer_node_computes_as_the_jobs_older_kind_by_itself(tmp_path):
         libm = hash(tuple(math.exp(math.sin(number / 777)) for number in range(5000)))
         return zlib.crc32((np.exp(x) @ np.arctan2(x, x.T)).tobytes()), libm
 
+    def draw(item):
+        return np.random.default_rng(item).random(100_000)
+
+    def marked_draw(item):
+        return mark(item) and draw(item)
+
     older = [*OLDER, "OPENBLAS_CORETYPE=Nehalem", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA", "TREEFOLD_NAME=older"]
+    mark = on_both_nodes(int, tmp_path / "draws")
     with nodes(older) as (cluster, _):
         expected = cluster.map_reduce(lambda _: {bits()}, operator.or_, [0])
+        expected_total = cluster.map_reduce(draw, np.logaddexp, range(16))
     newer = [
         "env",
         f"NPY_DISABLE_CPU_FEATURES={DISPATCHED[-1]}",
@@ -139,7 +147,22 @@ def test_a_newer_node_computes_as_the_jobs_older_kind_by_itself(tmp_path):
     with nodes(older, older, newer) as (cluster, _), warnings.catch_warnings(action="error"):
         found = cluster.map_reduce(on_both_nodes(bits, tmp_path / "marks"), operator.or_, range(64))
         assert len({node.processor for node in cluster.last_report.nodes}) == 1
+        total = cluster.map_reduce(marked_draw, np.logaddexp, range(16))  # A node's own process imitates nothing.
     assert found == expected != {bits()}
+    assert np.array_equal(total, expected_total)
+
+
+@needs_a_choice
+@pytest.mark.filterwarnings("ignore")
+def test_a_repair_imitates_the_lost_kind_of_its_first_run():
+    with nodes([], OLDER) as (cluster, (newer, older)):
+        newer.send_signal(signal.SIGSTOP)
+        try:
+            values = cluster.persist(lambda _: UMATH.__cpu_features__[DISPATCHED[0]], range(4))
+        finally:
+            newer.send_signal(signal.SIGCONT)
+        older.kill()
+        assert [*values] == [False] * 4
 
 
 @pytest.mark.skipif("x86" not in os.uname().machine, reason="it names an x86 processor")

@@ -56,6 +56,7 @@ from treefold._errors import AuthenticationFailed, ClusterUnreachable, Environme
 from treefold._launch.callers import note_caller
 from treefold._launch.key import key_source
 from treefold._libraries.arithmetic import for_a_job
+from treefold._system.hardware import Machine
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 SILENCE = "it does not answer"
@@ -162,6 +163,8 @@ class Links:
         """Nodes with no workers. They are in no job, and the observer is not told that they come and go."""
         self.folders: list[str] = []
         """The last call's `added_folders`. A node that is dialled counts their libraries among its own."""
+        self.kinds: dict[str, tuple[str, Machine]] = {}
+        """The processor and machine of each kind that a job has met. Others can imitate it even once it has gone."""
         self._gone: list[tuple[Welcome, float]] = []
         self._lost_heads: dict[str, float] = {}
         self._warned_at = -math.inf

@@ -49,6 +49,8 @@ class Agenda(NamedTuple):
     """That of the nodes which mapped those."""
     verdicts: Sequence[tuple[int, Verdict]] = ()
     """The items that it has found at fault. They are not tried again."""
+    first_processor: str = ""
+    """For a repair, that of the first run. Nodes imitate it if they can, and only otherwise compute as themselves."""
 
     @classmethod
     def for_the_rest(cls, items: int, done: Ranges, destination: Destination) -> "Agenda":
@@ -71,7 +73,7 @@ class Goals:
 
     def start(self, agenda: Agenda) -> None:
         """Or start again."""
-        goals, done, sound_item, _, self.verdicts = agenda
+        goals, done, sound_item, self.verdicts = agenda.goals, agenda.done, agenda.sound_item, agenda.verdicts
         self.open: dict[Span, Goal] = {}
         """Those that have yet to be delivered, the oldest first."""
         self.ages: dict[Span, tuple[int, int]] = {}

@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from treefold._engine.core.job.goals import Agenda
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.roster import Roster
 from treefold._engine.core.job.standing import Cause
@@ -33,13 +34,12 @@ class Imitate:
 class Kinds:
     """The first value fixes the processor. Until then another kind may take over, and only live nodes' pieces count."""
 
-    def __init__(self, roster: Roster, now: float, processor: str | None = None) -> None:
-        """`processor` is that of the values that the job begins with, if any."""
+    def __init__(self, roster: Roster, now: float, agenda: Agenda) -> None:
         self._roster, self._began_at, self._answered_at = roster, now, now
         self._of: dict[NodeId, Kind | None] = {}
         self._chosen: Kind | None = None
         self._is_mixed = False
-        self._fixed = processor
+        self._fixed, self._repeated = agenda.processor or None, agenda.first_processor
         self._offers: dict[tuple[NodeId, str], tuple[str, str]] = {}
         """By node and processor: the Python in which it computes so, or else why it cannot."""
         self._asked: set[tuple[NodeId, str]] = set()
@@ -89,20 +89,20 @@ class Kinds:
             return True
         members = [member for member in self._roster.members.values() if _FOR_GOOD.isdisjoint(member.causes)]
         answering = [member for member in members if member.answers]
-        self._imitate(answering)
+        self._imitate(answering, self._chosen)
         if self._chosen is None:
             if not all(self._of[member.id] for member in answering) and now < self._answered_at + QUESTION_S:
                 return False
-            self._choose(answering, now)
+            self._choose_unless_asking(answering, now)
         elif any(self._of[member.id] == self._chosen for member in answering):
             self._answered_at = now
         elif self._has_work_to_lose() and now - self._answered_at < self._patience_s:
             pass
         elif now >= self._answered_at + ABSENCE_S or all(self._of[m.id] != self._chosen for m in members):
-            self._choose(answering, now)
+            self._choose_unless_asking(answering, now)
         if self._chosen is None:
             return False
-        self._imitate(answering)
+        self._imitate(answering, self._chosen)
         for member in self._roster.members.values():
             if (kind := self._of[member.id]) == self._chosen:
                 self._served.add(member.id)
@@ -117,8 +117,19 @@ class Kinds:
         self._is_mixed = any(kind != self._chosen for kind in self._of.values())
         return True
 
-    def _imitate(self, members: list[Member]) -> None:
-        if not (chosen := self._chosen):
+    def _choose_unless_asking(self, answering: list[Member], now: float) -> None:
+        """A repair that has no node of its first run's processor first hears whether any can imitate that."""
+        if (first := self._repeated) and self._fixed is None:
+            if all(self.processor_of(member.id) != first for member in answering):
+                self._imitate(answering, Kind(processor=first))
+            unanswered = self._asked - self._offers.keys()
+            is_lacking = all(self.processor_of(member.id) != first for member in answering)
+            if is_lacking and any((member.id, first) in unanswered for member in answering):
+                return
+        self._choose(answering, now)
+
+    def _imitate(self, members: list[Member], chosen: Kind | None) -> None:
+        if not chosen:
             return
         for member in members:
             kind, question = self._of[member.id], (member.id, chosen.processor)
