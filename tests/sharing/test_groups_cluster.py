@@ -65,7 +65,7 @@ def begun(machine, gate):
 @pytest.fixture(scope="module")
 def machine():
     with a_machine() as machine:
-        start_nodes(machine, 2)
+        start_nodes(machine, 2, MKL_CBWR="COMPATIBLE")
         yield machine
 
 
@@ -88,6 +88,7 @@ def test_workers_have_their_callers_account_and_nothing_of_roots(machine, ana, b
         assert sorted(child.uids().real for child in node.children()) == sorted(UIDS.values())
         for variables in (child.environ() for child in node.children()):
             assert {"ROOTS_TOKEN", "TREEFOLD_KEY"}.isdisjoint(variables)
+            assert variables["MKL_CBWR"] == "COMPATIBLE"  # It sets the node's kind.
     assert ana("call(lambda _: {os.popen('grep CapPrm /proc/self/status').read().split()[1]})") == {"0" * 16}
 
 

@@ -11,6 +11,8 @@ from treefold._system.hardware import Machine
 COMPILE_AS = "TREEFOLD_COMPILE_AS"
 """The `Machine` for which Devito is to compile, as JSON."""
 _NUMPYS = "NPY_DISABLE_CPU_FEATURES"
+KINDS_VARIABLES = {_NUMPYS, "NPY_ENABLE_CPU_FEATURES", "OPENBLAS_CORETYPE", "GLIBC_TUNABLES"}.union(*STEERING.values())
+"""All that set a node's kind."""
 _GNU = (None, "custom", "gcc", "gnu")
 
 

@@ -25,6 +25,7 @@ from treefold._engine.wire.frames import Cipher
 from treefold._engine.wire.handshake import Connection
 from treefold._engine.wire.pool import in_background
 from treefold._engine.wire.protocol import AskOverview
+from treefold._libraries.imitation import KINDS_VARIABLES
 from treefold._system.machine import THREAD_VARIABLES
 
 STOP_S = 10.0
@@ -133,6 +134,7 @@ class AccountProcess:
 def _start(account: pwd.struct_passwd, fds: tuple[int, int]) -> subprocess.Popen[bytes]:
     """It gets none of root's terminal or log, and only the variables that say how to run."""
     variables = {name: value for name, value in os.environ.items() if _PASSED_ON.fullmatch(name)}
+    variables |= {name: os.environ[name] for name in KINDS_VARIABLES & os.environ.keys()}
     variables |= dict.fromkeys(THREAD_VARIABLES, "1") | {"PYTHONNOUSERSITE": "1"}
     variables |= {
         "HOME": account.pw_dir,

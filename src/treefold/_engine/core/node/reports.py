@@ -38,6 +38,7 @@ class Reports:
             return
         running = Counter(worker.job for worker in self._workers.busy.values())
         cores = sum(job.cores * tasks for job, tasks in running.items() if job)
+        cores += int(max(self._cores - self._budget.allowance.cores, 0))  # other accounts'
         for job in ready:
             others = self._cores if self._gpus.is_shared_by(job) else cores - job.cores * running[job]
             job.count_waiting(now - self._counted_at, running[job], others)
