@@ -79,7 +79,7 @@ class FusedValue:
         nbytes = aligned(self._places.nbytes) + side_bytes if side_bytes else self._places.nbytes
         blank = tuple(self._blank()) if is_sparse else ()
         self.form = Form(nbytes, signature, self._dense_places.nbytes, is_sparse, side_bytes=side_bytes, blank=blank)
-        if any(leaf.operation.depends_on_kind for leaf in (*dense.scalars, *dense.arrays)):
+        if any(leaf.operation.depends_on_kind for leaves in (dense.scalars, dense.arrays) for leaf in leaves):
             self.form = msgspec.structs.replace(self.form, depends_on_kind=True)
 
     def write_into(self, out: memoryview, each: Callable[..., Iterable[int]] = map, threads: float = 1) -> None:
