@@ -252,12 +252,11 @@ def test_nor_does_one_whose_program_skips_it(one_worker, tmp_path):
 
 @pytest.mark.parametrize("skips", [False, True], ids=["a fault at every try", "an outage that skipping hides"])
 def test_a_sound_item_that_cannot_be_told_from_a_bad_one_is_listed(one_worker, tmp_path, skips):
-    """The contract's condition on `on_error`."""
+    """The contract's condition on `on_error`. To `fn`, an outage after all other items have their outputs looks so."""
 
     def migrate(shot):
         if not (skips and (tmp_path / str(shot)).exists()):
-            if shot == 3 or (tmp_path / "down").exists():
-                (tmp_path / ("down" if skips else "struck")).touch()
+            if shot == 3:
                 raise RuntimeError("no licence")
             (tmp_path / str(shot)).write_text("1")
         return 1
