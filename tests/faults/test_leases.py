@@ -168,6 +168,56 @@ def test_a_repeat_that_fails_leaves_the_file_as_it_was(cluster, tmp_path, write,
     assert shot.read_text() == "rows"
 
 
+@pytest.mark.parametrize("by_a_program", [False, True])
+def test_nor_does_a_cut_off_one_add_rows_to_a_file_that_it_began(cluster, tmp_path, by_a_program):
+    def write(mode, text):
+        if by_a_program:
+            subprocess.run(f"printf {text} {'>>' if mode == 'a' else '>'} {shot}", shell=True, check=True)
+        else:
+            with open(shot, mode) as file:
+                file.write(text)
+
+    def migrate(item):
+        until(is_traced)
+        write("w", "header,")
+        if mark(tmp_path / "first", os.getpid()):
+            node_of(os.getpid()).suspend()
+            until((tmp_path / "repeated").is_symlink)
+        write("a", "row")
+        mark(tmp_path / f"written by {os.getpid()}")
+        return item
+
+    shot = tmp_path / "shot"
+    cluster.map_reduce(migrate, operator.add, range(1))
+    worker = int(os.readlink(tmp_path / "first"))
+    mark(tmp_path / "repeated")
+    until(lambda: is_at_the_fence(worker) or (tmp_path / f"written by {worker}").is_symlink())
+    assert shot.read_text() == "header,row"
+
+
+def test_a_repeat_that_fails_leaves_others_updates_of_a_file_that_it_has_read(cluster, tmp_path):
+    def take(shot):
+        pending.write_text(pending.read_text().replace(shot, ""))
+
+    def migrate(item):
+        take("a")
+        if mark(tmp_path / "first"):
+            node_of(os.getpid()).suspend()
+            return item
+        mark(tmp_path / "repeated")
+        until((tmp_path / "updated").is_symlink)
+        raise ValueError("a bad shot")
+
+    (pending := tmp_path / "pending").write_text("abc")
+    job = cluster.submit(migrate, operator.add, range(1), retries=0)
+    until((tmp_path / "repeated").is_symlink)
+    take("b")
+    mark(tmp_path / "updated")
+    with pytest.raises(ValueError, match="a bad shot"):
+        job.result()
+    assert pending.read_text() == "c"
+
+
 def test_a_node_that_is_back_leaves_the_files_that_imap_has_yielded(cluster, tmp_path):
     def migrate(item):
         if item:

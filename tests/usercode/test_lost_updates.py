@@ -2,6 +2,9 @@
 
 import fcntl
 import os
+import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -93,6 +96,16 @@ def test_before_it_undoes_the_change_even_under_the_same_time(cluster, path, upd
 
 def test_unless_the_file_is_listed(cluster, path):
     assert cluster.map_reduce(at_once(in_place, path), max, range(2), ignore_files=[path]) == 1
+
+
+def test_or_lies_in_the_workers_own_folder(cluster):
+    def solve(shot):
+        with tempfile.TemporaryDirectory() as folder:
+            (path := Path(folder, "marks")).write_text("..")
+            anew(path, shot, lambda: subprocess.run(f"echo solved > {path}", shell=True, check=True))
+            return path.read_text()
+
+    assert cluster.map_reduce(solve, max, [0]) == "x."
 
 
 def test_items_may_each_write_their_own_bytes(cluster, path):

@@ -10,10 +10,10 @@ import treefold
 from tests.answers.test_imap import wait_until
 
 
-def fail_once(folder):
+def fail_once(folder, kind=OSError):
     with contextlib.suppress(FileExistsError):
         (folder / "failed").mkdir()
-        raise OSError("a hiccup")
+        raise kind("a hiccup")
 
 
 @pytest.mark.parametrize("mode", ["a", "ab"])
@@ -49,6 +49,31 @@ def test_but_not_one_whose_records_are_whole_or_not_begun(cluster, tmp_path):
 
     assert cluster.map_reduce(append, max, [7]) == 7
     assert (tmp_path / "records").read_bytes() == b"record"
+
+
+def test_nor_one_whose_program_fails_after_a_line_in_its_binary_log(cluster, tmp_path):
+    def solve(shot):
+        with open(tmp_path / "log", "ab") as log:
+            log.write(b"solving\n")
+            log.flush()
+            subprocess.run(f"! mkdir {tmp_path}/failed 2>/dev/null", shell=True, stdout=log, check=True)
+        return shot
+
+    assert cluster.map_reduce(solve, max, [7]) == 7
+    assert (tmp_path / "log").read_text() == "solving\n" * 2
+
+
+def test_on_error_hides_no_half_either(cluster, tmp_path):
+    def append(shot):
+        with open(tmp_path / f"records{shot}", "ab") as file:
+            file.write(b"head")
+            if shot == 7:
+                fail_once(tmp_path, RuntimeError)
+            file.write(b"rest")
+        return shot
+
+    with pytest.raises(treefold.JobError, match=r"a hiccup, and may have left half a record in .*records7"):
+        cluster.map_reduce(append, max, [6, 7], on_error=lambda shot, error: 0)
 
 
 def in_step(folder, between):

@@ -17,6 +17,8 @@ from treefold._system.durable_files import STAGING
 POLL_S, _RENEWAL_S = 0.01, 3.0
 UNDO = ".undo"
 """Follows the name of a worker's temporary folder in those of the files that say what to undo if its task fails."""
+_UPDATED = ".updated"
+"""Ends the name of the copy of a file that the repeat had read."""
 _Opener = Callable[[bytes], contextlib.AbstractContextManager[int]]
 _BLOCK_BYTES, _STILL_WAITING_NS = 1 << 20, 250_000_000
 
@@ -26,12 +28,16 @@ def now_ns() -> int:
     return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 
 
+def _identity_of(path: str) -> tuple[int, int]:
+    return (status := os.stat(path)).st_dev, status.st_ino
+
+
 class Lease:
     def __init__(self, position: memoryview, folder: str, opened: _Opener) -> None:
         """`folder` is the worker's temporary one. A worker opens files in its own way, which keeps its locks."""
         self.position, self._list, self._opened = position, folder + UNDO, opened
         self._temporary = os.path.realpath(os.path.dirname(folder)) + "/"
-        self._attempt, self._seen = (0, NO_ITEM), set[str]()
+        self._attempt, self._seen, self._read = (0, NO_ITEM), set[str](), set[tuple[int, int]]()
 
     @property
     def left_s(self) -> float:
@@ -67,16 +73,27 @@ class Lease:
                 self._keep(path)
         return not (holds_data and self.has_to_wait())
 
+    def note_a_read(self, path: str) -> None:
+        """A file that a repeat reads before it empties it may be one that items take turns to update."""
+        if self.position[IS_A_REPEAT] and self.is_in_an_item:
+            self._turn_to_the_attempt()
+            with contextlib.suppress(OSError, ValueError):
+                self._read.add(_identity_of(path))
+
+    def _turn_to_the_attempt(self) -> None:
+        if self._attempt != (attempt := (self.position[TASK], self.position[0])):
+            self._attempt, self._seen, self._read = attempt, set(), set()
+
     def _is_news(self, path: str) -> bool:
         """What an attempt has written itself is not worth a copy."""
-        if self._attempt != (attempt := (self.position[TASK], self.position[0])):
-            self._attempt, self._seen = attempt, set()
+        self._turn_to_the_attempt()
         is_news = path not in self._seen
         self._seen.add(path)
         return is_news
 
     def _keep(self, path: str) -> None:
         self.position[HAS_COPIES], copy = True, f"{self._list}.{os.urandom(4).hex()}"
+        copy += _UPDATED * (_identity_of(path) in self._read)
         with io.FileIO(self._list, "a") as listing:
             listing.write(os.fsencode(f"{self.position[0] - 1}\0{copy}\0{path}\0"))
         self._copy(path, f"{copy}~", os.O_CREAT)
@@ -105,9 +122,10 @@ class Lease:
         return bool(self.left_s)
 
     def _put_back(self, copy: str, path: str) -> bool:
-        """A file that is no shorter may have other items' updates. Without a lease, any may have another attempt's."""
+        """Not over what may be other items' updates. Without a lease, any file may have another attempt's."""
         with contextlib.suppress(OSError):
-            if os.path.getsize(path) < os.path.getsize(copy) and self._is_renewed_soon():
+            is_cut = os.path.getsize(path) < (1 if copy.endswith(_UPDATED) else os.path.getsize(copy))
+            if is_cut and self._is_renewed_soon():
                 self._copy(copy, path, 0)
                 return True
             with self._opened(os.fsencode(copy)) as kept, self._opened(os.fsencode(path)) as left:

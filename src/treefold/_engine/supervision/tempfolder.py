@@ -35,6 +35,10 @@ class TempFolder:
         self._use(path)
         vars(tempfile)["_name_sequence"] = _NotedNames(vars(tempfile)["_RandomNameSequence"](), self._note)
 
+    @property
+    def path(self) -> str:
+        return self._path
+
     def begin_task(self) -> bool:
         """False if the folder has been lost to a stranger, while libraries here may have kept its path."""
         used = self._path if self._is_in_a_task or self._is_known else None

@@ -37,7 +37,7 @@ class OpenFiles(Guard):
         """Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
         self.written: weakref.WeakSet[Any] = weakref.WeakSet()
         self.made_by_mkstemp: dict[int, os.stat_result] = {}
-        self.before_overwriting: Callable[[], None] = lambda: None
+        self.before_writing: Callable[[Any, str], None] = lambda file, mode: None
 
     def install(self) -> None:
         builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
@@ -78,8 +78,8 @@ class _TrackedOpen:
         if mode.strip("rbt") and (importing := import_guard.under_way()):
             opened = import_guard.open_file(importing, _open, file, mode, *arguments, **options)
         else:
-            if "w" in mode or "+" in mode:
-                guard.before_overwriting()
+            if mode.strip("rbt"):
+                guard.before_writing(file, mode)
             if "w" in mode:
                 rival_writers.before_emptying(file)
             with write_backs.guard.replacing(file) if "w" in mode else NO_CHECK:

@@ -29,6 +29,7 @@ class WholeRecords(Guard):
     def __init__(self) -> None:
         self._files: weakref.WeakSet[Any] = weakref.WeakSet()
         self._appending = Appending()
+        self._task: Task | None = None
 
     def watch(self, file: Any, newline: str | None) -> Any:
         """It has just been opened to append. This gives the file to use in its place."""
@@ -39,21 +40,31 @@ class WholeRecords(Guard):
     @around_users_code
     def computing(self, task: Task) -> Iterator[None]:
         self._appending.begin_task(task.position)
-        pid = os.getpid()
+        self._task, pid = task, os.getpid()
         try:
             yield
         except BaseException as error:
             if os.getpid() == pid and task.is_retried(error):
-                self._before_another_attempt(task, error)
+                for file in [*self._files]:
+                    with contextlib.suppress(OSError, ValueError):
+                        drop_half_a_row(file)
+                self._refuse_half_a_record(task, error)
             raise
+        finally:
+            self._task = None
         if os.getpid() == pid and not task.order.is_dry:
             self._refuse_split_records()
 
-    def _before_another_attempt(self, task: Task, error: BaseException) -> None:
+    def before_on_error(self, error: Exception) -> None:
+        """Its item is tried again too. The task goes on, so what its files hold cannot be dropped."""
+        if self._task:
+            for file in [*self._files]:
+                with contextlib.suppress(OSError, ValueError):
+                    file.flush()
+            self._refuse_half_a_record(self._task, error)
+
+    def _refuse_half_a_record(self, task: Task, error: BaseException) -> None:
         """To cut the file back could remove what another worker has appended meanwhile."""
-        for file in [*self._files]:
-            with contextlib.suppress(OSError, ValueError):
-                drop_half_a_row(file)
         paths = (path for path, item in self._appending.halves.items() if item == task.position[0] != NO_ITEM)
         if not task.order.is_dry and (path := next((it for it in paths if not task.ignored_files.matches(it)), "")):
             raise JobError(

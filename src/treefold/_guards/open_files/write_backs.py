@@ -106,16 +106,17 @@ class WriteBacks(Guard):
             yield
 
     def refuse(self, real_path: str) -> None:
-        """Unless its loss does not matter."""
+        """Unless its loss does not matter, or no other item can have made the change."""
         with unnoticed():
             variables, temp_folders = cache_places()
             folders = {name: os.path.realpath(each) for name, each in variables.items()}
             is_a_cache = real_path.startswith((*cache_starts(folders, map(os.path.realpath, temp_folders)),))
-        if self._task and not (is_a_cache or self._task.ignored_files.matches(real_path)):
+            is_own = self._task and real_path.startswith(f"{os.path.realpath(self._task.temp_folder)}/")
+        if self._task and not (is_own or is_a_cache or self._task.ignored_files.matches(real_path)):
             self._refusal = ImpureFunction(
                 f"an item was about to write over {real_path}, which has changed since the item read it, so it would "
                 "undo that change. Return the values and write them after the job, hold a lock from before the read "
-                "until the file is closed, or list it in ignore_files=."
+                "until the file is closed, or list it in ignore_files=. If the change is the item's own, read it again."
             )
             raise self._refusal
 

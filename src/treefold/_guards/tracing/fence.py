@@ -12,6 +12,7 @@ import re
 from collections.abc import Callable, Iterable, Sequence
 
 from treefold._engine.core.position import (
+    ADDS_TO_ITS_OWN,
     HAS_PROGRAMS,
     IS_A_REPEAT,
     LEASE,
@@ -89,6 +90,8 @@ class Fence:
         if call.startswith(("open", "creat")):
             flags = flags_of_an_open(thread, call, arguments)
             is_emptying = bool(flags & os.O_TRUNC)
+            if self._position[IS_A_REPEAT] and not is_emptying and flags & os.O_ACCMODE != os.O_WRONLY:
+                self._lease.note_a_read(path_in(thread, arguments[:width]))
             if not is_emptying and (not flags & os.O_ACCMODE or flags & (os.O_APPEND | os.O_EXCL)):
                 return False
         elif call.startswith(("unlink", "rename", "truncate")):
@@ -112,11 +115,17 @@ class Fence:
     def _holds_a_write(self, thread: int, call: str, arguments: Sequence[int]) -> bool | Callable[[int], None]:
         descriptor = arguments[_TARGET_OF.get(call, 0)] & 0xFFFFFFFF
         path, is_emptying = f"/proc/{thread}/fd/{descriptor}", call == "ftruncate" and not arguments[1]
-        if not (self._has_lapsed or is_emptying) or not self._lease.status_of(path) or _appends(thread, descriptor):
+        if not (self._has_lapsed or is_emptying) or not self._lease.status_of(path):
+            return False
+        if _appends(thread, descriptor) and not self._may_add_to_its_own(thread):
             return False
         if (is_emptying or not self._is_as_left(path)) and not self._lease.allows(path, is_emptying=is_emptying):
             return True
         return functools.partial(self._note, path, self._stamp_of(path))
+
+    def _may_add_to_its_own(self, thread: int) -> bool:
+        """A later attempt would begin that file again. Under the lease, nobody has seen which ones a program began."""
+        return self._position[ADDS_TO_ITS_OWN] == self._position[0] or _process_of(thread) != self.worker
 
     def _note(self, path: str, before: _Stamp | None, _: int) -> None:
         self._as_left -= {before}

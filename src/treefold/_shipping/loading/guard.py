@@ -58,6 +58,8 @@ class Task:
     is_retried: Callable[[BaseException], bool]
     workers_own: Collection[int]
     """Descriptors."""
+    temp_folder: str
+    """The worker's own."""
     has_checkpoint: bool
     is_used: bool
     """Whether the worker began with another call."""
