@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import glob
 import operator
 import os
@@ -193,6 +194,27 @@ def test_nor_does_a_cut_off_one_add_rows_to_a_file_that_it_began(cluster, tmp_pa
     mark(tmp_path / "repeated")
     until(lambda: is_at_the_fence(worker) or (tmp_path / f"written by {worker}").is_symlink())
     assert shot.read_text() == "header,row"
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_nor_does_it_take_a_lock_that_it_could_never_release(cluster, tmp_path, lock):
+    def migrate(item):
+        until(is_traced)
+        if mark(tmp_path / "first", os.getpid()):
+            node_of(os.getpid()).suspend()
+            until((tmp_path / "repeated").is_symlink)
+            mark(tmp_path / "goes on")
+        else:
+            mark(tmp_path / "repeated")
+            until(lambda: (tmp_path / "goes on").is_symlink() and is_at_the_fence(os.readlink(tmp_path / "first")))
+        with open(tmp_path / "lock", "a") as file:
+            lock(file, fcntl.LOCK_EX)
+            state.write_text(f"{state.read_text()},done")
+        return item
+
+    (state := tmp_path / "state").write_text("begun")
+    cluster.map_reduce(migrate, operator.add, range(1), timeout=200)
+    assert state.read_text() == "begun,done"
 
 
 def test_a_repeat_that_fails_leaves_others_updates_of_a_file_that_it_has_read(cluster, tmp_path):

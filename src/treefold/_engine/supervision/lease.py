@@ -73,6 +73,10 @@ class Lease:
                 self._keep(path)
         return not (holds_data and self.has_to_wait())
 
+    def allows_a_lock(self, path: str) -> bool:
+        """An exclusive one, on a lock's empty file. If its holder then had to wait, so would all other nodes' items."""
+        return bool(self.left_s or not (status := self.status_of(path)) or status.st_size or not self.has_to_wait())
+
     def note_a_read(self, path: str) -> None:
         """A file that a repeat reads before it empties it may be one that items take turns to update."""
         if self.position[IS_A_REPEAT] and self.is_in_an_item:

@@ -5,10 +5,12 @@ filter is needed, which could never be taken off and would keep setuid programs 
 """
 
 import contextlib
+import fcntl
 import functools
 import mmap
 import os
 import re
+import sys
 from collections.abc import Callable, Iterable, Sequence
 
 from treefold._engine.core.position import (
@@ -24,11 +26,13 @@ from treefold._engine.core.position import (
 from treefold._engine.supervision.lease import POLL_S, Lease, now_ns
 from treefold._guards.tracing.dormant import FIRST_LOOK_S
 from treefold._guards.tracing.program_files import plainly_opened
-from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, width_of_a_path
+from treefold._guards.tracing.system_calls import bytes_at, flags_of_an_open, path_in, width_of_a_path
 
 _TARGET_OF = {"splice": 2, "copy_file_range": 2}
 _WRITES = ("write", "pwrite", "sendfile", "ftruncate", "fallocate", *_TARGET_OF)
 _WRITABLE_MAP = re.compile(r"^\S+ .w.s \S+ \S+ \S+ +(/.*)$", re.MULTILINE)
+_FCNTL_TRIES, _FCNTL_WAITS = (6, 37), (7, 38)
+"""Linux's commands to lock for a process, and for an open file."""
 _ON_TIME_S = 0.25
 _Stamp = tuple[int, int, int, int]
 
@@ -44,6 +48,8 @@ class Fence:
         self._leased_until = self._tried_from = 0
         self._as_left: set[_Stamp] = set()
         """Of the files that nobody else has changed since the lease lapsed. An item may go on writing those."""
+        self._made: set[str] = set()
+        """The files that items have made since then."""
 
     @property
     def is_wanted(self) -> bool:
@@ -64,6 +70,7 @@ class Fence:
             self._leased_until = until
         elif not had_lapsed:  # After a pause, another attempt may have written them already.
             is_on_time = now_ns() < self._leased_until + _ON_TIME_S * 1e9 and self._lease.is_in_an_item
+            self._made = set()
             self._as_left = {*self._open_files(threads)} if is_on_time else set()
         self.sees_every_call = bool(position[TASK] and (self._has_lapsed or position[IS_A_REPEAT]))
         return self.sees_every_call > had_seen_all or self.follows_the_worker < had_followed
@@ -87,8 +94,16 @@ class Fence:
         width = width_of_a_path(call)
         if call.startswith(_WRITES):
             return self._holds_a_write(thread, call, arguments)
+        if call in ("flock", "fcntl"):
+            return self._has_lapsed and self._holds_a_lock(thread, call, arguments)
         if call.startswith(("open", "creat")):
             flags = flags_of_an_open(thread, call, arguments)
+            if (
+                self._has_lapsed
+                and flags & os.O_CREAT
+                and not os.path.exists(new := path_in(thread, arguments[:width]))
+            ):
+                self._made.add(os.path.realpath(new))
             is_emptying = bool(flags & os.O_TRUNC)
             if self._position[IS_A_REPEAT] and not is_emptying and flags & os.O_ACCMODE != os.O_WRONLY:
                 self._lease.note_a_read(path_in(thread, arguments[:width]))
@@ -122,6 +137,17 @@ class Fence:
         if (is_emptying or not self._is_as_left(path)) and not self._lease.allows(path, is_emptying=is_emptying):
             return True
         return functools.partial(self._note, path, self._stamp_of(path))
+
+    def _holds_a_lock(self, thread: int, call: str, arguments: Sequence[int]) -> bool:
+        """HDF5 and SQLite try a lock on each file that they make."""
+        path, how = f"/proc/{thread}/fd/{arguments[0] & 0xFFFFFFFF}", arguments[1] & 0xFFFFFFFF
+        if call == "flock":
+            is_exclusive, only_tries = bool(how & fcntl.LOCK_EX), bool(how & fcntl.LOCK_NB)
+        else:
+            kind = bytes_at(thread, arguments[2], 2) if how in (*_FCNTL_TRIES, *_FCNTL_WAITS) else b""
+            is_exclusive, only_tries = kind == fcntl.F_WRLCK.to_bytes(2, sys.byteorder), how in _FCNTL_TRIES
+        is_held = is_exclusive and not (only_tries and os.readlink(path) in self._made)
+        return is_held and not self._lease.allows_a_lock(path)
 
     def _may_add_to_its_own(self, thread: int) -> bool:
         """A later attempt would begin that file again. Under the lease, nobody has seen which ones a program began."""
