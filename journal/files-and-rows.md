@@ -58,6 +58,9 @@ The prototype marked the error as one not to retry, only for a binary `with`. No
 For split arrays, a lock until the file is closed had been [tried](open-bugs.md): items that compute between their arrays took 8.3 s for 2.3 s, and it holds on one machine only. To hold arrays back gave [wrong answers](bugs/appended-arrays-were-held-back-or-lost.md).
 A worker now compares the offset of each write with the end of its item's last array, which costs no wait.
 
+A tester's programs changed three things. Under `on_error` every exception is tried again, and a half was hidden, so that is checked too. A solver's log that is opened with `"ab"` and given a heading lost its retry, so whole lines of text no longer count once the descriptor is taken.
+And a file that a solver had changed in a `TemporaryDirectory` could not be written again, although no other item can reach it.
+
 ## The open line
 
 We let a job end while its rows were still put by behind the script's line. The script of the known bug then passed. But the call returned before its rows were written, a script that never ended its line lost them, and 6 of 17 nearby tests failed.
@@ -67,7 +70,7 @@ A line that is cut is the smaller harm, and it is what a loop gives when it runs
 
 Seven kinds. The changelog has the step for each.
 
-1. An item overwrites a file that its own program has changed since it read it, or items rewrite one stale file in place with equal bytes.
+1. An item overwrites a file outside its `$TMPDIR` that its own program has changed since it read it, or items rewrite one stale file in place with equal bytes.
 2. An exit handler only says goodbye to a server.
 3. A library's handler from an import writes a file that nobody needs.
 4. A pool's call is given up and never ends.

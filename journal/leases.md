@@ -36,6 +36,16 @@ On a loaded machine with one worker, a small pure call took 42 and 46 ms at best
 - *The node puts copies back.* A slow disk would stop its loop. A fork of the zygote does, before the worker counts as ended.
 - *Always put the copy back.* That would undo other items' updates of a shared file. Only a file that is shorter goes back, and for any other difference the item is mapped once more.
 
+## What a tester found
+
+Two clusters of three nodes ran 35 rounds of eight kinds of writer under random faults, and no file was wrong. Aimed scripts showed three more wrong guesses.
+
+- *An append overwrites nothing.* An item wrote a header with `"w"` and rows with `"a"`. Once it was cut off, its rows and the repeat's alternated in one file. Now it needs a lease to append to a file that it began. Nobody sees what a program begins under the lease, so all of a program's appends need one.
+  An item that only removes its file first is still open. Its first attempt may find nothing to remove, and looks just like one that starts a shared log. To hold all appends would stop every job that logs when its caller is paused. A mark that the repeat leaves on the file would be exact, but needs extended attributes, and was not built.
+- *Waiting harms nobody.* A cut-off item took the lock of a shared file, and then waited for a lease while it held that. The job timed out at 40 s, where e7ff702b took 7 s. Now the lock itself waits. One that is held as the lease lapses still stops the job, as a paused node's always has.
+  To let its holder write would be unsafe, since the lock may guard something else. To kill it would spend the item's retries on a paused caller.
+- *A shorter file has been cut short.* Items struck themselves off a list under a lock, and a failed repeat put the old list back. A file that the repeat had read now goes back only if it is empty.
+
 ## `treefold.output`
 
 Hadoop's commit as the default was rejected: an item's own programs would read the old file, and locks would split. So it is explicit.

@@ -76,7 +76,7 @@ _HOWS = {
     "moved": "rename renameat renameat2",
 }
 _HOW = {call: how for how, calls in _HOWS.items() for call in calls.split()}
-_LOCKING = {fcntl.F_SETLK: True, fcntl.F_OFD_SETLK: True, fcntl.F_SETLKW: False, fcntl.F_OFD_SETLKW: False}
+LOCKING = {fcntl.F_SETLK: True, fcntl.F_OFD_SETLK: True, fcntl.F_SETLKW: False, fcntl.F_OFD_SETLKW: False}
 """With whether it only tries."""
 _MODE_OF_MKSTEMP = 0o600
 _CLOCK_TICK_S = 0.05
@@ -128,8 +128,8 @@ class Recorder:
         elif call == "flock":
             self._made.locking(thread, arguments[0], only_tries=bool(arguments[1] & fcntl.LOCK_NB))
         elif call == "fcntl":
-            if arguments[1] in _LOCKING:
-                self._made.locking(thread, arguments[0], only_tries=_LOCKING[arguments[1]])
+            if arguments[1] in LOCKING:
+                self._made.locking(thread, arguments[0], only_tries=LOCKING[arguments[1]])
         elif call == "ftruncate":
             self._effects += self._made.cutting(path_of(thread, arguments[0])).effects
         elif call == "mmap":

@@ -24,6 +24,7 @@ from treefold._engine.core.position import (
     TRACED_UNTIL,
 )
 from treefold._engine.supervision.lease import POLL_S, Lease, now_ns
+from treefold._guards.evidence.recorder import LOCKING
 from treefold._guards.tracing.dormant import FIRST_LOOK_S
 from treefold._guards.tracing.program_files import plainly_opened
 from treefold._guards.tracing.system_calls import bytes_at, flags_of_an_open, path_in, width_of_a_path
@@ -31,8 +32,6 @@ from treefold._guards.tracing.system_calls import bytes_at, flags_of_an_open, pa
 _TARGET_OF = {"splice": 2, "copy_file_range": 2}
 _WRITES = ("write", "pwrite", "sendfile", "ftruncate", "fallocate", *_TARGET_OF)
 _WRITABLE_MAP = re.compile(r"^\S+ .w.s \S+ \S+ \S+ +(/.*)$", re.MULTILINE)
-_FCNTL_TRIES, _FCNTL_WAITS = (6, 37), (7, 38)
-"""Linux's commands to lock for a process, and for an open file."""
 _ON_TIME_S = 0.25
 _Stamp = tuple[int, int, int, int]
 
@@ -144,8 +143,8 @@ class Fence:
         if call == "flock":
             is_exclusive, only_tries = bool(how & fcntl.LOCK_EX), bool(how & fcntl.LOCK_NB)
         else:
-            kind = bytes_at(thread, arguments[2], 2) if how in (*_FCNTL_TRIES, *_FCNTL_WAITS) else b""
-            is_exclusive, only_tries = kind == fcntl.F_WRLCK.to_bytes(2, sys.byteorder), how in _FCNTL_TRIES
+            kind = bytes_at(thread, arguments[2], 2) if how in LOCKING else b""
+            is_exclusive, only_tries = kind == fcntl.F_WRLCK.to_bytes(2, sys.byteorder), LOCKING.get(how, False)
         is_held = is_exclusive and not (only_tries and os.readlink(path) in self._made)
         return is_held and not self._lease.allows_a_lock(path)
 
