@@ -52,7 +52,7 @@ from treefold._guards.evidence.whereabouts import (
     is_a_machines_socket,
 )
 from treefold._guards.tracing.late_cut import LateCut
-from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
+from treefold._guards.tracing.system_calls import LOCKING, flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
 from treefold._libraries.cache_folders import is_a_librarys_temporary_file
 from treefold._system.file_stamps import has_fixed_times, is_in_memory, is_stamped_by_a_server, with_any_ctime
 
@@ -76,8 +76,6 @@ _HOWS = {
     "moved": "rename renameat renameat2",
 }
 _HOW = {call: how for how, calls in _HOWS.items() for call in calls.split()}
-LOCKING = {fcntl.F_SETLK: True, fcntl.F_OFD_SETLK: True, fcntl.F_SETLKW: False, fcntl.F_OFD_SETLKW: False}
-"""With whether it only tries."""
 _MODE_OF_MKSTEMP = 0o600
 _CLOCK_TICK_S = 0.05
 _DESCRIPTOR, _NO_FOLLOW = re.compile(r"/proc/\w+/fd/\d+"), 0x100

@@ -24,10 +24,9 @@ from treefold._engine.core.position import (
     TRACED_UNTIL,
 )
 from treefold._engine.supervision.lease import POLL_S, Lease, now_ns
-from treefold._guards.evidence.recorder import LOCKING
 from treefold._guards.tracing.dormant import FIRST_LOOK_S
 from treefold._guards.tracing.program_files import plainly_opened
-from treefold._guards.tracing.system_calls import bytes_at, flags_of_an_open, path_in, width_of_a_path
+from treefold._guards.tracing.system_calls import LOCKING, bytes_at, flags_of_an_open, path_in, width_of_a_path
 
 _TARGET_OF = {"splice": 2, "copy_file_range": 2}
 _WRITES = ("write", "pwrite", "sendfile", "ftruncate", "fallocate", *_TARGET_OF)

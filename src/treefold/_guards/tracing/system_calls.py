@@ -105,6 +105,8 @@ _AT_EMPTY_PATH, WAIT_FOR_ALL = 0x1000, 0x100
 _PASSES_WITH = {"newfstatat": (3, _AT_EMPTY_PATH), "statx": (2, _AT_EMPTY_PATH), "mmap": (3, 0x20)}
 """An argument, and the flag in it with which the call is `fstat`, or maps plain memory."""
 _TRY_A_LOCK = 6
+LOCKING = {_TRY_A_LOCK: True, 7: False, 37: True, 38: False}
+"""`fcntl`'s commands to lock, for a process and for an open file. With whether each only tries."""
 
 PR_SET_NO_NEW_PRIVS, _SET_FILTER, _ALL_THREADS = 38, 1, 1
 _KEEP_SPECULATING = 4  # Before Linux 5.16, a filter would otherwise slow all arithmetic.
