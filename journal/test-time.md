@@ -81,6 +81,10 @@ A node read that file for each worker at every tick. While its memory is ample i
 A later sample, at a load of 300, had 11 to 12% for those reads, since nodes with little memory still search at every tick. With idle cores the lock does not show at all.
 Tests with many round trips to a tracer suffer most: one of 1,200 merges took 112 s in such a spell, and about 15 s outside it.
 
+**Two stages.** A third run, with the host taking 40 to 60%, failed eleven tests of the lanes of faults in nine minutes, by time-outs and silences. Pure spinning lost as much, so the host was the cause,
+but only some 8,000 uses of that lock a second kept a third of the machine waiting, and most came from the tracers of "rest". Cores of their own do not shield a lane from that.
+So those lanes now run first, and "rest" then gets the whole machine. That also deleted the handing over of cores, which commit 5bb93a16 has.
+
 ### Not done
 
 - **Other workers that import pytest.** Any function of a test's module has each new worker import it, for about 0.35 s, and every checkpointed call has new workers. A zygote that had it loaded would not be the product's.

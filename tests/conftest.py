@@ -1,7 +1,6 @@
 import contextlib
 import gc
 import os
-from pathlib import Path
 
 import pytest
 
@@ -11,9 +10,6 @@ from tests.patience import is_free_of_faults, long_patience
 from treefold._launch.resources import available_cores, available_memory
 
 LANE, RECORD, IS_FULL = os.getenv("CI_LANE"), os.getenv("CI_RECORD"), bool(os.getenv("CI_FULL"))
-DONORS = lanes.leaving_cores_to_rest(Path(RECORD).with_name("plan")) if LANE == "rest" else []
-LATE = [donor for donor in DONORS for _ in donor.cores]
-"""For each of xdist's last processes, the lane whose cores it waits for."""
 
 
 def pytest_addoption(parser):
@@ -26,9 +22,6 @@ def pytest_configure(config):
         if hasattr(config, "workerinput"):
             # Linux shares cores by session, and each node has one. All of CI's tests together would get one's share.
             os.setsid()
-            donors = dict(enumerate(LATE, max(config.workerinput["workercount"] - len(LATE), 1)))
-            donor, run = donors.get(int(config.workerinput["workerid"][2:])), config.workerinput["testrunuid"]
-            config.pluginmanager.register(lane_plugin.Handover(donor, Path(RECORD).parent, run))
         else:
             config.pluginmanager.register(lane_plugin.Recording(RECORD))
 
@@ -48,14 +41,14 @@ def pytest_collection_modifyitems(config, items):
     yield
     if hasattr(config, "workerinput"):
         seconds = {result.test: float(result.seconds) for result in lanes.read(lanes.HERE / "longest.tsv")}
-        items[:] = lanes.longest_first(items, seconds, config.workerinput["workercount"], len(LATE))
+        items[:] = lanes.longest_first(items, seconds, config.workerinput["workercount"])
 
 
 def pytest_xdist_auto_num_workers():
     """Most tests start a cluster, so beyond eight at once each gets two cores and 6 GB."""
     cores = available_cores()
     if LANE:
-        return max(int(cores * lanes.LANES[LANE].tests_per_core), 1) + len(LATE)
+        return max(int(cores * lanes.LANES[LANE].tests_per_core), 1)
     return max(min(cores, 8), min(cores // 2, available_memory() // (6 * 10**9)))
 
 

@@ -1,10 +1,7 @@
 """Makes a run of pytest one of CI's lanes."""
 
 import collections
-import fcntl
-import os
 import re
-import time
 from pathlib import Path
 
 import pytest
@@ -34,38 +31,6 @@ class Selection:
     def pytest_sessionfinish(self, session):
         if self.done and session.exitstatus == pytest.ExitCode.NO_TESTS_COLLECTED:
             session.exitstatus = pytest.ExitCode.OK
-
-
-class Handover:
-    """Makes one of xdist's processes wait until the lane `donor` has ended, and then run on its cores.
-
-    Meanwhile the others steal all its tests but two. It runs those where it is once nothing else is left.
-    """
-
-    def __init__(self, donor, folder, run):
-        self.donor, self.folder, self.drained = donor, folder, folder / f"{run}.drained"
-
-    @pytest.hookimpl(wrapper=True, tryfirst=True)  # outside the test's time limit
-    def pytest_runtest_protocol(self):
-        while self.donor and not self.drained.exists():
-            if _is_locked(self.folder / f"{self.donor.name}.log"):
-                time.sleep(0.5)
-            else:
-                os.sched_setaffinity(0, self.donor.cores)
-                self.donor = None
-        return (yield)
-
-    def pytest_sessionfinish(self):
-        self.drained.touch()
-
-
-def _is_locked(path):
-    with path.open() as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return True
-    return False
 
 
 class Recording:

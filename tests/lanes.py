@@ -1,6 +1,6 @@
 """CI's lanes: which tests each has, and on which cores. It needs only the standard library.
 
-python3 tests/lanes.py              prints each step's name, its cores, and any step that it follows
+python3 tests/lanes.py              prints each step's name, its cores, and the steps that it follows
 python3 tests/lanes.py RECORDS...   fails if a test was skipped in every environment
 """
 
@@ -17,6 +17,7 @@ FEWEST_CORES_FOR_ALL_AT_ONCE = 24
 
 class Lane(NamedTuple):
     share_of_cores: int
+    """Among the steps of its stage."""
     tests_per_core: float
     files: str
     """How their paths begin, under tests/."""
@@ -28,17 +29,16 @@ class Lane(NamedTuple):
 LANES = {
     # Debian 12's own Python has an older asyncio.
     "oldest": Lane(
-        3,
-        1.34,
+        5,
+        1,
         """
         launch/ nodes/test_connections nodes/test_forwarded_addresses nodes/test_gateway nodes/test_head
         nodes/test_late_cancels nodes/test_leaving nodes/test_membership nodes/test_node_process
         """,
     ),
     # What depends on the interpreter runs again on the newest: syntax, bytecode, pickling, imports and refcounts.
-    # This lane follows "oldest", on its cores.
     "newest": Lane(
-        0,
+        4,
         1,
         """
         answers/test_captured_state answers/test_classes_by_value answers/test_copyreg answers/test_drawing
@@ -49,12 +49,15 @@ LANES = {
         """,
     ),
     # These need processor time when they ask for it.
-    "quiet": Lane(6, 0.34, "memory/ faults/test_no_false_suspicion test_soak"),
+    "quiet": Lane(7, 0.43, "memory/ faults/test_no_false_suspicion test_soak"),
     # These mostly wait, but a node that is silent for 1.5 s is suspected.
-    "engine": Lane(9, 1.34, "faults/ launch/ nodes/ sharing/ wire/ test_costs test_testbed"),
-    # It takes over each other lane's cores as that ends.
-    "rest": Lane(14, 1.15, ""),
+    "engine": Lane(15, 1, "faults/ launch/ nodes/ sharing/ wire/ test_costs test_testbed"),
+    "rest": Lane(28, 1.15, ""),
 }
+STAGES = [["wheel"], ["libraries", "oldest", "quiet", "engine"], ["lint", "newest", "rest"]]
+"""Tests of faults go first. The others keep many tracers busy, which slows all cores through a lock of the kernel."""
+SHARES = {"wheel": 1, "libraries": 5, "lint": 0} | {name: lane.share_of_cores for name, lane in LANES.items()}
+"""A step with none runs beside the others."""
 
 
 def is_in_lane(path, name, is_full):
@@ -65,46 +68,24 @@ def is_in_lane(path, name, is_full):
     return name == next((each for each in ("quiet", "engine") if LANES[each].lists(path)), "rest")
 
 
-class Step(NamedTuple):
-    name: str
-    cores: list[int]
-    follows: str = ""
-
-    def __str__(self):
-        return f"{self.name} {','.join(map(str, self.cores))} {self.follows}"
-
-
 def plan(cores):
-    """On a small machine each lane gets all the cores, and they take turns."""
-    if len(cores) < FEWEST_CORES_FOR_ALL_AT_ONCE:
-        names = ["wheel", "libraries", "lint", *LANES]
-        return [Step(name, cores, follows) for follows, name in itertools.pairwise(["", *names])]
-    shares = [0, *itertools.accumulate(lane.share_of_cores for lane in LANES.values())]
-    bounds = itertools.pairwise(round(len(cores) * share / shares[-1]) for share in shares)
-    steps = {name: Step(name, cores[start:end]) for name, (start, end) in zip(LANES, bounds, strict=True)}
-    steps["newest"] = Step("newest", steps["oldest"].cores, "oldest")
-    return [Step("wheel", cores), *(Step(name, steps["rest"].cores) for name in ("libraries", "lint")), *steps.values()]
+    """Each step, its cores, and the steps that it follows. On a small machine they take turns on all the cores."""
+    stages = STAGES if len(cores) >= FEWEST_CORES_FOR_ALL_AT_ONCE else [[name] for stage in STAGES for name in stage]
+    for earlier, stage in itertools.pairwise([[], *stages]):
+        shares = [0, *itertools.accumulate(SHARES[name] for name in stage)]
+        bounds = itertools.pairwise(round(len(cores) * share / max(shares[-1], 1)) for share in shares)
+        for name, (start, end) in zip(stage, bounds, strict=True):
+            yield name, cores[start:end] or cores, earlier
 
 
-def leaving_cores_to_rest(plan_file):
-    """The lanes whose cores no other step waits for."""
-    rows = map(str.split, plan_file.read_text().splitlines())
-    steps = [Step(name, [*map(int, cores.split(","))], *follows) for name, cores, *follows in rows]
-    followed = {step.follows for step in steps}
-    return [step for step in steps if step.name in LANES.keys() - followed - {"rest"}]
-
-
-def longest_first(tests, seconds, processes, late=0):
-    """xdist gives each process an equal run of consecutive tests, so each run begins with some of the long ones.
-
-    The last `late` processes get none of those.
-    """
+def longest_first(tests, seconds, processes):
+    """xdist gives each process an equal run of consecutive tests, so each run begins with some of the long ones."""
     long = sorted((test for test in tests if test.nodeid in seconds), key=lambda test: -seconds[test.nodeid])
-    others, ordered, early = (test for test in tests if test.nodeid not in seconds), [], max(processes - late, 1)
-    for process in range(early):
-        size, first = (len(tests) - len(ordered)) // (processes - process), long[process::early]
+    others, ordered = (test for test in tests if test.nodeid not in seconds), []
+    for process in range(processes):
+        size, first = (len(tests) - len(ordered)) // (processes - process), long[process::processes]
         ordered += [*first, *itertools.islice(others, max(size - len(first), 0))]
-    return [*ordered, *others]
+    return ordered
 
 
 class Result(NamedTuple):
@@ -136,4 +117,5 @@ if __name__ == "__main__":
         for why, same in itertools.groupby(sorted(skipped.values())):
             print(f"{len([*same])} ran nowhere: {why}")
         sys.exit("\n".join(f"FAILED {test} must run somewhere: {why}" for test, why in unexcused(skipped).items()) or 0)
-    print(*plan(sorted(os.sched_getaffinity(0))), sep="\n")
+    for name, cores, earlier in plan(sorted(os.sched_getaffinity(0))):
+        print(name, ",".join(map(str, cores)), *earlier)
