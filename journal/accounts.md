@@ -55,6 +55,8 @@ So a guest is a caller of another uid whose working folder or home is the very s
 
 Refusing every program would refuse Devito's compiler, and libraries that run `uname` as they load. Those are allowed, by the stack that starts them. Devito, matplotlib, numba, pandas, scipy and h5py ran for a guest.
 A guest's workers are still always traced, so on a machine with a load of 95, importing torch took over 90 s in one, and 4 s in the owner's.
+A second tester found the same cost in commit e7ff702b: about 4,000 switches to the tracer for `import pandas` and 35,000 for one `inspect.stack()`, in both. That call also asks about the script's file,
+so torch is refused if the script lies in a closed home. Dropping the refusals that Python has judged to be a library's mended it, but would let `linecache.getline` read a closed data file as empty, so it was not kept.
 Devito at first did not run: its cache has mode 700, so the node's temporary folder is now exempt from the test of closed outputs.
 
 The imitation could not all go. One person's node on a machine without their home still needs a home for libraries, and compiled code still needs the tracer. What went is the second home for workers of the caller's own account, and the guess at whether the umask had closed a folder.
