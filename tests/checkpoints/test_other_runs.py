@@ -132,6 +132,7 @@ def locking(lock, mode="w", flags=0):
         with open("out", mode) as file, contextlib.suppress(BlockingIOError):
             lock(file, fcntl.LOCK_EX | flags)
             file.write("held")
+            lock(file, fcntl.LOCK_UN)
         return shot
 
     return fn

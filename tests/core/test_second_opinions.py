@@ -190,6 +190,10 @@ def test_a_node_that_has_forgotten_the_job_leaves_a_probed_item_alone():
     assert not try_seed(120088285)
 
 
+def test_probes_do_not_keep_the_last_section_from_being_dealt():
+    assert not try_seed(308000036)
+
+
 @pytest.mark.parametrize("item_s", [1e-5, 1e-3])
 def test_two_survivors_find_the_only_sound_item(item_s):
     for sound in range(0, 40, 3):

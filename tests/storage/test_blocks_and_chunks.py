@@ -16,10 +16,12 @@ from test_every_target import SHAPE, ones, opened, skip_without_attributes, stor
 from test_failed_calls import MARK, UNTOUCHED
 
 import treefold
+from treefold._libraries.datasets import dataset_of
 from treefold._stores.out import file_marks, in_file, out
 
 OTHER_SCRIPT = f"""
 import sys, time, types, netCDF4, numpy, treefold
+from treefold._libraries.datasets import dataset_of
 from treefold._stores.out import file_marks
 file_marks.time = types.SimpleNamespace(sleep=lambda seconds: (print("waiting", flush=True), time.sleep(seconds)))
 with netCDF4.Dataset(sys.argv[1], "r+") as file, treefold.Cluster.local(workers=1) as cluster:
@@ -154,6 +156,33 @@ def test_after_a_kill_in_hdf5s_flush_the_rerun_spares_a_later_dataset(tmp_path, 
     with h5py.File(path) as file:
         assert np.array_equal(file["later"], -noise) and np.array_equal(file["a"], noise)
     assert "fs_strategy" not in options or path.stat().st_size % 4096 == 0
+
+
+@pytest.mark.parametrize("prefix", [0, 512], ids=["plain", "behind a block that was put there later"])
+@pytest.mark.parametrize("width", [4, 8])
+@pytest.mark.parametrize("form", ["earliest", "v18", "paged"])
+def test_the_end_that_is_recorded_ahead_is_the_one_that_hdf5_records(tmp_path, form, width, prefix):
+    h5py, path, killed = pytest.importorskip("h5py"), tmp_path / "a", tmp_path / "killed"
+    creation, access = h5py.h5p.create(h5py.h5p.FILE_CREATE), h5py.h5p.create(h5py.h5p.FILE_ACCESS)
+    creation.set_sizes(width, width)
+    access.set_libver_bounds(h5py.h5f.LIBVER_V18 if form == "v18" else h5py.h5f.LIBVER_EARLIEST, h5py.h5f.LIBVER_LATEST)
+    if form == "paged":
+        creation.set_file_space_strategy(h5py.h5f.FSPACE_STRATEGY_PAGE, False, 1)
+    with h5py.File(h5py.h5f.create(bytes(path), fcpl=creation, fapl=access)) as file:
+        file["kept"] = [7]
+        file.create_dataset("a", (64, 64), "f4", chunks=(8, 8))
+    path.write_bytes(b"u" * prefix + path.read_bytes())  # as by h5jam
+    with h5py.File(path, "r+") as file:
+        (array := file["a"])[...] = 1
+        dataset_of(array, None).record_the_end()
+        shutil.copy(path, killed)
+    end = killed.stat().st_size
+    assert path.stat().st_size == end and (form != "paged" or end % 4096 == 0)
+    with h5py.File(killed) as file, h5py.File(path) as closed:
+        assert file["kept"][0] == 7 and (closed["a"][...] == 1).all()
+    os.truncate(killed, end - 1)
+    with pytest.raises(OSError, match="truncated file"):
+        h5py.File(killed)
 
 
 @pytest.fixture
