@@ -27,6 +27,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Blocks named by content](blocks-by-content.md)
 - [Compressing the broadcast](compression.md)
 - [Trees that follow racks](racks.md)
+- [A lone job counts as lone, and a sound relay is acquitted](a-lone-job.md)
 - [Filling a fast link from Python](fast-links.md)
 - [Mapping while the model travels](streamed-inputs.md)
 - [Moving large leaves inside a node](moving-leaves.md)
@@ -54,6 +55,8 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Attempts and blame](attempts.md)
 - [Second opinions](second-opinions.md)
 - [Bad items](bad-items.md)
+- [A probe changes no file](dry-probes.md)
+- [A job that writes nothing pays nothing for those that do](pure-jobs.md)
 - [Nodes that keep failing](churn.md)
 - [A slow link in a round](slow-links.md)
 - [Nodes that leave, and a batch system's signals](leaving.md)
@@ -67,16 +70,19 @@ Each file has one decision: the problem, what was tried and what it measured, an
 
 - [Checkpoints](checkpoints.md)
 - [A restart and the files that saved items left](files-that-items-left.md)
+- [On a resume, whatever might count does](whatever-might-count.md)
 - [No lease, no overwriting, and `treefold.output`](leases.md)
 - [imap: values in order, in bounded memory](imap.md)
 - [persist: values that stay on the nodes](persist.md)
 - [Summing into storage](out.md)
+- [A caller that is paused or killed while it publishes to `out=`](paused-and-killed-publishers.md)
 - [Storage libraries](storage-libraries.md)
 - [GPUs](gpus.md)
 
 ## Users' code
 
 - [Nine rules in place of guesses](nine-rules.md)
+- [Lost data and wrong answers, by their causes](faults-by-cause.md)
 - [What no rule can see](what-no-rule-can-see.md)
 - [Caveats](caveats.md)
 - [Finding impure functions without slowing pure ones](impure-functions.md)
@@ -84,12 +90,16 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Users' modules: ship the files, then lay the caller's state over the import](users-modules.md)
 - [A module that only workers import binds its worker to one call](modules-that-only-workers-import.md)
 - [Code that a loop would not run runs under the tracer](code-that-runs-again.md)
+- [A repeated set-up is stopped before it overwrites](repeated-set-ups.md)
 - [Open files and C libraries](handles.md)
 - [What an item is, and when an object is itself](items-and-identity.md)
+- [What pickles lose](what-pickles-lose.md)
+- [A tensor's graph](lost-graphs.md)
 - [`op` may not change what one value holds in two places](held-twice.md)
 - [Catching an `op` that works only in a loop](trying-op.md)
 - [An item may not leave `os.environ` changed](left-variables.md)
 - [Writes that are safe only in one process](rival-writers.md)
+- [Lost updates, lost rows and torn records](files-and-rows.md)
 - [An open file that cannot be flushed is unfinished](unfinished-files.md)
 - [Which files in a node's copy of the working folder are the job's own](copies-of-the-working-folder.md)
 - [Records and prints are handled in the caller](logs-in-the-caller.md)
@@ -102,6 +112,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Many jobs at once](many-jobs.md)
 - [A hundred callers](a-hundred-callers.md)
 - [Each caller's own Python](each-callers-python.md)
+- [Whose account a job runs under](accounts.md)
 - [Nodes are tied to their launcher by their standard input](launching.md)
 - [A node with no workers](heads.md)
 - [The head as a gateway](gateway.md)
@@ -114,6 +125,8 @@ Each file has one decision: the problem, what was tried and what it measured, an
 ## The code
 
 - [The layout of the code around users' programs](layout.md)
+- [A job's source, typed questions, and no upward imports](a-jobs-source.md)
+- [One interface for the worker's guards, and an executor](guards-and-executors.md)
 - [How far the worker's half of the source can shrink](cutting-the-worker.md)
 - [What could be cut from the caller's side](the-callers-size.md)
 - [Switches that are off by default](switches.md)

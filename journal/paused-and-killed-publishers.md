@@ -26,6 +26,9 @@ A flush writes the index, then truncates the file, and last writes the superbloc
 A superblock is written only if its present checksum can be reproduced, and only if the file has grown. Without this step the test fails for all three libraries.
 The byte was a wrong guess for files with `fs_strategy="page"`, whose end must stay at a page's: they are filled up to that instead.
 The cost is the spare room, which is lost: after 20 calls that rewrote 16 kB with other compressed sizes, a file had 126 kB for 99. One with no chunks had one byte more.
+A second reader compared the write with HDF5's own encoder, and ran 33 forms of file: superblocks 0 to 3, user blocks made with the file or put before it, trailing bytes, pages, and addresses of 4 and 8 bytes. None was damaged.
+Files with narrow addresses had been left out, and are now covered. Two guesses were wrong: a block that is put before a file leaves no stale base address, since HDF5 renews that as it opens the file, and HDF5 counts pages from the block's start too.
+After any kill, a file of `libver="latest"` needs `h5clear`, as it does without treefold, so only its closed form was checked.
 HDF5 still has no journal: a kill in the middle of an index can leave that dataset unreadable.
 
 ## O2: conditional writes
