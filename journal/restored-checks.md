@@ -118,3 +118,18 @@ The other seven are still looser. The first six need a change of the product, so
 | Nodes go on whenever the caller is paused | They stand idle after an early pause. | A known bug's script |
 | `read_checkpoint` gives all that is saved in a row | It gives only what has been merged. | A strict expected failure |
 | `.ci/run` runs every layout, and every test with the libraries and on the newest Python | Faults of one layout or environment | `.ci/full`. Those runs would take several times [the time that CI has](test-time.md). |
+
+## Checks that changed with the six rules
+
+A reader who had written none of them went through each change to an existing test or checker. Most are as strict, or follow [a rule](faults-by-cause.md) and have a test of its refusal.
+Two were restored: a simulator's seed that had gone with the mending of probes, and an unlock before the close in the tests of a lock's file. These are still looser.
+
+| Check | What passes that did not | Why it stays |
+|---|---|---|
+| Two tests of a probe in an outage have 2 items, for 100 and 10 | A probe that never gets its turn among retries | At a load of 200, three of four cases failed at the old sizes. The one that was tried on e7ff702b failed there too. |
+| A call's timeout keeps what was saved | A first save after 36 s, and at a third try, where it had 10 s | Nothing promises that time, and a loaded machine came near it. |
+| A thousand jobs leave a node as ten did | 900 s, for 300 | It bounds memory, and took over 300 s under load. |
+| Files that harm no node [have a long patience](steady-tests.md#a-long-patience) | A false suspicion of a node, under those programs | Some of them crash workers, but none pauses or kills a node. The tests of false suspicion keep the defaults. |
+| The simulator heals all nodes if the first is of another kind | A survivor that could imitate the job's kind, and does not | `test_an_abler_node_joins_in_and_finishes_as_the_jobs_kind` has one such case. To narrow the excuse needs a sweep. |
+| Workers' builds may differ in their sources' folder | A refusal, if the folders' names differ in length | The changelog has it. |
+| Scripts of known bugs that have no ordinary test | A set-up's slow commits, and a tunnel's reset that drops values made from irreplaceable ones | Both scripts passed once more. The first's cause is deleted, and the node's half of the second has a test. |
