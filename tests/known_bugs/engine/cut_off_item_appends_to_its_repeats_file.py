@@ -18,13 +18,16 @@ is_a_control = "--control" in sys.argv
 
 
 def migrate(_):
-    is_first = not rows.exists()
+    if not (is_first := not rows.exists()):
+        rows.with_name("repeated").mkdir()
     rows.write_text("") if is_a_control else rows.unlink(missing_ok=True)
     for row in range(8):
         with open(rows, "a") as file:
             print(row, file=file)
         if is_first and not row:
             psutil.Process(os.getppid()).parent().suspend()
+            while not rows.with_name("repeated").exists():
+                time.sleep(0.1)
         time.sleep(1)
     return 0
 
