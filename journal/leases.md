@@ -38,7 +38,7 @@ On a loaded machine with one worker, a small pure call took 42 and 46 ms at best
 
 ## What a tester found
 
-Two clusters of three nodes ran 35 rounds of eight kinds of writer under random faults, and no file was wrong. Aimed scripts showed three more wrong guesses.
+Two clusters of three nodes ran 36 rounds of eight kinds of writer under random faults, and no file was wrong. Aimed scripts showed three more wrong guesses.
 
 - *An append overwrites nothing.* An item wrote a header with `"w"` and rows with `"a"`. Once it was cut off, its rows and the repeat's alternated in one file. Now it needs a lease to append to a file that it began. Nobody sees what a program begins under the lease, so all of a program's appends need one.
   An item that only removes its file first is still open. Its first attempt may find nothing to remove, and looks just like one that starts a shared log. To hold all appends would stop every job that logs when its caller is paused. A mark that the repeat leaves on the file would be exact, but needs extended attributes, and was not built.
