@@ -28,7 +28,8 @@ class Repeats:
         """Those that have been ordered to map items again."""
         self._needs_items, self._is_called_off = True, False
         self._failures, self._delays = Counter[Member](), Counter[Member]()
-        self._unable: set[Member] = set()
+        self._unable, self._hung = set[Member](), set[Member]()
+        self._unstoppable: set[tuple[Member, int]] = set()
         self._retry_at, self._failing_since, self._why = 0.0, inf, ""
         self._fetched = -1, 0.0
         """While no node can map: the bytes of the inputs that nodes have received, and since when that is so."""
@@ -102,6 +103,7 @@ class Repeats:
         for member in self._awaited:
             if self._is_lost(member, now):
                 self._cuts.add(member.may_have_begun)
+        self._note_unstoppable_workers()
         self._review(allowances_s, now)
         woken = (each for each in self._may_run_on(now) if each.heard.runs_a_map)
         awaited = dict.fromkeys((*self._awaited, *woken, *self._mending))
@@ -110,6 +112,15 @@ class Repeats:
             return not self._awaited
         self._map_again(items, now)
         return False
+
+    def _note_unstoppable_workers(self) -> None:
+        """Their nodes tell of a cut only once they have ended."""
+        for member in self._roster.members.values():
+            for task in member.heard.running:
+                if task.is_map and task.stopping_s >= STOP_S and (member, task.task) not in self._unstoppable:
+                    self._unstoppable.add((member, task.task))
+                    if not any(ranges.touching([each], task.span) for each in member.may_be_trying):
+                        self._cuts.add([task.span if task.item is None else (task.item, task.item + 1)])
 
     def _is_lost(self, member: Member, now: float) -> bool:
         if self._needs_items:
@@ -139,7 +150,9 @@ class Repeats:
         own = [it for it in status.running if it.is_map and not it.stopping_s and ranges.touching(left, it.span)]
         is_stuck = not status.running and status.quiet_s >= BLOCKED_S
         if any(it.idle_s >= idle_s or it.item_s >= busy_s for it in own) or (is_stuck and status.awaits_items):
-            self._fail(left)
+            self._hung.add(member)  # It may be the node that is sick.
+            if len(self._hung) > self._retries or self._is_called_off:
+                self._fail(left)
         elif outcome.failure:
             self._failures[member] += 1
             self._unable.update([member] * outcome.is_final)
@@ -158,7 +171,7 @@ class Repeats:
         present = [each for each in members if not self._is_lost(each, now) and self._could_use(each.id)]
         may_be_an_outage = self._retries and not self._is_called_off and now < self._failing_since + OUTAGE_S
         untried = [it for it in present if may_be_an_outage or self._failures[it] <= self._retries]
-        untried = [each for each in untried if each not in self._unable]
+        untried = [each for each in untried if each not in self._unable and each not in self._hung]
         if able := [*filter(_can_map, untried)]:
             self._fetched = -1, now
         elif not self._awaits_a_node(present, untried, now):
