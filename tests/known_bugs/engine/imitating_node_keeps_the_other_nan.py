@@ -13,7 +13,7 @@ FILL = 1.0 if "--control" in sys.argv else np.nan
 
 def migrate(shot):
     time.sleep(0.2)
-    return np.full(300_000, FILL if shot else -FILL)
+    return np.random.default_rng(shot).choice([FILL, -FILL], 300_000)
 
 
 def total(*wrappers):
