@@ -6,7 +6,7 @@ import pytest
 
 from testbed import Testbed, Unavailable
 from tests import lane_plugin, lanes
-from tests.patience import is_free_of_faults, long_patience
+from tests.patience import LONGEST_S, is_free_of_faults, long_patience, may_take_long
 from treefold._launch.resources import available_cores, available_memory
 
 LANE, RECORD, IS_FULL = os.getenv("CI_LANE"), os.getenv("CI_RECORD"), bool(os.getenv("CI_FULL"))
@@ -39,6 +39,9 @@ def pytest_collection():
 @pytest.hookimpl(wrapper=True)
 def pytest_collection_modifyitems(config, items):
     yield
+    for item in items:
+        if may_take_long(item.path) and not item.get_closest_marker("timeout"):
+            item.add_marker(pytest.mark.timeout(LONGEST_S))
     if hasattr(config, "workerinput"):
         seconds = {result.test: float(result.seconds) for result in lanes.read(lanes.HERE / "longest.tsv")}
         items[:] = lanes.longest_first(items, seconds, config.workerinput["workercount"])

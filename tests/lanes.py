@@ -52,7 +52,7 @@ LANES = {
     "quiet": Lane(7, 0.43, "memory/ faults/test_no_false_suspicion test_soak"),
     # These mostly wait, but a node that is silent for 1.5 s is suspected.
     "engine": Lane(15, 1, "faults/ launch/ nodes/ sharing/ wire/ test_costs test_testbed"),
-    "rest": Lane(28, 1.15, ""),
+    "rest": Lane(28, 0.8, ""),
 }
 STAGES = [["wheel"], ["libraries", "oldest", "quiet", "engine"], ["lint", "newest", "rest"]]
 """Tests of faults go first. The others keep many tracers busy, which slows all cores through a lock of the kernel."""

@@ -1,6 +1,7 @@
 """A busy machine can keep a node silent for 1.5 s, which would turn any test into a test of faults."""
 
 import contextlib
+import functools
 import re
 
 import pytest
@@ -9,6 +10,7 @@ from treefold._engine.wire.lag import PRETENDED_LAG
 
 FOLDERS = {"answers", "checkpoints", "memory", "report", "sharing", "storage", "usercode"}
 INJECTS_FAULTS = re.compile(r"SIGSTOP|SIGKILL|(kill|killpg|suspend|terminate)\(|\.pids\b|[Tt]estbed|LocalNodes|Altered")
+LONGEST_S = 900
 
 
 @contextlib.contextmanager
@@ -21,3 +23,9 @@ def long_patience():
 
 def is_free_of_faults(test_file):
     return test_file.parent.name in FOLDERS and not INJECTS_FAULTS.search(test_file.read_text())
+
+
+@functools.cache
+def may_take_long(test_file):
+    """Its time limit only ends a hang. The simulator has its own limits, on its own clock."""
+    return is_free_of_faults(test_file) or test_file.parent.name == "core" or test_file.name == "test_benchmarks.py"

@@ -22,6 +22,7 @@ import psutil
 import pytest
 
 import treefold
+from tests.checkpoints import light
 from tests.checkpoints.test_losses import Gated, assert_mapped
 from treefold._stores.checkpoint.folder import MOST_FINISHED
 from treefold._values.compare import digest
@@ -446,15 +447,15 @@ def test_items_that_on_error_replaced_stay_listed_after_a_resume(cluster, tmp_pa
     assert total == treefold.serial_map_reduce(fn, operator.add, range(107), on_error=substitute)
 
 
-@pytest.mark.parametrize("fail", [lambda: os._exit(1), lambda: os.stat("/missing/shot")], ids=["crash", "OSError"])
+@pytest.mark.parametrize("fail", [light.crash, light.miss_a_file], ids=["crash", "OSError"])
 @pytest.mark.parametrize(
     ("count", "bad"),
     [(17, range(16, 17)), (1025, range(1024, 1025)), (64, range(8)), (64, range(16)), (24, range(16, 24))],
 )
 def test_a_section_of_only_bad_items_is_replaced_too(cluster, tmp_path, fail, count, bad):
-    items, options = [np.full(3000, i) for i in range(count)], {"on_error": lambda *_: 0, "checkpoint": tmp_path}
+    items, options = [np.full(3000, i) for i in range(count)], {"on_error": light.zero, "checkpoint": tmp_path}
     with pytest.warns(UserWarning, match=str(bad[0])):
-        total = cluster.map_reduce(lambda i: fail() if i[0] in bad else i[0], operator.add, items, **options)
+        total = cluster.map_reduce(functools.partial(light.first_unless, bad, fail), operator.add, items, **options)
     assert (total, [*cluster.last_report.bad_items]) == (sum(range(count)) - sum(bad), [*bad])
 
 

@@ -21,4 +21,4 @@ def test_a_write_to_memory_that_a_later_item_shares_is_refused_before_it_is_save
     items = list(traces)
     items[-777] = traces[777]
     with pytest.raises(treefold.ImpureFunction, match="other items share"):
-        cluster.map_reduce(energy, operator.add, items, checkpoint=tmp_path, timeout=100)
+        cluster.map_reduce(energy, operator.add, items, checkpoint=tmp_path, timeout=600)
