@@ -86,8 +86,8 @@ def test_the_error_says_what_to_install_where_and_the_next_call_finds_it(site, t
 
 
 @pytest.mark.skipif("NODES_PYTHON" in os.environ, reason="it chooses the node's Python")
-def test_a_package_that_a_node_lacked_is_found_once_it_is_installed_there(site, tmp_path, monkeypatch):
-    monkeypatch.setenv("NODES_PYTHON", str((nodes := Environment(tmp_path / "nodes")).python))
+def test_a_package_that_a_node_lacked_is_found_once_it_is_installed_there(site, tmp_path):
+    site.nodes_python = str((nodes := Environment(tmp_path / "nodes")).python)
     site.node()
     caller = site.caller(laptop := Environment(tmp_path / "laptop", wavelib=1))
     os.remove(laptop.python)
