@@ -105,16 +105,18 @@ def test_a_cancelled_call_leaves_nothing(cluster, folder, tmp_path):
 
 
 def test_a_probe_changes_no_file(folder, tmp_path):
+    """The bad item is a span by itself. A task that fails has its earlier items mapped again, and not as probes."""
+
     def fn(item):
-        if item == 3:
+        if item == 4:
             raise OSError("a corrupt record")
         with treefold.output(folder / str(item)) as temporary:
             temporary.write_text("again" if (folder / str(item)).exists() else "first")
         return 1
 
     with treefold.Cluster.local(1, 1) as cluster, pytest.warns(match="corrupt"):
-        assert cluster.map_reduce(fn, operator.add, range(4), on_error=lambda *_: 0) == 3
-    assert contents(folder) == dict.fromkeys("012", "first")
+        assert cluster.map_reduce(fn, operator.add, range(5), on_error=lambda *_: 0) == 4
+    assert contents(folder) == dict.fromkeys("0123", "first")
 
 
 SAVED = """
