@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import glob
 import itertools
 import logging
 import operator
@@ -386,7 +387,8 @@ def test_or_if_anything_else_has_left_the_workers(call, cluster, how):
     token, parents = os.urandom(8).hex(), cluster.map_reduce(lambda _: tempfile.gettempdir(), max, [0])
     call(fn)
     restart()
-    (image,) = Path(parents).parents[1].glob(f"tf*/*/*/{token}-0")
+    # Unlike `Path.glob`, this passes over other tests' folders as they go.
+    (image,) = map(Path, glob.glob(f"{Path(parents).parents[1]}/tf*/*/*/{token}-0"))
     image.unlink()
     if how not in ("nothing", "a cache"):
         with pytest.raises(treefold.InputChanged, match=f"{image}.*ignore_files="):
