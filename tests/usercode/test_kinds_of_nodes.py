@@ -108,12 +108,11 @@ def test_a_job_that_has_lost_its_processor_waits_for_it_and_says_why(call, monke
 
 
 def on_both_nodes(bits, folder):
-    """An `fn` whose first item lasts until the other node has mapped one."""
+    """An `fn` whose items all wait until both kinds have begun one, or none might be left for the late node."""
 
     def fn(item):
         (folder / os.environ["TREEFOLD_NAME"]).touch()
-        if not item:
-            wait_until(lambda: len([*folder.iterdir()]) == 2)
+        wait_until(lambda: len([*folder.iterdir()]) == 2)
         return {bits()}
 
     folder.mkdir()
