@@ -57,7 +57,7 @@ For A1 to A7 the outcome is a guest's, on a node that is not root. A group's roo
 | E1 | An exit handler's rows for a server are lost | **Narrowed.** The user's own is refused. Left: a library's. | [`test_and_a_handler_that_turns_to_a_server`](../tests/usercode/test_output_at_the_end.py) |
 | E2 | A library keeps rows for its import's exit handler | **Refused by name.** Unless it has nothing to write yet when it is tried. | [`test_and_one_whose_import_has_left_the_handler_in_an_earlier_call`](../tests/usercode/test_output_at_the_end.py) |
 | E3 | A pool's work is dropped after a partial read or a timed wait | **Mended.** | [`test_however_little_of_it_fn_has_waited_for`](../tests/report/test_output_is_not_lost.py) |
-| E4 | A library's buffer has no way to be flushed | **Condition.** A. The test shows only that a library's state stays in the worker. | [`test_rows_that_a_library_keeps_with_no_way_out_never_reach_the_script`](../tests/usercode/test_output_at_the_end.py), [files-and-rows.md](files-and-rows.md#exit-handlers) |
+| E4 | A library's buffer has no way to be flushed | **Condition.** A. | [`test_rows_that_a_library_keeps_until_the_script_asks_are_lost`](../tests/answers/test_broken_conditions.py), [`test_rows_that_a_library_keeps_with_no_way_out_never_reach_the_script`](../tests/usercode/test_output_at_the_end.py), [files-and-rows.md](files-and-rows.md#exit-handlers) |
 | V1 | Skipping hides a long outage, so sound items get stand-ins | **Condition.** Of `on_error`. The test's item always fails, which is how such an outage looks. | [`test_a_sound_item_that_cannot_be_told_from_a_bad_one_is_listed`](../tests/usercode/test_probes.py), [dry-probes.md](dry-probes.md#faults) |
 | V2 | There is no wait if a program does the skipping | **Narrowed.** Left: a program that writes to tmpfs, where the test is skipped. | [`test_nor_does_one_whose_program_skips_it`](../tests/usercode/test_probes.py) |
 | V3 | A fault strikes a sound item at every try | **Condition.** As V1. | [`test_a_sound_item_that_cannot_be_told_from_a_bad_one_is_listed`](../tests/usercode/test_probes.py), [dry-probes.md](dry-probes.md#faults) |
@@ -89,16 +89,16 @@ For A1 to A7 the outcome is a guest's, on a node that is not root. A group's roo
 | I4 | A library's pickle drops an attribute | **Mended.** Private fields fall under condition B. | [`test_it_gives_the_loops_answer`](../tests/answers/test_lost_fields.py) |
 | I5 | polars' categories get other codes | **Narrowed.** Refused if the code names `to_physical`. Other ways to read them fall under B. | [`test_the_codes_of_categories_are_refused`](../tests/answers/test_lost_fields.py) |
 | I6 | A set arrives in another order | **Narrowed.** Left: a set in a checkpoint's file. | [`test_a_set_keeps_its_order_and_goes_on_alike`](../tests/answers/test_lost_fields.py) |
-| L1 | Data in a library, or a cached call's effect on one, does not travel | **Condition.** B. The test shows the remedy, and not the loss. | [`test_state_in_a_library_is_repeated_or_kept_apart`](../tests/answers/test_conditions.py), [what-pickles-lose.md](what-pickles-lose.md#each-fault) |
+| L1 | Data in a library, or a cached call's effect on one, does not travel | **Condition.** B. The first two tests show the loss, and the third its remedy. | [`test_data_that_the_script_has_put_into_a_library_stay_behind`](../tests/answers/test_broken_conditions.py), [`test_so_does_what_a_cached_call_did_to_one_if_its_array_travels`](../tests/answers/test_broken_conditions.py), [`test_state_in_a_library_is_repeated_or_kept_apart`](../tests/answers/test_conditions.py), [what-pickles-lose.md](what-pickles-lose.md#each-fault) |
 | L2 | A class that only compiled code holds is the import's | **Narrowed.** Its data travels. A replaced method or a new attribute falls under B. | [`test_a_class_that_only_compiled_code_holds_is_the_callers`](../tests/answers/test_conditions.py) |
 | L3 | Workers' caches follow each call's globals | **Condition.** It is left so on purpose, as a rule of the contract. | [`test_a_call_follows_its_own_globals`](../tests/answers/test_conditions.py), [cached-functions.md](cached-functions.md#what-only-workers-have-cached) |
 | L4 | A lone worker's cached function makes up a name | **Narrowed.** Refused if the name holds the process's id or the time. The rest falls under L3. | [`test_nor_a_name_from_the_process_or_the_clock`](../tests/usercode/test_cached_calls.py) |
-| L5 | `fn` leaves state in a library | **Condition.** A. The test shows the remedy, and not the loss. | [`test_state_in_a_library_is_repeated_or_kept_apart`](../tests/answers/test_conditions.py), [what-no-rule-can-see.md](what-no-rule-can-see.md) |
+| L5 | `fn` leaves state in a library | **Condition.** A. The first test shows the loss, and the second its remedy. | [`test_what_items_leave_in_a_library_reaches_only_their_own_worker`](../tests/answers/test_broken_conditions.py), [`test_state_in_a_library_is_repeated_or_kept_apart`](../tests/answers/test_conditions.py), [what-no-rule-can-see.md](what-no-rule-can-see.md) |
 | H1 | A retried attempt leaves half a record | **Narrowed.** The call raises, and the half stays. Left: a killed worker whose item had flushed. | [`test_an_attempt_that_has_left_half_a_record_is_the_last`](../tests/usercode/test_whole_records.py) |
 | H2 | A worker's row cuts the script's open line | **Failed attempt.** | [files-and-rows.md](files-and-rows.md#the-open-line) |
 | H3 | Another worker's array splits a record | **Refused by name.** After the split. | [`test_another_workers_array_may_not_come_between_an_items`](../tests/usercode/test_whole_records.py) |
 | T1 | In a traced worker, an ignored signal cuts a rare call short | **Not tried.** It is now wider, since leases trace jobs that write. An earlier fix covers the common calls, and names a cure that was never built. It is both a known bug and condition E, and no script shows it. | [bugs/tracing-cut-calls-short.md](bugs/tracing-cut-calls-short.md), [leases.md](leases.md#faults) |
-| C1 | A program breaks one of the contract's conditions | **Condition.** A and C. `max` over a NaN is now refused, and a test shows an `op` that is wrong once. For three other scripts the tests show only the remedy. A global with no pickle has no test. | [`test_an_op_that_is_wrong_for_one_untried_value_gives_the_trees`](../tests/answers/test_conditions.py), [what-pickles-lose.md](what-pickles-lose.md#each-fault) |
+| C1 | A program breaks one of the contract's conditions | **Condition.** A and C. `max` over a NaN is now refused. Each other program has a test with the loop's value and the job's. | [`test_a_late_change_that_the_iterator_undoes_reaches_no_item`](../tests/answers/test_broken_conditions.py), [`test_distant_items_get_copies_of_a_list_in_a_librarys_private_field`](../tests/answers/test_broken_conditions.py), [`test_an_op_that_changes_an_object_gets_a_copy_which_a_helper_does_not_find`](../tests/answers/test_broken_conditions.py), [`test_a_global_with_no_pickle_follows_each_calls_import`](../tests/answers/test_broken_conditions.py), [`test_an_op_that_is_wrong_for_one_untried_value_gives_the_trees`](../tests/answers/test_conditions.py), [what-pickles-lose.md](what-pickles-lose.md#each-fault) |
 
 Two protections were given up. A probe's writes on a server or through `srun` are no longer mended. Nor is [a cut item mapped again](pure-jobs.md#how-to-tell-that-items-write) if it writes only to a connection that it closes, or to a passing map in tmpfs.
 
