@@ -32,5 +32,8 @@ Nothing here has run on two real types of processor.
 **What a second tester found.** Only workers imitate. The node's own process adds partials with its own numpy and libm, and the trial's sample of 4,096 pairs missed that
 `logaddexp` then gives other bits, and other ones in each run. Refusing such nodes would have cost every sum its extra nodes, so they instead leave the five operations that
 IEEE 754 does not fix to their workers. A sum differs only in which of two NaNs it keeps. numpy's choice follows the loop and the place in the array, so swapping the operands does not mend it,
-and a node cannot see that two NaNs have met without another pass. That stays a known bug.
+and a node cannot see that two NaNs have met without another pass. That was a known bug at first.
+Now the trial also compares which NaN `add` and `multiply` keep, at each length up to 129. If that differs, the node leaves those to its workers too.
+AVX-512 and AVX2 agreed, and so did `maximum` and `minimum` on all three kinds, so only a job on processors without AVX2 loses its striped round.
+Marking just the partials that hold a NaN would cost every job a pass, since an imitator may join after they are made.
 A repair also computed as its node's own kind, and raised `InputChanged`, once the first run's kind had gone. It now asks for an imitator first. It does not wait for the lost kind, since most values do not depend on it.

@@ -152,6 +152,23 @@ def test_a_newer_node_computes_as_the_jobs_older_kind_by_itself(tmp_path):
 
 
 @needs_a_choice
+def test_an_imitating_node_keeps_the_nan_that_the_jobs_kind_does(tmp_path):
+    def signs(item):
+        return np.random.default_rng(item).choice([np.nan, -np.nan], 300_000)
+
+    def marked(item):
+        return mark(item) and signs(item)
+
+    mark, older = on_both_nodes(int, tmp_path / "marks"), [*OLDER, "TREEFOLD_NAME=older"]
+    newer = ["env", f"NPY_DISABLE_CPU_FEATURES={DISPATCHED[-1]}", "TREEFOLD_NAME=newer"]
+    with nodes(older) as (cluster, _):
+        expected = cluster.map_reduce(signs, operator.add, range(24))
+    with nodes(older, older, newer) as (cluster, _):
+        total = cluster.map_reduce(marked, operator.add, range(24))
+    assert np.array_equal(total.view(np.uint64), expected.view(np.uint64))
+
+
+@needs_a_choice
 @pytest.mark.filterwarnings("ignore")
 def test_a_repair_imitates_the_lost_kind_of_its_first_run():
     with nodes([], OLDER) as (cluster, (newer, older)):

@@ -3,7 +3,7 @@
 import json
 import sys
 
-from treefold._engine.partials.fingerprints import fingerprints
+from treefold._engine.partials.fingerprints import fingerprints, nans_fingerprint
 from treefold._engine.wire.protocol import VERSION
 from treefold._libraries.arithmetic import processor
 from treefold._system.interpreter import prefixes
@@ -12,5 +12,6 @@ from treefold._worker import zygote  # noqa: F401  # It has to load there, and t
 
 if __name__ == "__main__":
     facts = {"path": sys.path, "builds": core_versions(), "processor": processor(), "merges": fingerprints()}
+    more = {"prefixes": prefixes(), "protocol": VERSION, "nans": nans_fingerprint()}
     with open("/proc/self/status") as status:
-        print(f"\n{json.dumps(facts | {'prefixes': prefixes(), 'protocol': VERSION, 'status': status.read()})}")
+        print(f"\n{json.dumps(facts | more | {'status': status.read()})}")

@@ -12,6 +12,8 @@ from treefold._engine.core.stand_ins import Makers
 from treefold._engine.core.tree import Span, tile
 
 SAMPLE_BYTES = 1 << 20
+KEEPS_OTHER_NANS = "-nans"
+"""It ends the key of an imitating Python whose sums do not keep the NaN that its node's own do."""
 
 
 class Joinable(Struct, frozen=True, array_like=True):
@@ -54,6 +56,8 @@ class Form(Struct, frozen=True, array_like=True):
     """Each `SAMPLE_BYTES` of the dense form have one fixed place. These are those that it covers. See `node/apart`."""
     depends_on_kind: bool = False
     """Whether another kind of processor would combine it to other numbers."""
+    chooses_nans: bool = False
+    """Whether it has arrays of floats to add or multiply, where another kind may keep the other of two NaNs."""
 
 
 def making_of(forms: Iterable[Form]) -> int:

@@ -14,9 +14,10 @@ from collections.abc import Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 
+from treefold._engine.core.form import KEEPS_OTHER_NANS
 from treefold._engine.core.timings import START_PYTHON_S
 from treefold._engine.node.footprint import charged_bytes
-from treefold._engine.partials.fingerprints import fingerprints
+from treefold._engine.partials.fingerprints import fingerprints, nans_fingerprint
 from treefold._engine.wire.protocol import (
     VERSION,
     AskToImitate,
@@ -53,6 +54,7 @@ class Python:
     prefixes: list[str] = field(default_factory=list)
     nbytes: int = 0
     """What its zygote takes. That of the node's own is part of `DAEMON_BYTES`."""
+    keeps_other_nans: bool = False
     _scanning: threading.Lock = field(default_factory=threading.Lock)
 
     def command(self, module: str) -> list[str]:
@@ -138,6 +140,7 @@ class Pythons:
             return Imitation(question.kind, why_not=f"under their settings its Python {found.why}")
         if (kind := for_a_job(found.processor, own_dispatch | dispatch(question.machine), used)) != question.kind:
             return Imitation(question.kind, why_not=f"under their settings it is {kind}")
+        key += KEEPS_OTHER_NANS * found.keeps_other_nans
         self._imitating[key] = found
         return Imitation(question.kind, key)
 
@@ -276,4 +279,5 @@ def _describe(python: Python) -> str:
         return f"has a numpy whose {odd[0]} gives other bits than that of the node, which combines the results"
     python.path, python.builds, python.processor = facts["path"], facts["builds"], facts["processor"]
     python.prefixes, python.nbytes = facts["prefixes"], max(charged_bytes(facts["status"].encode()), 1)
+    python.keeps_other_nans = facts["nans"] != nans_fingerprint()
     return ""

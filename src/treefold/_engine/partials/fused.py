@@ -23,6 +23,7 @@ from treefold._engine.partials.layout import (
     places_of,
     read_index,
 )
+from treefold._engine.partials.operations import CHOOSE_A_NAN
 from treefold._engine.partials.runs import Runs, one_run, packed, stored_runs, union
 from treefold._engine.partials.sides import Side, read_sides, sides_bytes, write_sides
 from treefold._native.kernels import TILE_ELEMENTS
@@ -81,6 +82,8 @@ class FusedValue:
         self.form = Form(nbytes, signature, self._dense_places.nbytes, is_sparse, side_bytes=side_bytes, blank=blank)
         if any(leaf.operation.depends_on_kind for leaves in (dense.scalars, dense.arrays) for leaf in leaves):
             self.form = msgspec.structs.replace(self.form, depends_on_kind=True)
+        if any(leaf.operation.name in CHOOSE_A_NAN and np.dtype(leaf.code).kind in "fc" for leaf in dense.arrays):
+            self.form = msgspec.structs.replace(self.form, chooses_nans=True)
 
     def write_into(self, out: memoryview, each: Callable[..., Iterable[int]] = map, threads: float = 1) -> None:
         """`out` may be where an operand is stored densely and with no side. With `threads`, `each` is a pool's map."""

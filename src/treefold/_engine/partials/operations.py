@@ -17,6 +17,8 @@ UFUNCS: dict[str, np.ufunc] = {
     )
 }
 """These are associative, never raise, and are tested to give the same bits when an array is cut."""
+CHOOSE_A_NAN = ("add", "multiply")
+"""Of two NaNs, these keep the one that numpy's loop for the processor happens to have first."""
 _FOR_SCALARS: dict[str, Callable[[Any, Any], Any]] = {"+": operator.add, "max": max, "min": min}
 
 

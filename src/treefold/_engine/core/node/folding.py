@@ -76,7 +76,7 @@ class Folding:
         )
         self._mergeable: Ranges = []
         self._copies = Copies(admit.job, ledger, commands)
-        self._awaits_maps, self._imitates = True, False
+        self._awaits_maps, self._imitator = True, ""
         self._most_side_bytes = SIDE_BYTES
         self._probe: Span | None = None
         self._again = Again()
@@ -87,7 +87,7 @@ class Folding:
     # Events
 
     def obey(self, orders: Orders) -> None:
-        self._imitates = bool(orders.python)
+        self._imitator = orders.python
         self.backlog.obey(orders)
         self.evidence.obey(orders)
         if orders.again.serial != self._again.serial:
@@ -150,7 +150,7 @@ class Folding:
                 return False
             copy = self._copies.arrived()
             form = msgspec.structs.replace(copy.form, makers=form.makers)
-            self._take_in(Partial(copy.span, value, for_an_imitator(form) if self._imitates else form))
+            self._take_in(Partial(copy.span, value, for_an_imitator(form, self._imitator) if self._imitator else form))
         elif value == self.shelf.drivers_merge.fetching:
             self.shelf.drivers_merge.fetched(form)
         else:
@@ -169,7 +169,7 @@ class Folding:
     ) -> Task | None:
         """Gives its remainder, which has begun in the same worker."""
         step, remainder = self.running.pop(task.id), None
-        form = for_an_imitator(form) if self._imitates else form
+        form = for_an_imitator(form, self._imitator) if self._imitator else form
         seconds = max(seconds, checking.seconds)  # Only the first leaves out waits for a stream, which may overlap.
         self.work.busy_s += seconds
         if step.kind == "map" and checking.may_have_written and not task.is_dry:

@@ -7,7 +7,7 @@ from typing import Literal
 from blake3 import blake3
 from msgspec.structs import replace
 
-from treefold._engine.core.form import Form, making_of
+from treefold._engine.core.form import KEEPS_OTHER_NANS, Form, making_of
 from treefold._engine.core.node.commands import ValueId
 from treefold._engine.core.ranges import intersect, union
 from treefold._engine.core.stand_ins import in_a_row
@@ -83,9 +83,9 @@ def side_bytes(partials: tuple[Partial, ...]) -> int:
     return sum(partial.form.side_bytes for partial in partials)
 
 
-def for_an_imitator(form: Form) -> Form:
+def for_an_imitator(form: Form, python: str) -> Form:
     """Only its workers compute as the job's kind does. With no signature, the node leaves the partial to them."""
-    if not form.depends_on_kind:
+    if not (form.depends_on_kind or (form.chooses_nans and python.endswith(KEEPS_OTHER_NANS))):
         return form
     why = "op's bits depend on the processor, and a node only imitates the job's"
     return replace(form, signature=b"", dense_bytes=0, sparse=False, blank=(), making=0, why_whole=why)
