@@ -21,7 +21,7 @@ from treefold._errors import EnvironmentMismatch
 from treefold._libraries import table as libraries
 from treefold._libraries.row import Library
 from treefold._python.notes import add_note
-from treefold._shipping.pack.moment import environment
+from treefold._shipping.pack.moment import environment, live_environment
 from treefold._shipping.pack.pickling import DeferredCall
 from treefold._system.accounts import callers_accounts
 from treefold._system.environment import VARIABLES_AT_START
@@ -241,12 +241,13 @@ def differing_variables(digests: dict[str, bytes]) -> set[str]:
 
 def swap_variables(variables: dict[str, str | None]) -> dict[str, str | None]:
     """Put them in force, and return those that undo this."""
-    replaced = {name: os.environ.get(name) for name in variables}
+    now = live_environment()  # A worker's `os.environ` walks the stack at each read.
+    replaced = {name: None if (it := now.get(os.fsencode(name))) is None else os.fsdecode(it) for name in variables}
     for name, value in variables.items():
-        if value is None:
-            os.environ.pop(name, None)
-        else:
+        if value is not None:
             os.environ[name] = value
+        elif replaced[name] is not None:
+            del os.environ[name]
     if "TZ" in variables:
         time.tzset()
     return replaced
