@@ -42,7 +42,7 @@ For A1 to A7 the outcome is a guest's, on a node that is not root. A group's roo
 | Z1 | A node wakes after the call, and empties a file | **Narrowed.** Left: compiled writers that no tracer follows, and an item that removes its file and then appends. | [`test_a_node_that_wakes_after_the_call_leaves_its_files_alone`](../tests/faults/test_leases.py) |
 | Z2 | A repeat empties a file, and then misses its input | **Narrowed.** Left: compiled writers that no tracer follows. | [`test_a_repeat_that_fails_leaves_the_file_as_it_was`](../tests/faults/test_leases.py) |
 | Z3 | An attempt opens a file that `imap` has yielded, and dies | **Narrowed.** Left as for Z1. The test shows that it never opens the file. | [`test_a_node_that_is_back_leaves_the_files_that_imap_has_yielded`](../tests/faults/test_leases.py) |
-| Z4 | A call or a repair fails during a repeat | **Narrowed.** Left: the caller or that machine is lost. The test has an error, a crash and a cancel, but no repair. | [`test_a_repeat_that_fails_leaves_the_file_as_it_was`](../tests/faults/test_leases.py) |
+| Z4 | A call or a repair fails during a repeat | **Narrowed.** Left: the caller or that machine is lost. A repair's first attempts did not count as repeats, and now do. | [`test_a_repeat_that_fails_leaves_the_file_as_it_was`](../tests/faults/test_leases.py), [`test_a_repair_that_fails_leaves_the_file_as_it_was`](../tests/faults/test_failed_repairs.py) |
 | S1 | A repeated set-up overwrites items' data | **Narrowed.** Refused before the write. Left: the error comes after the loss if it removes the file, or items have stopped waiting for it. Maps in `/dev/shm` are unseen, and so is compiled code without `ptrace`. | [`test_it_may_blank_old_data_but_not_an_earlier_calls`](../tests/usercode/test_set_ups_in_place.py) |
 | S2 | It deletes their SQLite rows | **Refused by name.** Before the write, within S1's limits. A transaction that it leaves open in log mode is unseen. | [`test_it_may_change_no_row_again`](../tests/usercode/test_set_ups_in_place.py), [`test_nor_delete_them_from_a_large_database`](../tests/usercode/test_set_ups_in_place.py) |
 | S3 | It writes other values each time | **Refused by name.** Before the write, within S1's limits. | [`test_it_may_blank_old_data_but_not_an_earlier_calls`](../tests/usercode/test_set_ups_in_place.py) |

@@ -12,6 +12,7 @@ from treefold._engine.core.form import Form, remade
 from treefold._engine.core.job.assignment import OVERDUE_TIMES
 from treefold._engine.core.job.goals import Goal
 from treefold._engine.core.job.member import Member
+from treefold._engine.core.job.peak_rate import PeakRate
 from treefold._engine.core.job.pieces import Pieces
 from treefold._engine.core.job.roster import Roster
 from treefold._engine.core.job.rounds import (
@@ -95,6 +96,9 @@ class Reduction:
         """As a broadcast has measured it."""
         self.root_rate = 0.0
         """The most bytes a second at which a round has brought the root, or 0. A link carries at least that."""
+        self.peak_rate = 0.0
+        """The same for a round's best stretch, which is nearer to what a link can carry."""
+        self._peak: PeakRate | None = None
 
     @property
     def is_final(self) -> bool:
@@ -121,9 +125,10 @@ class Reduction:
 
     def collected(self, round_id: int, chunks: Sequence[Span], now: float) -> None:
         """The bytes of each chunk that a round has brought to the driver so far."""
-        if self._collection and round_id == self.rounds and (new := chunks[len(self._collected) :]):
+        if self._collection and self._peak and round_id == self.rounds and (new := chunks[len(self._collected) :]):
             part, began = self._collection
             self._collected += new
+            self.peak_rate = max(self.peak_rate, self._peak.note(len(self._collected), now))
             if not part.kept or any(start for start, _ in new):  # the header comes again in every round
                 self.advanced(now)
             if now > began and len(self._collected) >= LEAST_CHUNKS:  # fewer show only how long it took to start
@@ -288,6 +293,7 @@ class Reduction:
                 part.buffer_bytes = buffer_bytes(part, form.dense_bytes, self._members[node].memory)
         self._hand_out(parts)
         self._collection, self.forms, self._collected, self.arrivals = (parts[DRIVER], now), made_of, [], {}
+        self._peak = PeakRate(parts[DRIVER], now)
         with_sides = [span for span, each in pieces.items() if not self.why_whole and each.side_bytes]
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}

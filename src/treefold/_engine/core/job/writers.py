@@ -11,7 +11,7 @@ from treefold._engine.core.ranges import Ranges
 class Writers:
     def __init__(self, known: Ranges) -> None:
         """`known` have written in an earlier job."""
-        self._known = known
+        self.known = known
         self._told: dict[tuple[NodeId, float], Ranges] = {}
         """By each node, and by when it was given the job, since it may forget that."""
         self.exist: bool | None = True if known else None
@@ -28,4 +28,4 @@ class Writers:
 
     def items(self) -> Ranges:
         """For any thread."""
-        return ranges.union(self._known, *self._told.copy().values())
+        return ranges.union(self.known, *self._told.copy().values())
