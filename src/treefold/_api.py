@@ -118,6 +118,8 @@ def _accumulate(
 ) -> Any:
     if not callable(kernel):
         raise TypeError(f"kernel must be callable, not {type(kernel).__name__}; the order is (kernel, items)")
+    if options.get("ranks_per_worker") is not None:
+        raise TypeError("accumulate takes no ranks_per_worker=, since each rank would add into an image of its own")
     empty = with_scalars(zeros(shape, dtype))  # which also refuses a wrong shape before any work
     if callable(on_error := options.get("on_error")):
         if block != 1:

@@ -37,6 +37,9 @@ class CallOptions(TypedDict, total=False):
     threads_per_worker: Annotated[
         int, 1, "the size of each worker's BLAS and OpenMP pools. It can change the bits of `fn`."
     ]
+    ranks_per_worker: Annotated[
+        int | None, None, "each worker is an MPI job of so many ranks. All call `fn`, and all but rank 0 return None."
+    ]
     gpus_per_worker: Annotated[
         float, 0, "how many GPUs each worker gets and sees. With a fraction, such as 0.25, workers share a device."
     ]
@@ -104,6 +107,12 @@ NOT_FOR_PERSIST = {
     "out": "its values stay on the nodes",
     "verify": "its values do not come to this process",
 }
+NOT_WITH_RANKS = {
+    "checkpoint": "a save cannot yet tell which files the ranks have used",
+    "gpus_per_worker": "ranks cannot yet be given GPUs of their own",
+    "on_error": "one rank cannot stand in for an item while the others wait for it",
+    "verify": "this process is no group of ranks",
+}
 
 
 def for_imap(fn: object, options: CallOptions) -> CallOptions:
@@ -149,6 +158,7 @@ def with_defaults(options: CallOptions, without: Container[str] = ()) -> CallOpt
     gpus = given["gpus_per_worker"]
     if not (_is_an_amount(gpus) and (gpus < 1 or gpus % 1 == 0)):
         raise ValueError(f"gpus_per_worker must be a whole number, or a fraction between 0 and 1, not {gpus!r}")
+    _check_ranks(given)
     item_bytes(cast(CallOptions, given))
     if not isinstance(name := given["name"], str | None):
         raise TypeError(f"name must be text, not {type(name).__name__}")
@@ -159,6 +169,24 @@ def with_defaults(options: CallOptions, without: Container[str] = ()) -> CallOpt
     if type(given["priority"]) is not int or abs(given["priority"]) >= 2**63:
         raise ValueError(f"priority must be a whole number of at most 18 digits, not {given['priority']!r}")
     return cast(CallOptions, given)
+
+
+def _check_ranks(given: dict[str, Any]) -> None:
+    if (ranks := given["ranks_per_worker"]) is None:
+        return
+    if type(ranks) is not int or ranks < 1:
+        raise ValueError(f"ranks_per_worker must be None or a whole number of at least 1, not {ranks!r}")
+    for name, why in NOT_WITH_RANKS.items():
+        if given[name] != _DEFAULTS[name]:
+            raise TypeError(f"ranks_per_worker cannot be combined with {name}=, since {why}")
+
+
+def processes_per_worker(given: CallOptions) -> int:
+    return given["ranks_per_worker"] or 1
+
+
+def cores_per_worker(given: CallOptions) -> int:
+    return given["threads_per_worker"] * processes_per_worker(given)
 
 
 def name_of_job(fn: object, options: CallOptions) -> str:

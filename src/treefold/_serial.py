@@ -64,6 +64,8 @@ def serial_map_reduce(
 
 
 def run_serially(fn: Any, op: Any, items: Iterable[Any], given: "CallOptions") -> Any:
+    if given["ranks_per_worker"]:
+        raise TypeError("a call inside fn or op takes no ranks_per_worker=, since it runs in that worker's process")
     return serial_map_reduce(
         fn,
         op,

@@ -100,6 +100,8 @@ class Admit(Message):
     rebalance: bool = True
     earlier_jobs: tuple[JobId, ...] = ()
     """Those of killed runs with the same checkpoint, whose workers may only be paused."""
+    ranks: int = 0
+    """If not 0, a worker is an MPI job. `threads`, `private_bytes` and `item_bytes` are then those of all its ranks."""
 
     @property
     def stores(self) -> bool:

@@ -73,14 +73,14 @@ class Launcher:
         adopt_orphans()
         self._start_zygote("")
 
-    def start(self, process: WorkerProcess, python: str, gpus: list[str], *, is_frugal: bool) -> None:
+    def start(self, process: WorkerProcess, python: str, order: Fork) -> None:
         try:
             zygote = self._serving.get(python)
             if not zygote or zygote.python.changes != self._pythons[python].changes:
                 zygote = self._start_zygote(python)
                 self._end_replaced_zygotes()
             fds = [*process.its_fds, *self._block_fds, *process.client.storage.fds]
-            zygote.tell(Fork(process.id, gpus, is_frugal), fds)
+            zygote.tell(order, fds)
         except OSError:
             process.close(0)
             raise

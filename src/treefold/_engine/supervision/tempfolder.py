@@ -115,6 +115,11 @@ def new_parent(within: str | None = None) -> str:
             return path
 
 
+def folder_of_rank(workers_own: str, rank: int) -> str:
+    """That of a group's `mpiexec` follows the last rank's."""
+    return f"{workers_own}-{rank}" if rank else workers_own
+
+
 def sweep(path: str) -> None:
     """After the folder's worker has ended."""
     with contextlib.suppress(OSError), _opened_parent(os.path.dirname(path)) as parent:
@@ -125,7 +130,7 @@ def sweep_all(path: str) -> None:
     """After all its workers have ended."""
     with contextlib.suppress(OSError), _opened_parent(path) as parent:
         for name in {name.removesuffix(RECORD) for name in os.listdir(parent)}:
-            if name.isdigit():
+            if name.replace("-", "").isdigit():
                 _sweep(name, parent)
             elif UNDO in name:
                 os.unlink(name, dir_fd=parent)

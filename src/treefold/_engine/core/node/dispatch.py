@@ -65,7 +65,9 @@ class Dispatch:
         for job in ready:
             job.folding.add_early(is_short)
             while step := job.folding.next_merge():
-                merging = any(other.kind == "merge" for other in job.folding.running.values())
+                # A further group of ranks would cost more than the wait for one of the job's own.
+                kinds = ("merge", "map") if job.admit.ranks else ("merge",)
+                merging = any(other.kind in kinds for other in job.folding.running.values())
                 if step.kind == "merge" and merging and self._free_cores() < job.cores:
                     break
                 if not self._start(job, step, silent, now):

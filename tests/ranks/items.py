@@ -1,0 +1,96 @@
+"""What the tests' ranks run. A function in a test module would make each rank import pytest."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import numpy as np
+
+MODEL = np.arange(100_000.0)
+WEIGHT = 3
+
+
+def world():
+    from mpi4py import MPI
+
+    return MPI.COMM_WORLD
+
+
+def on_rank_0(value):
+    return None if world().rank else value
+
+
+def image(shot):
+    """Each rank makes a slab of it."""
+    slabs = world().gather(np.array_split(MODEL, world().size)[world().rank] * shot)
+    return slabs and np.concatenate(slabs)
+
+
+def sum_of_slabs(values):
+    return world().reduce(np.array_split(values, world().size)[world().rank].sum())
+
+
+def processes(shot):
+    pids = world().gather(os.getpid())
+    return pids and {(os.getppid(), *pids)}
+
+
+def surroundings(shot):
+    print("rank", world().rank, "has", "item", shot)
+    seen = globals()["WEI" + "GHT"], os.environ["SURVEY"], os.getcwd(), os.environ["OMP_NUM_THREADS"]
+    return world().gather(seen)
+
+
+def rounded_sums(shot):
+    part = np.random.default_rng(world().rank).standard_normal(64) * 10.0 ** np.arange(-32, 32)
+    world().Allreduce(part, everywhere := np.empty(64))
+    world().Reduce(part, here := np.empty(64))
+    return on_rank_0({everywhere.tobytes() + here.tobytes()})
+
+
+def fail_once(how, folder, shot):
+    """Rank 1 does, while rank 0 waits for it."""
+    if shot == 1 and world().rank == 1 and not (marker := Path(folder, "failed")).exists():
+        import psutil
+
+        family = psutil.Process().parent().children(recursive=True)
+        marker.write_text(" ".join(str(each.pid) for each in family))
+        fail(how, shot)
+    return world().reduce(shot)
+
+
+def fail(how, shot):
+    if world().rank == 1:
+        if how == "raises":
+            raise ConnectionError("the share is away")
+        if how == "aborts":
+            world().Abort(3)
+        os.kill(os.getpid(), signal.SIGKILL)
+    world().Barrier()
+
+
+def break_a_rule(rule, shot):
+    if rule == "raises" and world().rank == 1:
+        raise KeyError(shot)
+    if rule == "writes" and world().rank == 1:
+        MODEL[0] += 1
+    if rule == "sends" and world().rank == 1:
+        world().send("late", 0)
+    if rule == "sends" and world().rank == 0:
+        world().Probe()
+    return shot if rule == "returns" else world().reduce(shot)
+
+
+def hoard(nbytes):
+    held = np.ones(nbytes * world().rank, np.uint8)
+    world().Barrier()
+    signal.pause()
+    return held
+
+
+def start_a_program(shot):
+    import subprocess
+
+    code = "from mpi4py import MPI; print(MPI.COMM_WORLD.size)"
+    return world().gather(int(subprocess.check_output([sys.executable, "-c", code])))
