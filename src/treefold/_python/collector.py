@@ -74,7 +74,7 @@ def fields(obj: Any) -> list[Any]:
 
 @contextlib.contextmanager
 def no_collections() -> Iterator[None]:
-    """For pickling, during which the collector would walk the same live objects again and again.
+    """For pickling and for imports, during which the collector would walk the same live objects again and again.
 
     Of several threads, only one that found the collector on turns it on again, so it is never left off.
     """
@@ -120,7 +120,7 @@ def collect_if_due() -> None:
 
 
 def exempt_all_objects() -> None:
-    """Call it before forking, or each child's first collection would copy every page."""
+    """For modules, which last. Each collection would walk them, as would the exit, and a fork's would copy them."""
     gc.freeze()
 
 
