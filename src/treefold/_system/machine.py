@@ -43,13 +43,20 @@ def is_the_nodes_own(variable: str) -> bool:
     return bool(_NODES_OWN_VARIABLES.fullmatch(variable))
 
 
+def field_of(distribution: importlib.metadata.Distribution, name: str) -> str:
+    """Or "". `metadata` would parse the whole README too, at each use."""
+    text = next(filter(None, map(distribution.read_text, ("METADATA", "PKG-INFO", ""))), "")
+    found = re.search(rf"(?im)^{name}:[ \t]*(.*)", text.partition("\n\n")[0])
+    return found[1] if found else ""
+
+
 def build_of(distribution: importlib.metadata.Distribution) -> str:
     """Its version and, if its installer recorded them, a digest of its modules' hashes."""
     files = sorted(_IMPORTABLE_FILE.findall(distribution.read_text("RECORD") or ""))
     # Each machine may have compiled our C module itself, and no two such files are the same.
     files = [each for each in files if not (each.startswith("treefold/") and ".so," in each)]
     digest = hashlib.sha256("\n".join(files).encode()).hexdigest()[:12]
-    return f"{distribution.version} (build {digest})" if files else distribution.version
+    return field_of(distribution, "Version") + f" (build {digest})" * bool(files)
 
 
 def build_in(folder: str, name: str) -> str:
@@ -102,8 +109,8 @@ def _scan(installed: Installs) -> dict[str, str]:
     builds: dict[str, str] = {}
     for each in importlib.metadata.distributions(path=folders):
         with contextlib.suppress(Exception):  # Its metadata is unreadable, which matters only to a job that uses it.
-            if "Name" in (entry := each.metadata):
-                builds.setdefault(canonical(entry["Name"]), build_of(each))
+            if name := field_of(each, "Name"):
+                builds.setdefault(canonical(name), build_of(each))
     return builds
 
 

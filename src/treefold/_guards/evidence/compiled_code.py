@@ -22,9 +22,12 @@ _READS_VARIABLES = re.compile(rb"getenv|environ|get_env")
 _OF_CONSTANTS = b".rodata", b".data"
 _INSTALLED = re.compile(r"(/usr)?/lib\d*/|.*/(site|dist)-packages/")
 _ONLY_CAPITALS = bytes(each if re.fullmatch(rb"[A-Z0-9_]", bytes([each])) else 32 for each in range(256))
-_HEAD = re.compile(rb"\0([A-Z][A-Z0-9]+(?:_[A-Z0-9]+)*_)(?=%[\d.l]*[sdiuc]|\0)")
-_TAIL = re.compile(rb"\0(?:%s)?(_[A-Z][A-Z0-9_]{2,80})(?=\0)")
-"""The parts from which code puts a name together, as in "SOLVER_%s", "SOLVER_" and "%s_MODE"."""
+_HEAD, _END_OF_A_HEAD = re.compile(rb"[A-Z][A-Z0-9]+(?:_[A-Z0-9]+)*_"), re.compile(rb"_(?=%[\d.l]*[sdiuc]|\0)")
+_TAIL = re.compile(rb"_(?:(?<=\0_)|(?<=\0%s_))[A-Z][A-Z0-9_]{2,80}(?=\0)")
+"""The parts from which code puts a name together, as in "SOLVER_%s", "SOLVER_" and "%s_MODE".
+
+Each new worker searches megabytes for them. A search begins at the `_`, since most other bytes are zeros.
+"""
 _SMALL_BYTES = 16 << 10
 """More constants have words like DEBUG or STOP by chance, and such a library's own variables have a prefix."""
 
@@ -46,7 +49,9 @@ def _words_in(library: str, _times: str) -> tuple[set[bytes], tuple[bytes, ...],
     constants = b"".join(b"\0" + _section_of(library, each) for each in _OF_CONSTANTS)
     words = {*constants.translate(_ONLY_CAPITALS).split()}
     words = {word for word in words if len(word) > 3 and (b"_" in word or len(constants) <= _SMALL_BYTES)}
-    return words, (*{*_HEAD.findall(constants)},), (*{*_TAIL.findall(constants)},)
+    ends = (each.end() for each in _END_OF_A_HEAD.finditer(constants))
+    heads = (_HEAD.fullmatch(constants, constants.rfind(b"\0", 0, end) + 1, end) for end in ends)
+    return words, (*{head[0] for head in heads if head},), (*{*_TAIL.findall(constants)},)
 
 
 def reads_variables(library: str) -> bool:
