@@ -28,11 +28,12 @@ def pytest_configure(config):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_collection():
-    """Each of xdist's processes collects all the tests, and makes hardly any garbage."""
+    """Each of xdist's processes collects all the tests, and makes hardly any garbage. No later pass need walk them."""
     gc.disable()
     try:
         return (yield)
     finally:
+        gc.freeze()
         gc.enable()
 
 

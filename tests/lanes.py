@@ -16,8 +16,6 @@ FEWEST_CORES_FOR_ALL_AT_ONCE = 24
 
 
 class Lane(NamedTuple):
-    share_of_cores: int
-    """Among the steps of its stage."""
     tests_per_core: float
     files: str
     """How their paths begin, under tests/."""
@@ -29,7 +27,6 @@ class Lane(NamedTuple):
 LANES = {
     # Debian 12's own Python has an older asyncio.
     "oldest": Lane(
-        5,
         1,
         """
         launch/ nodes/test_connections nodes/test_forwarded_addresses nodes/test_gateway nodes/test_head
@@ -38,7 +35,6 @@ LANES = {
     ),
     # What depends on the interpreter runs again on the newest: syntax, bytecode, pickling, imports and refcounts.
     "newest": Lane(
-        4,
         1,
         """
         answers/test_captured_state answers/test_classes_by_value answers/test_copyreg answers/test_drawing
@@ -49,15 +45,29 @@ LANES = {
         """,
     ),
     # These need processor time when they ask for it.
-    "quiet": Lane(7, 0.43, "memory/ faults/test_no_false_suspicion test_soak"),
+    "quiet": Lane(0.43, "memory/ faults/test_no_false_suspicion test_soak"),
     # These mostly wait, but a node that is silent for 1.5 s is suspected.
-    "engine": Lane(15, 1, "faults/ launch/ nodes/ sharing/ wire/ test_costs test_testbed"),
-    "rest": Lane(28, 0.8, ""),
+    "engine": Lane(1, "faults/ nodes/ sharing/ wire/ test_costs test_testbed"),
+    "launch": Lane(1, "launch/"),
+    "rest": Lane(0.75, ""),
 }
-STAGES = [["wheel"], ["libraries", "oldest", "quiet", "engine"], ["lint", "newest", "rest"]]
-"""Tests of faults go first. The others keep many tracers busy, which slows all cores through a lock of the kernel."""
-SHARES = {"wheel": 1, "libraries": 5, "lint": 0} | {name: lane.share_of_cores for name, lane in LANES.items()}
-"""A step with none runs beside the others."""
+_FAULTS = "quiet engine launch"
+STEPS = {
+    "wheel": (0, 32, ""),
+    "libraries": (0, 5, "wheel"),
+    "oldest": (5, 10, "wheel"),
+    "quiet": (10, 17, "wheel"),
+    "engine": (17, 32, "wheel"),
+    "launch": (0, 10, "libraries oldest"),
+    "lint": (0, 32, _FAULTS),
+    "newest": (0, 4, _FAULTS),
+    "rest": (0, 32, _FAULTS),
+}
+"""Where each step's cores begin and end, in 32nds of the machine, and the steps that it follows.
+
+Tests of faults go first, and share no core. The others keep many tracers busy, which slows all cores through a lock of
+the kernel.
+"""
 
 
 def is_in_lane(path, name, is_full):
@@ -65,17 +75,16 @@ def is_in_lane(path, name, is_full):
         return LANES[name].lists(path) or (is_full and path.parent.name in ("answers", "usercode"))
     if name == "oldest":
         return LANES[name].lists(path)
-    return name == next((each for each in ("quiet", "engine") if LANES[each].lists(path)), "rest")
+    return name == next((each for each in _FAULTS.split() if LANES[each].lists(path)), "rest")
 
 
 def plan(cores):
     """Each step, its cores, and the steps that it follows. On a small machine they take turns on all the cores."""
-    stages = STAGES if len(cores) >= FEWEST_CORES_FOR_ALL_AT_ONCE else [[name] for stage in STAGES for name in stage]
-    for earlier, stage in itertools.pairwise([[], *stages]):
-        shares = [0, *itertools.accumulate(SHARES[name] for name in stage)]
-        bounds = itertools.pairwise(round(len(cores) * share / max(shares[-1], 1)) for share in shares)
-        for name, (start, end) in zip(stage, bounds, strict=True):
-            yield name, cores[start:end] or cores, earlier
+    for index, (name, (start, end, earlier)) in enumerate(STEPS.items()):
+        if len(cores) >= FEWEST_CORES_FOR_ALL_AT_ONCE:
+            yield name, cores[round(len(cores) * start / 32) : round(len(cores) * end / 32)], earlier.split()
+        else:
+            yield name, cores, [*STEPS][:index]
 
 
 def longest_first(tests, seconds, processes):
