@@ -19,7 +19,7 @@ from treefold._errors import ClusterUnreachable, JobError
 from treefold._launch import succession, supervised
 from treefold._launch.key import find_key, key_source, new_key
 from treefold._launch.resources import available_cores, available_memory
-from treefold._python.collector import exempt_all_objects, no_collections
+from treefold._python.collector import exempt_all_objects, pause_collections
 from treefold._sizes import format_size, parse_size
 from treefold._system.cores import BINDING_VARIABLES, use_own_cores
 from treefold._system.platform import NO_GUARD
@@ -205,16 +205,15 @@ def _node(args: argparse.Namespace) -> int:
     succession.take_over()
     key, machine = supervised.read_orders(0) if args.supervised else (find_key(), None)
     advertise, share = (machine.host, machine.share) if machine else (args.advertise, None)
-    with no_collections():
-        from treefold._engine.core.node.ledger import usable_bytes
-        from treefold._engine.node.command import run_node
-        from treefold._engine.node.footprint import count_shared_pages
-        from treefold._engine.node.on_demand import OnDemand
-        from treefold._launch.slurm_job import own_machine, own_rack
-        from treefold._node import INSPECTOR
+    pause_collections()
+    from treefold._engine.core.node.ledger import usable_bytes
+    from treefold._engine.node.command import run_node
+    from treefold._engine.node.footprint import count_shared_pages
+    from treefold._engine.node.on_demand import OnDemand
+    from treefold._launch.slurm_job import own_machine, own_rack
+    from treefold._node import INSPECTOR
 
-        exempt_all_objects()
-
+    exempt_all_objects()
     if args.sums_resident_sizes or (machine and machine.sums_resident_sizes):
         count_shared_pages()
     use_own_cores()  # numpy may have loaded OpenMP

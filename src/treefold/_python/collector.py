@@ -119,9 +119,15 @@ def collect_if_due() -> None:
         collect()
 
 
+def pause_collections() -> None:
+    """For a process of our own, from before its imports until `exempt_all_objects`."""
+    gc.disable()
+
+
 def exempt_all_objects() -> None:
     """For modules, which last. Each collection would walk them, as would the exit, and a fork's would copy them."""
     gc.freeze()
+    gc.enable()
 
 
 def clear_finished_frames() -> None:
