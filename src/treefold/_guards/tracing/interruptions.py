@@ -11,7 +11,7 @@ import errno
 import os
 import signal
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from treefold._guards.tracing.system_calls import WAIT_FOR_ALL, bytes_at, path_of, ptrace, put_bytes
@@ -19,6 +19,11 @@ from treefold._guards.tracing.system_calls import WAIT_FOR_ALL, bytes_at, path_o
 _RESULT, _CALL, _PLACE, _ARGUMENTS = 10, 15, 16, (14, 13, 12, 7, 9, 8)  # Only x86-64 keeps the first argument.
 _READ, _WRITE, _CLOSE, _READV, _WRITEV, _SENDFILE = 0, 1, 3, 19, 20, 40
 _SENDTO, _RECVFROM, _SENDMSG, _RECVMSG, _GETRANDOM, _PWRITEV2 = 44, 45, 46, 47, 318, 328
+_SPLICE, _RECVMMSG, _SENDMMSG = 275, 299, 307
+_PIPE_NEVER_WAITS, _NEVER_WAITS, _WAITS_FOR_ONE, _TO_BE_RESTARTED = 0x2, 0x40, 0x10000, 512
+_MESSAGE = struct.Struct("16x2Q24xI4x")
+"""Of an `mmsghdr`: its buffers, their number, and how many bytes have been moved."""
+_MOVED_AT, _MOST_MESSAGES = 56, 1024
 _PEEK, _ANCILLARY_WAS_CUT, _STREAM = 0x2, 0x8, b"0001"
 _GET_MASK, _SET_MASK, _INSTRUCTION_BYTES = 0x420A, 0x420B, 2
 _IGNORED_BY_DEFAULT = sum(1 << each - 1 for each in (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH))
@@ -32,10 +37,13 @@ _ANCILLARY_LENGTH = slice(40, 48)
 class _Call(NamedTuple):
     number: int
     arguments: list[int]
-    nbytes: int
+    size: int
+    """Its result if it moves all that it is to: bytes, or messages. 0 if the first call had moved nothing."""
     lent: tuple[tuple[int, bytes], ...] = ()
     """What memory must hold as it begins."""
     given_back: tuple[tuple[int, bytes], ...] = ()
+    counted_at: int = 0
+    """The address of the number that its result adds to, if that is not the first call's result."""
 
 
 class _Interrupted:
@@ -88,14 +96,20 @@ class Interruptions:
         state.mask, call, result = None, state.calls.pop(0), ctypes.c_long(registers[_RESULT]).value
         for place in call.given_back[: 1 if result >= 0 else None]:  # A success has written the second.
             put_bytes(thread, *place)
-        state.registers[_RESULT] = state.registers[_RESULT] + max(result, 0) if call.nbytes else registers[_RESULT]
+        if call.counted_at:
+            (moved,) = struct.unpack("I", bytes_at(thread, call.counted_at, 4))
+            put_bytes(thread, call.counted_at, struct.pack("I", moved + max(result, 0)))
+        else:
+            state.registers[_RESULT] = state.registers[_RESULT] + max(result, 0) if call.size else registers[_RESULT]
         registers[:] = state.registers
-        if state.calls and result == call.nbytes:
+        # A `recvmmsg` that was cut short leaves that error on its socket, for the next call.
+        has_cleared_it = call.number == _RECVMMSG and -result in (errno.EINTR, _TO_BE_RESTARTED)
+        if state.calls and (has_cleared_it if call.number == _RECVMMSG else result == call.size):
             _send_back(registers, state.calls[0])
         else:
             del self.going_on[thread]
             self._ended.pop(thread, None)
-            if call.nbytes and result != call.nbytes:
+            if call.size and result != call.size:
                 self._ended[thread] = bytes(registers)
 
     def forget(self, thread: int) -> None:
@@ -148,12 +162,39 @@ def _calls_to_go(thread: int, registers: Any) -> Iterator[_Call]:
         yield _Call(number, [arguments[0] + done, arguments[1] - done], arguments[1] - done)
     elif number == _SENDFILE and done < arguments[3] and not path_of(thread, arguments[0]).startswith("pipe:"):
         yield _Call(number, [*arguments[:3], arguments[3] - done], arguments[3] - done)
+    elif number == _SPLICE and done < arguments[4] and path_of(thread, arguments[0]).startswith("pipe:"):
+        yield _Call(number, [*arguments[:4], left := arguments[4] - done, arguments[5] | _PIPE_NEVER_WAITS], left)
+    elif number in (_SENDMMSG, _RECVMMSG):
+        yield from _rest_of_the_messages(thread, number, arguments, done)
     elif transfer := _transfer(thread, number, arguments):
-        plain_call, flags, buffers = transfer
-        for address, nbytes in buffers:
-            if done < nbytes:
-                yield _Call(plain_call, [arguments[0], address + done, nbytes - done, flags, 0, 0], nbytes - done)
-            done = max(done - nbytes, 0)
+        yield from _rest_of_the_buffers(arguments[0], *transfer, done)
+
+
+def _rest_of_the_buffers(
+    descriptor: int, plain_call: int, flags: int, buffers: Iterable[tuple[int, int]], done: int
+) -> Iterator[_Call]:
+    for address, nbytes in buffers:
+        if done < nbytes:
+            yield _Call(plain_call, [descriptor, address + done, nbytes - done, flags, 0, 0], nbytes - done)
+        done = max(done - nbytes, 0)
+
+
+def _rest_of_the_messages(thread: int, number: int, arguments: list[int], done: int) -> Iterator[_Call]:
+    descriptor, messages, count, flags, time_left, _ = arguments
+    following, left = messages + done * _MESSAGE.size, ctypes.c_uint(count).value - done
+    if number == _SENDMMSG:  # On a stream, the last one may have been sent in part.
+        table, length, moved = _MESSAGE.unpack(bytes_at(thread, last := following - _MESSAGE.size, _MESSAGE.size))
+        for call in _rest_of_the_buffers(descriptor, _SENDTO, flags, _buffers_at(thread, table, length), moved):
+            yield call._replace(counted_at=last + _MOVED_AT)
+        left = min(left, _MOST_MESSAGES - done)
+    elif flags & (_NEVER_WAITS | _WAITS_FOR_ONE) or (time_left and not any(bytes_at(thread, time_left, 16))):
+        return
+    if left:
+        yield from [_Call(number, [descriptor, following, left, flags, time_left], left)] * (1 + (number == _RECVMMSG))
+
+
+def _buffers_at(thread: int, table: int, count: int) -> list[tuple[int, int]]:
+    return [*struct.iter_unpack("QQ", bytes_at(thread, table, 16 * count))]
 
 
 def _rest_of_a_message(thread: int, registers: Any, header: bytes | None) -> Iterator[_Call]:
@@ -192,7 +233,7 @@ def _transfer(thread: int, number: int, arguments: list[int]) -> tuple[int, int,
         return None
     if number == plain_call:
         return plain_call, flags, [(address, count)]
-    return plain_call, flags, [*struct.iter_unpack("QQ", bytes_at(thread, address, 16 * count))]
+    return plain_call, flags, _buffers_at(thread, address, count)
 
 
 def _waits_for_all(thread: int, descriptor: int, flags: int) -> bool:
