@@ -41,10 +41,26 @@ On a loaded machine with one worker, a small pure call took 42 and 46 ms at best
 Two clusters of three nodes ran 36 rounds of eight kinds of writer under random faults, and no file was wrong. Aimed scripts showed three more wrong guesses.
 
 - *An append overwrites nothing.* An item wrote a header with `"w"` and rows with `"a"`. Once it was cut off, its rows and the repeat's alternated in one file. Now it needs a lease to append to a file that it began. Nobody sees what a program begins under the lease, so all of a program's appends need one.
-  An item that only removes its file first is still open. Its first attempt may find nothing to remove, and looks just like one that starts a shared log. To hold all appends would stop every job that logs when its caller is paused. A mark that the repeat leaves on the file would be exact, but needs extended attributes, and was not built.
+  An item that only removes its file first needed [a rule of its own](#items-that-remove-their-file-and-append).
 - *Waiting harms nobody.* A cut-off item took the lock of a shared file, and then waited for a lease while it held that. The job timed out at 40 s, where e7ff702b took 7 s. Now the lock itself waits. One that is held as the lease lapses still stops the job, as a paused node's always has.
   To let its holder write would be unsafe, since the lock may guard something else. To kill it would spend the item's retries on a paused caller.
 - *A shorter file has been cut short.* Items struck themselves off a list under a lock, and a failed repeat put the old list back. A file that the repeat had read now goes back only if it is empty.
+
+## Items that remove their file and append
+
+A cut-off attempt's rows alternated with its repeat's. Its first attempt may find nothing to remove, and then looks just like an item that adds to a shared log.
+
+| Option | Result |
+|---|---|
+| Note each removal, even one that fails (reasoned) | It misses `if exists: remove`, the commonest form. |
+| Note that the item's append made the file (reasoned) | It misses an item that is cut off before its first row. |
+| Hold all appends (reasoned) | Every job that logs would stop while its caller is paused. |
+| The repeat marks the file (reasoned) | It needs extended attributes, and there may be no file yet to mark. |
+| **Without a lease, append only to a file that is older than the task or than the last renewal** | Chosen. |
+
+If such a file is the item's own, the repeat has yet to remove it, and the late rows go with it. The open descriptor is judged, so no pause can come between the check and the open.
+A repeat begins at least 1.5 s after the renewal, which is the room for a file server's clock. Where no birth time is told, the ctime stands in, which can only hold more.
+Under a lease the rule costs one reading of the clock for each open. An item that makes a file by appending now waits for a paused caller. Without a tracer only `open` is held, and not `os.open`.
 
 ## `treefold.output`
 
@@ -71,6 +87,6 @@ The guess that spared all libraries younger than the call is gone. It was there 
 | B4 | A plug-in that is unloaded | Mended on x86-64, if the program names `dlclose` | The same. A trap at `_dl_debug_state` needs no filter. |
 | B5 | A library is rebuilt or replaced | Refused by name | `test_a_library_that_is_replaced_in_the_task_that_loaded_it_has_to_be_alike` |
 | B6 | A relative `LD_LIBRARY_PATH` | Refused by name | `test_a_relative_library_path_gives_no_build_of_an_earlier_folder`. A zygote for each folder was not built. |
-| T1 | An ignored signal cuts a call short | Open, and now also in jobs that write | The kernel wakes any traced thread for such a signal. Common calls are resumed, and others can be shielded only under a filter. |
+| T1 | An ignored signal cuts a call short | Narrowed | The kernel wakes any traced thread for such a signal. [Two cures for all calls failed](bugs/tracing-cut-calls-short.md#without-a-filter), so the tracer goes on with those that it knows. |
 
 Two kinds of sound program are now refused: workers that each build one path with `__TIME__` or with folders of other lengths, and B6 where workers happen to have the right build. Items that overwrite files wait for a paused caller.

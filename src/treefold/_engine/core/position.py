@@ -11,7 +11,7 @@ WAITED, WAITED_UNTIL = 3, 4
 IS_A_REPEAT, LEASE = 5, 6
 """The node's terms: whether another attempt at the item may count, and until when it may change files."""
 TASK, AT_THE_FENCE, HAS_COPIES = 7, 8, 9
-"""A number for the map that has to obey them, or 0; until when it counts as waiting; whether there is any to undo."""
+"""When the map that has to obey them began, or 0; until when it counts as waiting; whether there is any to undo."""
 TRACER, TRACE_FROM, TRACED_UNTIL, HAS_PROGRAMS = 10, 11, 12, 13
 """The tracer's id, and from when it is to follow the worker. While it does: when it will next look at the lease, and
 whether a program has been started."""

@@ -12,6 +12,8 @@ import time
 from collections.abc import Callable, Collection
 
 from treefold._engine.core.position import AT_THE_FENCE, HAS_COPIES, IS_A_REPEAT, LEASE, NO_ITEM, TASK
+from treefold._engine.core.timings import PATIENCE_S
+from treefold._system.births import birth_of
 from treefold._system.durable_files import STAGING
 
 POLL_S, _RENEWAL_S = 0.01, 3.0
@@ -72,6 +74,18 @@ class Lease:
             with contextlib.suppress(OSError):  # If it then fails, the item is mapped once more.
                 self._keep(path)
         return not (holds_data and self.has_to_wait())
+
+    def allows_an_append(self, path: str) -> bool:
+        """To an open file. A later attempt that starts by removing it has not done so yet, unless the file is new.
+
+        The first attempt may have had nothing to remove, so its own calls do not tell its file from a shared log.
+        """
+        if self.left_s or not (status := self.status_of(path)):
+            return True
+        age_s = time.time() - (birth_of(path) or status.st_ctime)
+        # Counting from the lease's start, and not its end, leaves room for a file server's clock that is behind.
+        alone_at = max(self.position[TASK], self.position[LEASE] - PATIENCE_S * 1e9)
+        return age_s * 1e9 > now_ns() - alone_at or not self.has_to_wait()
 
     def allows_a_lock(self, path: str) -> bool:
         """An exclusive one, on a lock's empty file. If its holder then had to wait, so would all other nodes' items."""

@@ -21,7 +21,6 @@ from pathlib import PurePath
 from typing import Any, ClassVar, cast
 
 from treefold._guards.checks import guests, import_guard, untraced_programs
-from treefold._guards.checks.births import behind_links, birth_of, birth_of_contents, inode_of
 from treefold._guards.checks.closed_outputs import why_it_is_closed
 from treefold._guards.checks.unseen_looks import (
     CHANGE_MODE,
@@ -46,6 +45,7 @@ from treefold._shipping.pack.question import Ask, new_token
 from treefold._shipping.pack.settings import NOWHERE, missing_folder, with_its_stranger
 from treefold._shipping.pack.working_folder import Found, Look, Standpoint, find, standpoint
 from treefold._system.accounts import account_name
+from treefold._system.births import behind_links, birth_of, birth_of_contents, inode_of
 from treefold._system.file_stamps import server_of
 from treefold._system.lifetimes import Lifetime
 

@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import PurePath
 from typing import NamedTuple
 
-from treefold._guards.checks.births import AT_SYMLINK_NOFOLLOW, behind_links, birth_of, birth_of_contents, inode_of
 from treefold._guards.tracing.damage import entry_in, made_by
 from treefold._guards.tracing.system_calls import (
     CHANGE_MODES,
@@ -22,6 +21,7 @@ from treefold._guards.tracing.system_calls import (
     text_at,
     width_of_a_path,
 )
+from treefold._system.births import AT_SYMLINK_NOFOLLOW, behind_links, birth_of, birth_of_contents, inode_of
 
 START = "start"
 CHANGES = MOVE, CHANGE_MODE = "move, replace or remove", "change the mode of"

@@ -38,6 +38,7 @@ class OpenFiles(Guard):
         self.written: weakref.WeakSet[Any] = weakref.WeakSet()
         self.made_by_mkstemp: dict[int, os.stat_result] = {}
         self.before_writing: Callable[[Any, str], None] = lambda file, mode: None
+        self.before_appending: Callable[[int], None] = lambda descriptor: None
 
     def install(self) -> None:
         builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
@@ -85,6 +86,8 @@ class _TrackedOpen:
             with write_backs.guard.replacing(file) if "w" in mode else NO_CHECK:
                 opened = _open(file, mode, *arguments, **options)
             write_backs.guard.after_opening(file, opened)
+            if "a" in mode:
+                guard.before_appending(opened.fileno())
             if "r" in mode and "+" in mode:
                 rival_writers.after_opening_to_update(file, opened.fileno())
         given = dict(zip(("buffering", "encoding", "errors", "newline"), arguments, strict=False)) | options

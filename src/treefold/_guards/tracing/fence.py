@@ -130,8 +130,11 @@ class Fence:
         path, is_emptying = f"/proc/{thread}/fd/{descriptor}", call == "ftruncate" and not arguments[1]
         if not (self._has_lapsed or is_emptying) or not self._lease.status_of(path):
             return False
-        if _appends(thread, descriptor) and not self._may_add_to_its_own(thread):
-            return False
+        if _appends(thread, descriptor):
+            if not self._lease.allows_an_append(path):
+                return True
+            if not self._may_add_to_its_own(thread):
+                return False
         if (is_emptying or not self._is_as_left(path)) and not self._lease.allows(path, is_emptying=is_emptying):
             return True
         return functools.partial(self._note, path, self._stamp_of(path))
