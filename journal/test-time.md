@@ -93,3 +93,34 @@ So those lanes now run first, and "rest" then gets the whole machine. That also 
 - **Bytecode.** The source, the standard library and the libraries were already compiled.
 
 `tests/longest.tsv` only orders the tests, and ignores names that have gone. Its newer rows are a third of the times under load. It lists few on purpose: they all start at once, and a list of 143 made the first minutes the busiest.
+
+## No single cause
+
+At 4e8524de `.ci/run` took 1,651 s: 19 for the wheel, 793 for "engine" and 835 for "rest". Those two used 5,100 and 14,800 s of the processor.
+`perf` and `py-spy` sampled 14 tests of checkpoints and 45 others, on three cores of a machine at a load of 60 to 90. Samples of so few tests overstate what a module sets up once.
+
+| Share of the processor | Checkpoints | Others | Most of it |
+|---|---|---|---|
+| Workers | 27% | 38% | Imports. Under a checkpoint, also the search of compiled libraries for names of variables. |
+| Tracers | 24% | 13% | The kernel. A third of their time was waiting for `tasklist_lock`. |
+| Scripts and pytest | 26% | 18% | Imports, and a fifth in the collector |
+| Nodes | 17% | 22% | Starting; then measuring workers, and `smaps_rollup` of the tracers that are forks |
+| Zygotes | 4% | 7% | Imports |
+
+| Change | Gain by itself |
+|---|---|
+| No collections while treefold is imported | They took 160 of a caller's 1,060 ms, 86 of a node's 585 and 156 of a zygote's 809. A caller still pays for a few passes later. A node is 0.5 MB larger. |
+| A package's name and version are read from its header | `importlib.metadata` took 155 of the 320 ms in which a node scanned 187 packages. |
+| The patterns for parts of variables' names begin at the `_` | The search for tails went from 79 to 6 ms in each new worker of a checkpointed call. That for heads took 35, and was not timed again. |
+| pytest's processes exempt what they have collected from the collector | It had 13 to 18% of their time. Not measured afterwards. |
+| The tests of launchers follow "libraries" and "oldest" on those ten cores | By the recorded times, "engine" loses 1,080 of its 8,670 s and nearly all of its second pass of 79. |
+| "rest" also gets the cores of "newest", which ends after 250 s | 24 processes in place of 22 |
+
+**Wrong guesses.**
+
+- *Workers' imports of pytest.* They were 7% of workers' time, or 3% of all. Imports of pandas, scipy and numba, which the tests are about, took far more.
+- *Dormant tracers.* About 20 ms each, or 1% of all.
+- *Modules that a plain call does not need.* With each module's cost summed over what only it leads to, no feature costs a caller over 25 ms: the write guard 24, `out=` 17, reports 13, checkpoints 7. Together that is under a tenth, and each would be imported under the user's hooks and `sys.path`. None was made late.
+- *Debian's optimised Python.* It ran imports of the standard library in 0.75, 0.96 and 1.05 times pyenv's time.
+
+**Left as it is.** A node with little memory reads its workers' `children` at every tick. To read it less often would let a program fill the memory unseen.
