@@ -75,6 +75,9 @@ class NodeState(Host, ABC):
             self.memory.set(value, 0 if on_disk else nbytes)
         self.decide_soon()
 
+    def checking_of(self, task: Task) -> Checking:
+        return Checking(may_have_written=self.world.specs[task.job].writes)
+
     def task_done(
         self, task: Task, worker: WorkerId | None, bits: int, seconds: float, stand_ins: StandIns | None = None
     ) -> bool:
@@ -92,7 +95,7 @@ class NodeState(Host, ABC):
             form = msgspec.structs.replace(form, sample=frozenset(sample))
         if spec.kind == "gathered":  # but a few merges are for workers
             form = Form(size, joinable=Joinable() if is_joinable(bits) else None)
-        checking = Checking(may_have_written=spec.writes)
+        checking = self.checking_of(task)
         if keep := self.scheduler.task_done(task, worker, form, seconds, self.clock.now, checking, stand_ins):
             self.values[task.id] = bits
         self.decide_soon()

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from .chains import FIRST_WITH_PERSIST, draw_chain
 from .files import with_writers
+from .lasting import FIRST_WITH_STATE, InversionWorld, draw_inversion
 from .needs import also_with_needs
 from .persist import ChainWorld
 from .scenario import (
@@ -33,6 +34,8 @@ def mixed(number: int) -> int:
 
 
 def worlds_of(seed: int, **options) -> Iterator[World]:
+    if FIRST_WITH_STATE <= seed < FIRST_WITH_OUT:
+        return iter([InversionWorld(draw_inversion(seed), **options)])
     if FIRST_WITH_PERSIST <= seed < FIRST_WITH_OUT:
         chain = draw_chain(seed)
         return iter([ChainWorld(replace(chain, scenario=with_writers(chain.scenario, seed)), **options)])

@@ -14,8 +14,8 @@ LINK_S = 0.4  # of work in each
 
 
 class Chain:
-    def __init__(self, cluster: treefold.Cluster, record: Recorder, folder: str | None) -> None:
-        self._cluster, self._record, self._folder = cluster, record, folder
+    def __init__(self, cluster: treefold.Cluster, record: Recorder, folder: str | None, is_live: bool = False) -> None:
+        self._cluster, self._record, self._folder, self._is_live = cluster, record, folder, is_live
         self.recipe: jobs.Spec | None = None
         self._indices = self._values = self._model = self._stations = None
         self.stations = [*map(work.Station, range(jobs.STATIONS))]
@@ -50,7 +50,10 @@ class Chain:
         if not recipe["links"]:
             self._record("chain", is_held=True)
             self._model = work.words(seed, features.CHAIN_MODEL_WORDS)
-            self._indices = self._cluster.persist(int, range(count), name=features.LINK_NAME)
+            index = (
+                functools.partial(features.live_index, self._model, int(self._model.sum())) if self._is_live else int
+            )
+            self._indices = self._cluster.persist(index, range(count), name=features.LINK_NAME, live=self._is_live)
             self._stations = self._cluster.persist(list, [self.stations] * count, name=features.LINK_NAME)
             self._values = self._persist(recipe, functools.partial(features.first_link, seed, length), self._indices)
             return

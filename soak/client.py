@@ -57,12 +57,13 @@ class Client:
         long: bool,
         targets_top: Path | None,
         rows: Path | None = None,
+        is_live: bool = False,
     ) -> None:
         self._rows = None if metered else rows
         if self._rows:
             sys.stdout = self._reader = SlowReader(self._rows)
         self._file, self._outputs_top, self._targets_top = file, outputs_top, None if metered else targets_top
-        self._chain, self._targets = Chain(cluster, record, folder), dict[int, Target]()
+        self._chain, self._targets = Chain(cluster, record, folder, is_live), dict[int, Target]()
         usual = jobs.draw_saved if saves else jobs.draw_long if long else jobs.draw
         self._saves, self._draw = saves, jobs.draw_metered if metered else usual
         self._cluster, self._record, self._metered, self._folder = cluster, record, metered, folder
@@ -360,6 +361,7 @@ def main() -> None:
     parser.add_argument(
         "--rows", type=Path, metavar="FILE", help="for what items print. Jobs then also return the caller's objects"
     )
+    parser.add_argument("--live", action="store_true", help="with --targets: jobs also read live values")
     options = parser.parse_args()
     if options.rows:
         os.dup2(os.open(options.rows, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666), 1)
@@ -372,7 +374,7 @@ def main() -> None:
         deadline, stop = time.monotonic() + options.seconds, threading.Event()
         faulthandler.dump_traceback_later(options.seconds + options.grace, exit=True)
         places = options.attempts, options.saves, options.file, options.outputs
-        extras = options.long, options.targets, options.rows
+        extras = options.long, options.targets, options.rows, options.live
         client = Client(cluster, record, options.seed, options.metered, *places, *extras)
         # A gap between ticks tells the checker that this process was not running.
         watchers = [_repeat(lambda: record("tick"), TICK_S, stop), _repeat(client.record_status, STATUS_S, stop)]

@@ -14,6 +14,11 @@ LINK_NAME = "a link"
 STORED_KINDS = {"striped": "f4", "maximum": "f4", "window": "f4", "unseeded": "i8"}
 
 
+def live_index(model, total, index):
+    """It is another number if it is built from the model as that is after later links."""
+    return index + (int(model.sum()) != total)
+
+
 def first_link(seed, length, index):
     return words([seed, index], length)
 

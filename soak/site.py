@@ -33,6 +33,8 @@ FIRST_CHAIN_SEED = 3_000_000
 """From here on jobs also read persisted values and streams, and sum into `out=`."""
 FIRST_CROWDED_SEED = 8_000_000
 """From here on items print and return the caller's objects, a neighbour fills the nodes, and a driver loses power."""
+FIRST_LIVE_SEED = 10_000_000
+"""From here on a chain's indices are live values."""
 
 
 class Nodes(BedCluster):
@@ -49,7 +51,7 @@ class Site:
     def __init__(self, bed: Testbed, drivers: int, folder: Path, seed: int, memory: int, scratch: str) -> None:
         self.bed, self.folder, self.scratch, self.is_wider = bed, folder, scratch, seed >= FIRST_WIDER_SEED
         self.has_churn, self._has_chains = seed >= FIRST_CHURN_SEED, seed >= FIRST_CHAIN_SEED
-        self.is_crowded = seed >= FIRST_CROWDED_SEED
+        self.is_crowded, self._has_live_values = seed >= FIRST_CROWDED_SEED, seed >= FIRST_LIVE_SEED
         self.record = Recorder(folder / "faults.jsonl")
         hosts = range(drivers, bed.hosts)
         options = {"workers": WORKERS, "memory": memory, "hosts": hosts, "tell_racks": bool(bed.rack_size)}
@@ -71,7 +73,7 @@ class Site:
         argv += ["--seconds", max(self.seconds_left(), 0), "--record", self.folder / f"client{seed}.jsonl"]
         argv += ["--attempts", self.folder, *["--outputs", self.folder / "outputs"] * self.is_wider]
         argv += ["--long"] * (self.has_churn and host == LONG_HOST)
-        argv += ["--targets", self.folder / "targets"] * self._has_chains
+        argv += ["--targets", self.folder / "targets"] * self._has_chains + ["--live"] * self._has_live_values
         argv += ["--rows", self.folder / f"rows{host}.txt"] * self.is_crowded
         if host == SAVING_HOST:
             argv += ["--saves", self.folder / "saves", "--file", self.folder / "input.txt"]

@@ -96,6 +96,14 @@ def test_least_squares_migration_has_the_serial_bits_and_lowers_the_misfit(small
     assert output == run_serially("least_squares.py", options)
 
 
+def test_lsqr_over_live_pylops_operators_improves_on_the_migration():
+    pytest.importorskip("pylops")
+    pytest.importorskip("numba")
+    argv = [sys.executable, "-m", "treefold", "run", "--workers", "2", EXAMPLES / "kirchhoff_lsqr.py", "--shots", "2"]
+    migrated, inverted = map(float, re.findall(r"truth (\S+)", subprocess.check_output(argv, text=True)))
+    assert inverted > migrated + 0.1
+
+
 def test_the_gpu_migration_has_the_serial_bits_and_finds_the_reflector(tmp_path):
     """With numpy in the place of a GPU's library, on made-up devices."""
     options = ["--library", "numpy", "--shape", 160, 120, "--shots", 4, "--steps", 900, "--out", tmp_path / "image.npy"]

@@ -80,6 +80,7 @@ def persist(
     fn: Callable[[Item], Result],
     items: Iterable[Item],
     *,
+    live: bool = False,
     cluster: Cluster | str | Iterable[str] | None = None,
     **options: Unpack[CallOptions],
 ) -> Persisted[Result]:
@@ -87,9 +88,10 @@ def persist(
 
     A value that is lost is computed again from the inputs of this call, so `fn` must give the same bits each time.
 
+    live: True keeps each value in the worker that built it, so it needs no pickle. It cannot be fetched.
     cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
     """
-    return run_persist(functools.partial(_chosen, cluster), fn, items, options)
+    return run_persist(functools.partial(_chosen, cluster), fn, items, options, is_live=live)
 
 
 def accumulate(

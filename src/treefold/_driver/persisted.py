@@ -50,8 +50,8 @@ class Connection(Protocol):
 class Persisted(Generic[Value]):
     """The values that `treefold.persist` has left on the nodes. Pass it as the items of any call on the same cluster.
 
-    Indexing it, or looping over it, fetches copies. The values are freed by `release`, at the end of a `with` block, or
-    when this object is collected.
+    Indexing it, or looping over it, fetches copies, unless they are live. The values are freed by `release`, at the end
+    of a `with` block, or when this object is collected.
     """
 
     def __init__(self, cluster: Connection, series: Series | None, name: str) -> None:
@@ -104,6 +104,7 @@ class Persisted(Generic[Value]):
 
     def __repr__(self) -> str:
         size = "released" if self._is_released else format_size(self._series.nbytes if self._series else 0)
+        size = "live" if self._series and self._series.is_live else size
         return f"<treefold.Persisted of {self._name}: {count(len(self), 'value')}, {size}>"
 
     def __reduce__(self) -> NoReturn:
@@ -117,6 +118,11 @@ class Persisted(Generic[Value]):
     def _fetch(self, span: Span, way: int = 1) -> Iterator[Value]:
         self._check_usable()
         if span[0] < span[1] and (series := self._series):
+            if series.is_live:
+                raise TypeError(
+                    f"the values of {self._name} are live, so they stay in their workers. Pass them as the items of "
+                    "a call, such as imap, whose fn returns what you need."
+                )
             loop, custody, user, pid = self._cluster._loop, self._cluster._session.custody, object(), os.getpid()
             try:
                 loop.call(custody.use, [series], user)

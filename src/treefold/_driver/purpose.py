@@ -23,6 +23,8 @@ class Launch(Generic[AnySource]):
     admit: Admit
     policy: Policy
     taker: Taker | None = None
+    last_digests: bytes = b""
+    """Those of the source's last blocks, which need no hashing."""
 
 
 class Purpose:

@@ -4,14 +4,28 @@
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple, Protocol
 
 from treefold._engine.core.form import Checking
-from treefold._engine.core.parcels import Parcel
+from treefold._engine.core.parcels import Parcel, SeriesId
 from treefold._engine.core.tree import Span
 from treefold._engine.partials.encoding import Encoded
+from treefold._guards.checks.live_items import LiveItem
 from treefold._shipping.loading.guard import Task
+from treefold._shipping.loading.inputs import FileRange
+from treefold._shipping.pack.manifest import Manifest
+from treefold._shipping.pack.question import Ask
+
+Buffers = list[list[FileRange]]
+
+
+class Live(Protocol):
+    """The worker's live values. See `_worker/live`."""
+
+    def build(self, task: Task, manifest: Manifest, buffers: Buffers, ask: Ask, begin: Callable[[], None]) -> Task: ...
+    def find(self, series: SeriesId, index: int) -> LiveItem | None: ...
+    def drop(self, manifest: Manifest, items: Collection[int] | None) -> None: ...
 
 
 class TaskData(NamedTuple):
@@ -21,6 +35,9 @@ class TaskData(NamedTuple):
     """The partials of a merge, or the page of a map's items."""
     parcels: dict[Parcel, Callable[[], memoryview]]
     """The persisted values that it reads."""
+    live: Live | None = None
+    before_building: Callable[[], None] = lambda: None
+    """As `on_loaded`, for a recipe of live values."""
 
 
 class Executor(ABC):

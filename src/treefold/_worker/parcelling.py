@@ -5,6 +5,7 @@ from typing import Any
 
 from treefold._engine.core.parcels import Parcel
 from treefold._engine.partials.parcels import Encoded, encode_value, pack
+from treefold._errors import NotSerializable
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.loaded import LoadedJob
 from treefold._shipping.pack.persistence import ValueCodec
@@ -39,7 +40,10 @@ class Parcelling:
     def _add(self, value: Any) -> bytes:
         """It is encoded at once, since `fn` may fill the same buffer again."""
         self._codec = self._codec or ValueCodec(self._job)
-        encoded, index = encode_value(value, self._codec, self._job.manifest.persistence.key), self._position[0] - 1
+        try:
+            encoded, index = encode_value(value, self._codec, self._job.manifest.persistence.key), self._position[0] - 1
+        except NotSerializable as error:
+            raise NotSerializable(f"{error}. With persist(..., live=True) it needs no pickle.") from error.__cause__
         if (is_large := encoded.nbytes >= LARGE_VALUE_BYTES) or index != self._start + len(self._values):
             self._flush()
             self._start = index

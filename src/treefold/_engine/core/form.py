@@ -93,6 +93,8 @@ class Checking(Struct, frozen=True, array_like=True):
     """What it found, as `Effects`."""
     may_have_written: bool = True
     """False if the kernel shows that it has written no file and started no program."""
+    building_s: float = 0.0
+    """What the task has spent on state that stays in its worker."""
 
 
 NOT_CHECKED = Checking()

@@ -76,6 +76,7 @@ class Holdings:
         self._served: list[Series] = []
         """Those that were wanted when it began."""
         self._has_lost_inputs = False
+        self._has_had_live = False
         self.has_a_head = self.is_repair_cancelled = self._has_news = self._may_lack_copies = False
 
     # The caller's events
@@ -98,6 +99,9 @@ class Holdings:
         self._copy_rate = min(link_rate, MOST_COPY_RATE)
         self._note_new_values(series)
         self.settle(series)
+
+    def finish_live(self, series: Series) -> None:
+        series.has_handle = series.is_settled = True
 
     def settle(self, series: Series) -> bool:
         """False while an irreplaceable value is being copied, or is lost, which sets off its repair."""
@@ -200,6 +204,7 @@ class Holdings:
 
     def note_nodes(self, answering: Mapping[NodeId, str]) -> None:
         if answering != self._nodes:
+            self._tell_of_live(answering.keys() - self._nodes.keys())
             self._nodes, self._has_news, self._may_lack_copies = answering, True, True
             self._stop_copies(lambda node: node not in answering)
 
@@ -264,6 +269,7 @@ class Holdings:
         keeps, self._keeps = self._keeps, defaultdict(Keep)
         for keep in keeps.values():
             keep.irreplaceable = [series.id for series in self.kept.values() if series.irreplaceable]
+            keep.live, keep.newest = [series.id for series in self.kept.values() if series.is_live], self._last_id
         return [*(SendKeep(node, keep) for node, keep in keeps.items()), *commands]
 
     def _needs(self, wanted: list[Series], *, counts_the_silent: bool = False) -> dict[Series, Ranges]:
@@ -308,8 +314,15 @@ class Holdings:
         earlier, self.kept = self.kept, {series.id: series for series in (*used, *starts, *needs, *repaired)}
         for series in (series for series in earlier.values() if series.id not in self.kept):
             series.wants_two = series.has_had_two = False
+            self._has_had_live |= series.is_live
+            self._tell_of_live(self._nodes if series.is_live else ())
             for parcel in [*series.holders]:
                 self._drop(series, parcel, series.holders[parcel])
+
+    def _tell_of_live(self, nodes: Iterable[NodeId]) -> None:
+        """Any `Keep` says which have been released."""
+        for node in nodes if self._has_had_live else ():
+            self._keeps.setdefault(node, Keep())
 
     def _note_new_values(self, series: Series) -> None:
         """A repair's get second copies as a call's do, so a further loss takes it back only to the last of those."""

@@ -4,7 +4,7 @@ Both directions state the whole truth and not a change: `Orders` is everything t
 everything that the node has. So either can be repeated, and a broken connection is mended by saying it again.
 """
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
 
@@ -100,6 +100,12 @@ class Admit(Message):
     rebalance: bool = True
     earlier_jobs: tuple[JobId, ...] = ()
     """Those of killed runs with the same checkpoint, whose workers may only be paused."""
+    live: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """The live series that it reads, each with the blocks of its recipe. Workers keep those mapped."""
+    builds: bool = False
+    """It only builds live values."""
+    has_state: bool = False
+    """Its items are known to have some in workers, so statuses list every map in `mapped`."""
     ranks: int = 0
     """If not 0, a worker is an MPI job. `threads`, `private_bytes` and `item_bytes` are then those of all its ranks."""
 
@@ -262,6 +268,23 @@ class RetryPlan(Struct, array_like=True):
     """Its doubts wait until `fn` has returned somewhere, so it maps on although it holds many."""
 
 
+class Owner(Struct, frozen=True, array_like=True, gc=False):
+    """A worker of this node has these items' state, which another would take so long to build for each."""
+
+    span: Span
+    worker: int
+    building_s: float
+
+
+class Mapped(NamedTuple):
+    """A map that has built or used state in a worker. `seconds` include `building_s`."""
+
+    span: Span
+    worker: int
+    seconds: float
+    building_s: float
+
+
 Sources = tuple[Peer | None, Peer | None]
 """Of the inputs, in each tree. With None, that half has to wait."""
 
@@ -326,6 +349,8 @@ class Orders(Message):
     again: Again = field(default_factory=Again)
     items_write: bool | None = None
     """Whether any node has items in `Work.written`. None until a map has returned."""
+    owners: list[Owner] = field(default_factory=list)
+    """In order. They are hints."""
 
 
 class End(Message):
@@ -579,6 +604,8 @@ class Status(Message):
     """Until the driver has seen them, or the node has mapped their items after all."""
     awaits_a_lease: bool = False
     """Any orders renew it."""
+    mapped: list[Mapped] = field(default_factory=list)
+    """As `timings`."""
 
 
 class Beat(Message):

@@ -53,3 +53,6 @@ class Keep(Message):
     asks_for_all: bool = False
     irreplaceable: list[SeriesId] = field(default_factory=list)
     """All those with values that a repair might not bring back."""
+    live: list[SeriesId] = field(default_factory=list)
+    newest: SeriesId = 0
+    """Up to this series, workers are to keep the live values of only those."""

@@ -50,6 +50,8 @@ class Series:
     wants_two: bool = False
     has_had_two: bool = False
     """Of every value. From then on repairs are taken to start here."""
+    is_live: bool = False
+    """It has no parcels, and needs no repair: a worker builds the values that it lacks."""
     _by_bucket: dict[tuple[int, int], dict[Parcel, None]] = field(default_factory=dict)
 
     def __repr__(self) -> str:

@@ -40,6 +40,7 @@ from treefold._engine.supervision.protocol import (
     ParcelWritten,
     Prepared,
     Raised,
+    Released,
     Spent,
     Stopped,
     Unfinished,
@@ -100,6 +101,9 @@ class WorkerProcess:
         self.loaded: dict[JobId, list[Segment]] = {}
         """Holding these keeps their memory valid for as long as the worker may read it."""
         self.unloading: set[JobId] = set()
+        self.recipes: dict[int, dict[int, Segment]] = {}
+        """What its live values may point into: by their series, and then by `id`."""
+        self.releasing: list[dict[int, Segment]] = []
         self.open_files: set[str] = set()
         """The calls that have any."""
         self.unfinished = ""
@@ -252,6 +256,7 @@ class WorkerProcess:
             self._loop.remove_reader(fd)
             os.close(fd)
         self.result, self.output, self.loaded, self.last_item = None, None, {}, self.item()
+        self.recipes, self.releasing = {}, []
         if (log_bytes := os.fstat(self._position).st_size - POSITION_BYTES) > 0:
             log = os.pread(self._position, LONGEST_LOG_BYTES, POSITION_BYTES + max(log_bytes - LONGEST_LOG_BYTES, 0))
             self.last_log = log, log_bytes > LONGEST_LOG_BYTES
@@ -308,6 +313,8 @@ class WorkerProcess:
             return True
         if isinstance(message, Unloaded):
             return message.job in self.unloading
+        if isinstance(message, Released):
+            return bool(self.releasing)
         if isinstance(message, Ask):
             return self.task is not None and message.job in self.loaded
         if isinstance(message, KeepParcel):

@@ -377,6 +377,8 @@ class Runtime:
                 self._jobs[job_id].set_round(plan)
             case do.EndWorker(worker):
                 self._tasks.end(worker)
+            case do.ReleaseLive(worker, series):
+                self._tasks.release_live(worker, series)
             case do.PauseWorker(worker, is_paused):
                 self._tasks.pause(worker, is_paused)
             case do.EndInterpreter(python):
@@ -406,6 +408,8 @@ class Runtime:
 def _owner_of(command: do.Command) -> JobId | None:
     match command:
         case do.Discard() | do.EndWorker() | do.PauseWorker() | do.EndInterpreter() | do.ForgetDriver() | do.Exit():
+            return None
+        case do.ReleaseLive():
             return None
         case do.SendHolds() | do.FetchParcels():
             return None

@@ -3,6 +3,7 @@
 They are mapped copy-on-write, and not read-only, because much compiled code takes only writable arrays.
 """
 
+import contextlib
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -14,6 +15,7 @@ from treefold._engine.partials.parcels import tiling, unpack
 from treefold._engine.partials.value_digests import is_plain_array
 from treefold._engine.supervision.protocol import INLINE_BYTES
 from treefold._errors import ImpureFunction
+from treefold._guards.checks.live_items import LiveItem, refusing_writes
 from treefold._guards.checks.task import CheckedTask
 from treefold._python.collector import collect
 from treefold._python.contexts import around_users_code
@@ -31,6 +33,7 @@ class PersistedItems:
     def __init__(self) -> None:
         self.parcels: dict[Parcel, Callable[[], memoryview]] = {}
         """The present task's. Each call maps one afresh."""
+        self.find_live: Callable[[SeriesId, int], LiveItem | None] = lambda series, index: None
         self._mappings: list[weakref.ref[Any]] = []
 
     def is_still_mapped(self) -> bool:
@@ -44,7 +47,10 @@ class PersistedItems:
     def giving(self, task: CheckedTask, job: LoadedJob, columns: Columns) -> Iterator[None]:
         plain, block, codec = task.items, columns.block, ValueCodec(job)
         span = (plain[0][0], plain[-1][0] + len(plain[-1][1])) if block else task.span
-        values: dict[SeriesId, list[Any]] = {series: [] for series in columns.names}
+        values: dict[SeriesId, list[Any]] = {series: [] for series in columns.names if series not in columns.live}
+        live = {
+            series: {at: it for at in range(*span) if (it := self.find_live(series, at))} for series in columns.live
+        }
         mapped: list[tuple[Parcel, Array]] = []
         for series, its_values in values.items():
             for parcel, part in tiling((each for each in self.parcels if each.series == series), span):
@@ -52,14 +58,21 @@ class PersistedItems:
                 its_values += (new := unpack(parcel, stored.data, part, codec))
                 mapped += [(parcel, stored)] * any(map(is_plain_array, new))
         job.local = codec.local  # The objects that the values have brought are the task's, as a page's are.
-        rows = columns.rows([row for _, rows in plain for row in rows] if block else plain, values)
+        rows = columns.rows(
+            [row for _, rows in plain for row in rows] if block else plain,
+            values | {series: [its[at].value for at in range(*span)] for series, its in live.items()},
+        )
         task.items = [(at, rows[at - span[0] :][: len(its)]) for at, its in plain] if block else rows[:]
         others = {key: [v for v in its if not (type(v) in ATOMS or is_plain_array(v))] for key, its in values.items()}
         lazy = LazyFields(tells_of_fills=lambda kind: False)  # No other item sees what a cached property holds.
         is_checked = job.manifest.check_fn
         marks = _marks(others, lazy, is_first=True) if is_checked else {}
         try:
-            yield
+            with contextlib.ExitStack() as stack:
+                for series, its in live.items():
+                    is_watched = is_checked and series not in columns.scratch
+                    stack.enter_context(refusing_writes(columns.names[series], its, is_checked=is_watched))
+                yield
         finally:
             task.items = plain
         if is_checked:

@@ -116,6 +116,7 @@ class SystemCallTracer:
         self._with_programs: dict[object, SetUp] = {}
         """Those that have ended, and go on following the programs that they have left to be fed."""
         self._writes: Any = None
+        self._reads: Any = None
         self._fence = fence
         self._arriving: set[int] = set()
         """Those that are about to ask for something."""
@@ -212,6 +213,15 @@ class SystemCallTracer:
         self._writes = observer
         self._observers.insert(0, observer)
 
+    def note_reads(self, thread: int, observer: Observer) -> None:
+        """Until `take_reads`."""
+        self._reads = observer
+        self._observers.insert(0, observer)
+
+    def take_reads(self, thread: int) -> list[tuple[str, Any]]:
+        self._observers[:] = [each for each in self._observers if each is not self._reads]
+        return _as_many_as_fit(self._reads.changes)
+
     def review_the_fence(self, thread: int = 0) -> None:
         if self._fence and self._fence.review(self._threads, self._seize_the_family):
             for each in self._threads.keys() - {thread}:
@@ -219,12 +229,7 @@ class SystemCallTracer:
 
     def take_changes(self, thread: int, key: object) -> list[tuple[str, Any]]:
         """As many as fit an answer: of the set-up with that key, or else of `note_writes`."""
-        changes = getattr(self._guards.get(key) if key else self._writes, "changes", {})
-        batch, nbytes = [], 0
-        while changes and nbytes < MESSAGE_BYTES // 2:
-            batch.append(changes.popitem())
-            nbytes += len(pickle.dumps(batch[-1]))
-        return batch
+        return _as_many_as_fit(getattr(self._guards.get(key) if key else self._writes, "changes", {}))
 
     def tell_the_set_up(self, thread: int, key: object, method: str, *arguments: Any) -> Any:
         return getattr(self._guards[key], method)(*arguments) if key in self._guards else None
@@ -650,3 +655,11 @@ def _has_another_tracer(thread: int) -> bool:
     with contextlib.suppress(OSError), open(f"/proc/{thread}/status") as status:
         return not any(line.split() in (["TracerPid:", "0"], ["TracerPid:", str(os.getpid())]) for line in status)
     return False
+
+
+def _as_many_as_fit(changes: dict[str, Any]) -> list[tuple[str, Any]]:
+    batch, nbytes = [], 0
+    while changes and nbytes < MESSAGE_BYTES // 2:
+        batch.append(changes.popitem())
+        nbytes += len(pickle.dumps(batch[-1]))
+    return batch

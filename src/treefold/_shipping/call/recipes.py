@@ -121,6 +121,8 @@ class Recipe:
         self.named, self.files, self.builds = job.named, job.answers.files, job.inputs.calls_builds
         self.named_states = EarlierStates(self.named.objects.values())
         """The states that those objects had when the values were made."""
+        self.recipes = job.recipes
+        """Those of the live values that it has read."""
         self.part_count, self.requirements = job.answers.part_count, job.requirements
         later = range(len(job.inputs.manifest.parts), self.part_count)
         self.parts = {number: job.file.save(job.answers.answer(questions.Part(number))) for number in later}

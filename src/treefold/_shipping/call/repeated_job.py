@@ -17,6 +17,7 @@ from treefold._shipping.pack.identity import Originals
 from treefold._shipping.pack.mapped_files import MapContent, MustSendMap, TakesAnyStamp
 from treefold._shipping.pack.moment import Moment
 from treefold._shipping.pack.question import Question
+from treefold._shipping.pack.recipe_questions import OfRecipe
 from treefold._shipping.pack.settings import capture_variables
 from treefold._system.waiting import Readers
 
@@ -30,6 +31,7 @@ class RepeatedJob:
         self._live = LiveAnswers(recipe.files, recipe.builds, self._imported, ())
         self.blocks: list[Buffer] = [block.view() for block in recipe.blocks]
         self.digests = b"".join(block.name for block in recipe.blocks)
+        self._recipes_answers = {series: each.answering() for series, each in recipe.recipes.items()}
         self.readers, self.moment = Readers(), Moment()
         self.folder, self.libraries, self.processor = recipe.folder, recipe.libraries, processor
         self.requirements, self.instructions = recipe.requirements, LateInstructions(recipe.libraries)
@@ -46,6 +48,10 @@ class RepeatedJob:
         if isinstance(question, ABOUT_THE_INPUTS) and (saved := recipe.answers.get(question)):
             return [saved.view()]
         match question:
+            case OfRecipe(series, inner):
+                return self._recipes_answers[series](inner)
+            case questions.PageOfItems(number):
+                return self.page(number)
             case questions.Part(number):
                 return [recipe.parts[number].view()]
             case questions.PartCount():

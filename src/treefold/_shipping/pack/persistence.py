@@ -5,17 +5,18 @@ import functools
 import marshal
 import sys
 import types
-from collections.abc import Iterable, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
 from treefold._engine.core.parcels import SeriesId
-from treefold._python.objects import ATOMS, CONSTANTS, HEAP_TYPE
+from treefold._python.objects import ATOMS, CODE, CONSTANTS, HEAP_TYPE, referents, walk
 from treefold._shipping.pack.caches import recipe_of
-from treefold._shipping.pack.identity import Originals, ResultPickler, Space
+from treefold._shipping.pack.identity import Originals, ResultPickler, Space, globals_of
 from treefold._shipping.pack.packages import is_importable, is_library_module, is_user_module, top_of
 from treefold._shipping.pack.pickling import by_name
+from treefold._shipping.pack.question import Question
 from treefold._values.ownership import Origins
 from treefold._values.views import Views
 from treefold._values.window import Window
@@ -32,6 +33,11 @@ class Columns(NamedTuple):
     is_zipped: bool
     block: int = 0
     """For `accumulate`: an item is an index and so many rows."""
+    live: Mapping[SeriesId, tuple[int, int]] = {}
+    """Each with how many values it has, and how many buffers its recipe has. Those end the job's, in this order."""
+    scratch: tuple[SeriesId, ...] = ()
+    """The live ones that `fn` may write to."""
+    has_on_error: bool = False
 
     def rows(self, plain: Sequence[Any], values: dict[SeriesId, list[Any]]) -> list[Any]:
         if not self.is_zipped:
@@ -78,12 +84,24 @@ class Named:
                         self.code[name] = by_name(module, qualname)
 
 
+class CarriedRecipe(Protocol):
+    """That of live values, as a job that reads them sees it."""
+
+    buffer_sizes: list[int]
+    digests: bytes
+    requirements: dict[str, str]
+
+    def blocks(self) -> list[memoryview]: ...
+    def answering(self) -> Callable[[Question[Any]], list[memoryview]]: ...
+
+
 class HeldInputs(NamedTuple):
     """What packing has to know."""
 
     persistence: Persistence = Persistence()
     named: Named = Named()
     most_page_items: int = sys.maxsize
+    recipes: Mapping[SeriesId, CarriedRecipe] = {}
 
 
 class ValueCodec(Originals):
@@ -104,6 +122,26 @@ class ValueCodec(Originals):
     def names(self) -> list[Name]:
         """Of all that the values which it has dumped refer to."""
         return [*self._named, *((space, marshal.dumps(code, 2)) for space, code in self._code)]
+
+    def note_code_in(self, values: list[Any]) -> None:
+        """For values that are not pickled. `names` then has the user's functions, classes and modules in them."""
+        spaces = {id(globals_of(each)) for each in [*sys.modules.values()] if issubclass(type(each), types.ModuleType)}
+
+        def parts_of(obj: Any) -> Iterable[Any]:
+            if (kind := type(obj)) is np.ndarray:
+                return obj.flat if obj.dtype.hasobject else ()
+            if id(obj) in spaces or issubclass(kind, types.ModuleType | types.FrameType | types.CodeType):
+                return ()
+            if issubclass(kind, type):
+                is_own = not (is_library_module(obj.__module__) or self.token_of(obj) or is_importable(obj))
+                return [*vars(obj).values(), *obj.__bases__] * is_own
+            if callable(obj) and recipe_of(obj):  # A compiler's own objects are a great many.
+                return [getattr(obj, "__wrapped__", None)]
+            return [kind, *referents(obj)]
+
+        for each in walk(values, parts_of, ends=()):
+            if issubclass(type(each), CODE):
+                self._note_code(each)
 
     def pickler(self, views: Views | None = None) -> ResultPickler:
         return ResultPickler(self, self._note_code, views)

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from treefold._engine.core.messages import Again, Copy, MergeOrder, Orders, Peer, RetryPlan, Round, Sources
+from treefold._engine.core.messages import Again, Copy, MergeOrder, Orders, Owner, Peer, RetryPlan, Round, Sources
 from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.tree import Span
 
@@ -34,6 +34,7 @@ class Ordered:
     merge: MergeOrder | None = None
     unattended: Ranges = field(default_factory=list)
     again: Again = field(default_factory=Again)
+    owners: list[Owner] = field(default_factory=list)
     owes_echo: bool = False
     in_force: list[tuple[Orders, float]] = field(default_factory=list)
     """The last orders that it has acknowledged and all since, each with when it was sent."""

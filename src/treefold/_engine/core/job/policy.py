@@ -10,6 +10,7 @@ from treefold._engine.core.job.sections import Cadence
 from treefold._engine.core.job.waves import StreamUse
 from treefold._engine.core.messages import NodeId
 from treefold._engine.core.ranges import Ranges
+from treefold._engine.core.whereabouts import Placement
 
 
 @dataclass(frozen=True)
@@ -29,7 +30,8 @@ class Policy:
     """With one, its goals are cut into sections."""
     stream_use: StreamUse = field(default_factory=StreamUse, compare=False)
     homes: dict[NodeId, Ranges] = field(default_factory=dict, compare=False)
-    """Where persisted items have their values."""
+    """Where persisted items have their values, or others their state."""
+    placement: Placement = field(default_factory=Placement, compare=False)
     written: Ranges = field(default_factory=list, compare=False)
     """For a repair: the items that wrote a file or started a program in the first run."""
 

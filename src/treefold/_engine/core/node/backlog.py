@@ -100,6 +100,16 @@ class Backlog:
         if not self.is_closed:
             self.queue = items + ranges.subtract(self.queue, items)
 
+    def promote(self, items: Span) -> None:
+        """They lie within one range of the queue."""
+        at = next(at for at, (start, stop) in enumerate(self.queue) if start <= items[0] < stop)
+        self.queue = [
+            items,
+            *self.queue[:at],
+            *ranges.subtract(self.queue[at : at + 1], [items]),
+            *self.queue[at + 1 :],
+        ]
+
     def next_span(self, most_items: int) -> Span:
         start, stop = self.queue[0]
         for _, edge in ranges.touching(self.goals, (start, start + 1)):

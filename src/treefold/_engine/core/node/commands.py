@@ -266,6 +266,12 @@ class ForgetDriver:
 
 
 @dataclass(frozen=True)
+class ReleaseLive:
+    worker: WorkerId
+    series: int
+
+
+@dataclass(frozen=True)
 class EndInterpreter:
     """The zygote of a caller's Python, which has no workers."""
 
@@ -295,6 +301,7 @@ Command = (
     | Place
     | EndWorker
     | PauseWorker
+    | ReleaseLive
     | EndInterpreter
     | Join
     | Publish

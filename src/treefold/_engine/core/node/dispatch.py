@@ -5,6 +5,7 @@ from collections.abc import Collection
 from math import inf
 
 from treefold._engine.core import ranges
+from treefold._engine.core.node.affinity import Choice, choose
 from treefold._engine.core.node.budget import MemoryBudget
 from treefold._engine.core.node.commands import Command, Place, Prepare, StartTask, Stop
 from treefold._engine.core.node.gpus import Gpus
@@ -104,9 +105,10 @@ class Dispatch:
             job = self._next_in_line(candidates, shares, held, head_start) if candidates[1:] else candidates[0]
             if job.admit.priority < self._awaited_by:
                 break
-            step = job.folding.next_map(task_s) if self._gpus.has_room(job) else None
+            choice = self._choose(job, now)
+            step = job.folding.next_map(task_s) if self._gpus.has_room(job) and not job.awaits_owners else None
             fits = free - self._kept_cores(job, paused, held, now) >= job.cores
-            if step and fits and self._start(job, step, silent, now):
+            if step and fits and self._start(job, step, silent, now, choice):
                 held[job] += job.cores
                 is_first = False
                 self._turns.started(job)
@@ -119,6 +121,14 @@ class Dispatch:
             if kept_for:
                 lacking, busy = kept_for.cores + held.total() - self._cores, [*self._workers.busy.values()]
                 candidates = self._turns.meanwhile(kept_for, lacking, candidates, busy, now)
+
+    def _choose(self, job: NodeJob, now: float) -> Choice | None:
+        """If its items have state in workers, it puts those first that had best begin now."""
+        has_owners = job.folding.backlog.queue and (job.admit.builds or (job.orders and job.orders.owners))
+        if choice := choose(job, self._workers, now) if has_owners else None:
+            job.folding.backlog.promote(choice.items)
+        job.awaits_owners = bool(has_owners) and not choice
+        return choice
 
     def _next_in_line(
         self, jobs: list[NodeJob], shares: CoreShares, held: Counter[NodeJob], head_start: tuple[NodeJob, int] | None
@@ -212,7 +222,7 @@ class Dispatch:
     def _free_cores(self) -> int:
         return self._cores - sum(worker.job.cores for worker in self._workers.busy.values() if worker.job)
 
-    def _start(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float) -> bool:
+    def _start(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float, choice: Choice | None = None) -> bool:
         if self._budget.is_moving(operand.value for operand in step.operands):
             return False
         if step.kind == "add":
@@ -223,7 +233,7 @@ class Dispatch:
             return False
         if step.kind == "map" and self._is_another_accounts_turn(job):
             return False
-        warm = self._workers.warm_for(job)
+        warm = choice.worker if choice else self._workers.warm_for(job)
         # A used worker may be the cause of a failure.
         if warm and (job.folding.is_retry(step) or warm.is_frugal != job.need.is_frugal):
             if not any(worker.ending and not worker.task for worker in self._workers.all.values()):

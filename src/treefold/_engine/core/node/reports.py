@@ -66,7 +66,7 @@ class Reports:
             status = self._status(job, cores, now)
             status.crowd = shares.crowd
             self._commands.append(SendStatus(job.driver, status))
-            job.padding, job.folding.timings = b"", []
+            job.padding, job.folding.timings, job.mapped = b"", [], []
             job.reported, job.reported_at = job.news(), now
             job.last_status = job.orders.serial if job.orders else 0, now
 

@@ -34,6 +34,8 @@ class WorkerState:
     """It has their inputs mapped, and lets go of an ended job's only between tasks."""
     outlived: list[NodeJob] = field(default_factory=list)
     """Those that had ended when its task began, and that it had yet to let go of."""
+    recipes: dict[int, set[BlockKey]] = field(default_factory=dict)
+    """For each live series of which it may have values: the blocks that those may point into."""
     open_files: set[str] = field(default_factory=set)
     """The call that has any here. Another's item would keep them open, and a kill for it would lose their data."""
     has_unfinished_output: bool = False
@@ -178,7 +180,8 @@ class WorkerTable:
     def mapped_blocks(self) -> set[BlockKey]:
         """To drop or spill these would free nothing."""
         jobs = {job for worker in self.all.values() for job in self.mapped_by(worker)}
-        return {key for job in jobs for key in job.keys}
+        recipes = (keys for worker in self.all.values() for keys in worker.recipes.values())
+        return {key for job in jobs for key in job.keys}.union(*recipes)
 
     def idle_for(self, job: NodeJob) -> list[WorkerState]:
         own = (w for w in self.idle() if w.driver == job.driver and w.environment == job.admit.environment)
@@ -219,6 +222,7 @@ class WorkerTable:
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
         worker.waited_at = -inf
         worker.has_mapped |= task.kind == "map"
+        worker.recipes |= {it: {*job.keys[slice(*at)]} for it, at in job.admit.live.items() if it not in worker.recipes}
         self.busy[worker.id] = worker
 
     def rest(self, worker: WorkerState, now: float) -> None:

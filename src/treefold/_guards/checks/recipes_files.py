@@ -1,0 +1,85 @@
+"""A live value has no digest. So it may be built again only from the files that its first build has read."""
+
+import os
+import sys
+import tempfile
+from collections.abc import Iterator
+
+from treefold._engine.core.tree import Span
+from treefold._errors import InputChanged, JobError
+from treefold._guards.tracing import tracing, write_guard
+from treefold._guards.tracing.opened_files import UNSEEN, WRITTEN, OpenedFiles
+from treefold._libraries.cache_folders import cache_starts
+from treefold._python.contexts import around_users_code
+from treefold._shipping.loading.other_files import unnoticed
+from treefold._shipping.pack.ignored_files import IgnoredFiles
+from treefold._shipping.pack.question import Ask
+from treefold._shipping.pack.recipe_questions import FilesOfBuilds, FileState
+from treefold._system.file_stamps import digest_at, times_at, times_of
+
+MOST_DIGESTED_BYTES = 256 << 20
+"""A larger file has to keep its times."""
+_SYSTEM = ("/dev/", "/proc/", "/sys/", "/run/", "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/")
+_CODE = (".py", ".pyc")
+"""A job has its own copy of the user's modules."""
+
+
+class RecipesFiles:
+    def __init__(self, name: str, ignored: IgnoredFiles, ask: Ask) -> None:
+        self._name, self._ignored, self._ask = name, ignored, ask
+        self._states: dict[tuple[str, str], FileState] = {}
+        self.span: Span = 0, 0
+        """The items that have been built."""
+
+    @around_users_code
+    def checking(self) -> Iterator[None]:
+        workers_own = os.path.dirname(tempfile.gettempdir())
+        caches = cache_starts(*write_guard.cache_places())
+        own = (f"{each}/" for each in (sys.prefix, sys.base_prefix, workers_own))
+        try:
+            tracing.watch()
+            tracing.ask("note_reads", OpenedFiles((*_SYSTEM, *own, *caches)))
+        except OSError as error:
+            raise self._unseen(str(error)) from None
+        try:
+            yield
+        finally:
+            opened: dict[str, str] = {}
+            while batch := tracing.ask("take_reads"):
+                opened.update(batch)
+        if why := opened.get(UNSEEN):
+            raise self._unseen(why)
+        with unnoticed():
+            self._compare({path: how for path, how in opened.items() if self._counts(path)})
+
+    def _counts(self, path: str) -> bool:
+        is_code = path.endswith(_CODE) or "/__pycache__/" in path or "/site-packages/" in path
+        return not (is_code or self._ignored.matches(path))
+
+    def _compare(self, opened: dict[str, str]) -> None:
+        found = {path: self._state(path, times_at(path) if how == WRITTEN else how) for path, how in opened.items()}
+        if not (answer := self._ask(FilesOfBuilds(self.span, tuple(sorted(found.items()))))):
+            return  # This is their first build.
+        began_ns, first = answer
+        for path in sorted(each for each in first.keys() | found.keys() if opened.get(each) != WRITTEN):
+            times, digest = found.get(path) or self._state(path, times_at(path))
+            if then := first.get(path):
+                is_same = digest == then.digest if digest and then.digest else times == then.times
+            else:  # A cache may have spared the first build this read.
+                is_same = int(times.split()[-1]) < began_ns
+            if not is_same:
+                raise InputChanged(
+                    f"values of {self._name} have to be built again, and {path} is not as it was when they were first "
+                    "built. Keep the files that they are built from until you release them. If this one does not "
+                    "affect them, list it in ignore_files=."
+                )
+
+    def _state(self, path: str, times: str) -> FileState:
+        if (path, times) not in self._states:
+            is_small = times and int(times.split()[0]) <= MOST_DIGESTED_BYTES
+            digest = digest_at(path, lambda status: times_of(status) == times) if is_small else ""
+            self._states[path, times] = FileState(times, digest)
+        return self._states[path, times]
+
+    def _unseen(self, why: str) -> JobError:
+        return JobError(f"{self._name} cannot be live here, since the files that it reads cannot be seen: {why}")

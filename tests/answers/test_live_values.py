@@ -1,0 +1,201 @@
+"""`persist(live=True)`. Each program is a script of its own, as a user's is, so that no worker imports pytest."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+PRELUDE = """
+import contextlib, functools, operator, os, signal, sys, threading, time
+import numpy as np
+import treefold
+
+@contextlib.contextmanager
+def raises(kind, text):
+    try:
+        yield
+    except kind as error:
+        assert text in str(error), error
+    else:
+        raise AssertionError(f"no {kind.__name__}")
+
+class Solver:
+    def __init__(self, shot, velocity):
+        self.lock, self.table, self.velocity = threading.Lock(), np.arange(4.0) * shot, velocity
+        self.birth, self.work = os.urandom(8), np.zeros(4)
+    def apply(self, model):
+        return float(self.table @ model * GAIN + self.velocity.sum())
+
+GAIN, velocity, model = 2, np.ones(100_000), np.arange(4.0)
+
+def build(shot):
+    return Solver(shot, velocity)
+
+def births(cluster, values):
+    return list(cluster.imap(lambda solver: solver.birth, values))
+
+def kill_workers(cluster, values):
+    for pid in set(cluster.imap(lambda value: os.getpid(), values)):
+        os.kill(pid, signal.SIGKILL)
+        while os.path.exists(f"/proc/{pid}"):
+            time.sleep(0.01)
+"""
+
+
+@pytest.fixture
+def run(tmp_path):
+    def run(program):
+        (tmp_path / "main.py").write_text(PRELUDE + textwrap.dedent(program))
+        done = subprocess.run([sys.executable, "main.py"], cwd=tmp_path, capture_output=True, text=True)
+        assert done.returncode == 0, done.stderr
+
+    return run
+
+
+def test_values_stay_serve_every_call_and_come_back_as_they_were(run):
+    run("""
+        with treefold.Cluster.local(1, 1) as cluster:
+            with raises(treefold.NotSerializable, "live=True"):
+                cluster.persist(build, range(6))
+            solvers, loop = cluster.persist(build, range(6), live=True), [Solver(k, velocity.copy()) for k in range(6)]
+            first, gains = births(cluster, solvers), cluster.persist(float, range(6))
+            velocity[:], GAIN = 7, 3  # The recipe has the old array, and methods see the call's globals.
+
+            def weighted(row):
+                assert isinstance(row[0], Solver)
+                return row[0].apply(model) * row[1] + row[2]
+
+            def check():
+                expected = [each.apply(model) * k + 10 * k for k, each in enumerate(loop)]
+                rows = solvers.zip(gains, range(0, 60, 10))
+                assert cluster.map_reduce(weighted, operator.add, rows) == sum(expected)
+                assert cluster.submit(weighted, max, rows).result() == max(expected)
+                assert list(cluster.persist(weighted, rows)) == expected
+                add_to = lambda row, image: np.add(image, weighted(row), out=image)
+                assert treefold.accumulate(add_to, rows, shape=1, block=4, cluster=cluster)[0] == sum(expected)
+
+            check()
+            assert births(cluster, solvers) == first
+            kill_workers(cluster, solvers)
+            check()
+            assert not {*births(cluster, solvers)} & {*first}
+    """)
+
+
+def test_a_write_raises_unless_it_is_scratch_and_no_broken_item_leaves_one(run):
+    run("""
+        def spoil(solver, fails):
+            solver.table[1] += 1
+            return 1 / (not fails)
+
+        def with_work_space(solver):
+            solver.work[:] = model
+            return solver.apply(solver.work)
+
+        def total():
+            return cluster.map_reduce(lambda solver: solver.apply(model), operator.add, solvers)
+
+        with treefold.Cluster.local(1, 1) as cluster:
+            solvers = cluster.persist(build, range(3), live=True)
+            expected, first = sum(build(k).apply(model) for k in range(3)), births(cluster, solvers)
+            assert cluster.map_reduce(with_work_space, operator.add, solvers, scratch=[solvers]) == expected == total()
+            assert births(cluster, solvers) == first
+            with raises(treefold.ImpureFunction, "`value.table`"):
+                cluster.map_reduce(functools.partial(spoil, fails=False), operator.add, solvers)
+            assert total() == expected
+            with raises(treefold.ImpureFunction, "`value.velocity`"):
+                cluster.map_reduce(lambda solver: solver.velocity.fill(5), treefold.add, solvers)
+            assert total() == expected
+            breaks = functools.partial(spoil, fails=True)
+            with raises(ZeroDivisionError, ""):
+                cluster.map_reduce(breaks, operator.add, solvers, scratch=[solvers])
+            assert total() == expected
+            seen = []
+            with raises(treefold.ImpureFunction, "`seen`"):
+                cluster.persist(lambda shot: seen.append(shot), range(3), live=True)
+    """)
+
+
+def test_a_value_is_built_again_only_from_the_same_files(run):
+    run("""
+        import ctypes
+
+        def read_in_c(path):
+            libc, data = ctypes.CDLL(None), ctypes.create_string_buffer(8)
+            libc.read(descriptor := libc.open(path.encode(), 0), data, 8)
+            libc.close(descriptor)
+            return data.value
+
+        def write(path, text):
+            with open(path, "w") as file:
+                file.write(text)
+
+        write("a", "one"), write("b", "two")
+        with treefold.Cluster.local(1, 1) as cluster:
+            values, handles = (cluster.persist(each, ["a", "b"], live=True) for each in (read_in_c, open))
+            read = lambda: list(cluster.imap(bytes, values))
+            assert list(cluster.imap(lambda file: os.pread(file.fileno(), 3, 0), handles)) == [b"one", b"two"]
+            write("b", "two")  # Only its times change.
+            kill_workers(cluster, values)
+            assert read() == [b"one", b"two"]
+            write("b", "new")
+            assert read() == [b"one", b"two"]
+            kill_workers(cluster, values)
+            with raises(treefold.InputChanged, os.path.abspath("b")):
+                read()
+            os.remove("b")
+            with raises(treefold.InputChanged, os.path.abspath("b")):
+                read()
+    """)
+
+
+def test_release_frees_only_those_values_and_bad_uses_are_refused(run):
+    run("""
+        def mapped(shot):
+            return open(sys.executable, "rb"), Solver(shot, None)
+
+        def handles_of(pid):
+            paths = (os.path.realpath(f"/proc/{pid}/fd/{each}") for each in os.listdir(f"/proc/{pid}/fd"))
+            return [*paths].count(os.path.realpath(sys.executable))
+
+        with treefold.Cluster.local(1, 1) as cluster:
+            kept, dropped = cluster.persist(build, range(3), live=True), cluster.persist(mapped, range(3), live=True)
+            first, (pid,) = births(cluster, kept), set(cluster.imap(lambda _: os.getpid(), kept))
+            assert handles_of(pid) == 3
+            del dropped
+            while births(cluster, kept) == first and handles_of(pid):
+                pass
+            assert births(cluster, kept) == first and len(cluster.persist(build, [], live=True)) == 0
+            with raises(TypeError, "are live"):
+                kept[0]
+            with raises(ValueError, "threads_per_worker=1"):
+                cluster.map_reduce(id, max, kept, threads_per_worker=2)
+            with raises(TypeError, "plain items"):
+                cluster.persist(build, kept, live=True)
+            with raises(TypeError, "on_error"):
+                cluster.persist(build, [1], live=True, on_error=max)
+            kept.release()
+            with raises(ValueError, "released"):
+                births(cluster, kept)
+    """)
+
+
+def test_values_outlive_a_node(run):
+    run("""
+        def slowly(shot):
+            time.sleep(0.2)
+            return build(shot)
+
+        def node_of(solver):
+            with open(f"/proc/{os.getppid()}/stat") as zygote:
+                return int(zygote.read().rpartition(")")[2].split()[1])
+
+        with treefold.Cluster.local(2, 1) as cluster:
+            solvers = cluster.persist(slowly, range(4), live=True)
+            derived = cluster.persist(lambda solver: solver.apply(model), solvers)
+            expected = [build(k).apply(model) for k in range(4)]
+            os.kill(next(cluster.imap(node_of, solvers)), signal.SIGKILL)
+            velocity[:] = 0
+            assert list(derived) == expected == list(cluster.imap(lambda solver: solver.apply(model), solvers))
+    """)
