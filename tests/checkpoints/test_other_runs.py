@@ -13,7 +13,7 @@ import pytest
 
 import treefold
 from tests.checkpoints.test_what_resumed_items_left import Task, call, data_files, restart  # noqa: F401
-from tests.faults.test_leases import is_at_the_fence
+from tests.faults.test_leases import has_long_lapsed, is_at_the_fence
 from tests.memory.gauge import wait_until
 from treefold._guards.evidence.states import LEFT, TAKEN_OVER, state_of
 from treefold._launch.local import LocalNodes
@@ -56,7 +56,8 @@ def test_an_earlier_runs_worker_is_shut_out_or_its_damage_is_named(start_script,
         stack.callback(node.resume)
         first.kill()
         first.wait()
-        if is_linked:  # No other file can then take its place.
+        if is_linked:  # No other file can then take its place, and a worker that has its lease would write to it.
+            wait_until(lambda: all(has_long_lapsed(each.pid) for each in node.children(recursive=True)))
             os.link(tmp_path / "trace", tmp_path / "backup")
         second = start_script()
         wait_until((tmp_path / "second waits").exists)

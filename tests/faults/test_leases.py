@@ -17,7 +17,9 @@ import pytest
 
 import treefold
 from tests.usercode.test_upgrades import start_node  # noqa: F401
-from treefold._engine.core.position import AT_THE_FENCE, POSITION_BYTES
+from treefold._engine.core.position import AT_THE_FENCE, LEASE, POSITION_BYTES, TRACED_UNTIL, TRACER
+from treefold._engine.supervision.lease import now_ns
+from treefold._guards.tracing.fence import _ON_TIME_S
 
 
 def until(has_happened):
@@ -43,12 +45,22 @@ def node_of(worker):
     return psutil.Process(worker).parent().parent()
 
 
-def is_at_the_fence(worker):
+def word_of(worker, index):
+    """Of its position, or 0 if the process has none."""
     for link in glob.glob(f"/proc/{worker}/fd/*"):
         with contextlib.suppress(OSError):
             if "treefold-position" in os.readlink(link):
-                return bool(memoryview(Path(link).read_bytes()[:POSITION_BYTES]).cast("q")[AT_THE_FENCE])
-    return False
+                return memoryview(Path(link).read_bytes()[:POSITION_BYTES]).cast("q")[index]
+    return 0
+
+
+def is_at_the_fence(worker):
+    return bool(word_of(worker, AT_THE_FENCE))
+
+
+def has_long_lapsed(worker):
+    """So long that its tracer takes no file to be as the worker has left it."""
+    return now_ns() > word_of(worker, LEASE) + _ON_TIME_S * 1e9
 
 
 def resume(processes):
@@ -194,6 +206,32 @@ def test_nor_does_a_cut_off_one_add_rows_to_a_file_that_it_began(cluster, tmp_pa
     mark(tmp_path / "repeated")
     until(lambda: is_at_the_fence(worker) or (tmp_path / f"written by {worker}").is_symlink())
     assert shot.read_text() == "header,row"
+
+
+def test_nor_if_its_tracer_is_late_to_see_the_lease_lapse(cluster, tmp_path):
+    def migrate(item):
+        until(lambda: word_of(os.getpid(), TRACED_UNTIL) > now_ns())
+        if is_first := mark(tmp_path / "first", os.getpid()):
+            until((tmp_path / "repeated").is_symlink)
+            mark(tmp_path / "goes on")
+        shot.write_text("stale" if is_first else "whole")
+        mark(tmp_path / f"written by {os.getpid()}")
+        return item
+
+    shot = tmp_path / "shot"
+    job = cluster.submit(migrate, operator.add, range(1))
+    until((tmp_path / "first").is_symlink)
+    worker = int(os.readlink(tmp_path / "first"))
+    (tracer := psutil.Process(word_of(worker, TRACER))).suspend()
+    try:
+        node_of(worker).suspend()
+        job.result()
+        mark(tmp_path / "repeated")
+        until(lambda: (tmp_path / "goes on").is_symlink() or psutil.Process(worker).status() == "tracing-stop")
+    finally:
+        tracer.resume()
+    until(lambda: is_at_the_fence(worker) or (tmp_path / f"written by {worker}").is_symlink())
+    assert shot.read_text() == "whole"
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])

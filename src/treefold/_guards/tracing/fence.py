@@ -27,6 +27,7 @@ from treefold._engine.supervision.lease import POLL_S, Lease, now_ns
 from treefold._guards.tracing.dormant import FIRST_LOOK_S
 from treefold._guards.tracing.program_files import plainly_opened
 from treefold._guards.tracing.system_calls import LOCKING, bytes_at, flags_of_an_open, path_in, width_of_a_path
+from treefold._system.environment import LOCAL_NODE, VARIABLES_AT_START
 
 _TARGET_OF = {"splice": 2, "copy_file_range": 2}
 _WRITES = ("write", "pwrite", "sendfile", "ftruncate", "fallocate", *_TARGET_OF)
@@ -40,6 +41,8 @@ class Fence:
         """`position` is a descriptor of the worker's."""
         self.worker, self._position = worker, memoryview(mmap.mmap(position, POSITION_BYTES)).cast("q")
         self._lease, self._is_for_good = Lease(self._position, folder, plainly_opened), is_for_good
+        self._needs_a_lease = is_for_good or LOCAL_NODE.encode() not in VARIABLES_AT_START
+        """A local node shares its caller's fate, and asks for none. A checkpoint's worker may outlive both."""
         self.held: dict[int, int] = {}
         """With the status of each one's stop."""
         self.follows_the_worker = self.sees_every_call = self._has_lapsed = False
@@ -70,7 +73,8 @@ class Fence:
             is_on_time = now_ns() < self._leased_until + _ON_TIME_S * 1e9 and self._lease.is_in_an_item
             self._made = set()
             self._as_left = {*self._open_files(threads)} if is_on_time else set()
-        self.sees_every_call = bool(position[TASK] and (self._has_lapsed or position[IS_A_REPEAT]))
+        is_fenced = self._has_lapsed and self._needs_a_lease
+        self.sees_every_call = bool(position[TASK] and (is_fenced or position[IS_A_REPEAT]))
         return self.sees_every_call > had_seen_all or self.follows_the_worker < had_followed
 
     def rest_s(self) -> float:

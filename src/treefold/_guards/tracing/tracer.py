@@ -135,18 +135,14 @@ class SystemCallTracer:
         while True:
             has_threads = self._serve_stops()
             self._judge_the_held()
-            is_wanted = (
-                self._guards or self._programs.used or self._with_programs or time.monotonic() < self._kept_until
-            )
-            is_wanted = is_wanted or bool(self._fence and self._fence.is_wanted)
             try:
                 if thread := int((text := os.read(arrivals, 64)) or 0):
                     os.write(replies, b"%d" % self._admit(thread))
                     has_served = True
-                elif not (has_threads or (text and is_wanted)):  # A 0 says that no import is to follow.
+                elif not (has_threads or (text and self._is_wanted())):  # A 0 says that no import is to follow.
                     return
             except BlockingIOError:
-                if is_idle and has_served and not (has_threads or is_wanted):
+                if is_idle and has_served and not (has_threads or self._is_wanted()):
                     return
             # Its processor time counts as its worker's, so needless wakes would hide an item that hangs.
             is_lasting = self._is_watching or self._programs.followed or self._follows_the_worker()
@@ -154,6 +150,10 @@ class SystemCallTracer:
             is_idle = not self._is_woken_within(_REST_S if may_rest and is_idle else _IDLE_S)
             for thread in [*self._newborn] if is_idle else ():  # Its parent may have been killed.
                 self._born(thread, next(filter(None, self._threads.values()), None), False if self._filtered else None)
+
+    def _is_wanted(self) -> bool:
+        is_kept = self._guards or self._programs.used or self._with_programs or time.monotonic() < self._kept_until
+        return bool(is_kept or (self._fence and self._fence.is_wanted))
 
     def _is_woken_within(self, seconds: float) -> bool:
         until, fence = time.monotonic() + seconds, self._fence
