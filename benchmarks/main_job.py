@@ -26,7 +26,9 @@ from benchmarks.systems import Setup, fresh_site, on_treefold, require_installed
 from testbed import Unavailable
 from testbed.cluster import BedCluster
 
-PEERS = {name: importlib.import_module(f"benchmarks.systems.on_{name}") for name in ("mpi", "dask", "ray", "spark")}
+PEERS = {
+    name: importlib.import_module(f"benchmarks.systems.on_{name}") for name in ("mpi", "dask", "ray", "spark", "bare")
+}
 BASELINE_RUNS = 3  # before faults, to compare with
 SAVED_OPTIONS = (
     "mbit",
@@ -42,7 +44,7 @@ SAVED_OPTIONS = (
 )
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.main_job", description=__doc__)
     add_main_job(parser)
     option = parser.add_argument
@@ -72,7 +74,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     option("--peers-only", action="store_true", help="leave treefold out")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
-    args = parser.parse_args()
+    args = parser.parse_args(words)
 
     if args.peers == [] or (args.peers is None and args.peers_only):
         args.peers = list(PEERS)

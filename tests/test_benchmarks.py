@@ -35,6 +35,7 @@ ON_THE_TEST_BED = [
     "broadcast --nodes 2 --model-mb 4 --runs 1",
     "churn lost --nodes 2 --ideal-s 1 --item-s 0.1 --notice 10",
     "crowd --users 2 --nodes 2 --workers 1 --seconds 3 --shot-s 0.01 --think-s 0.1 --items 4 --environments 2",
+    "fast_links A --systems treefold bare --turns 1 --layout 3x1 --model-mb 4 --result-mb 3 --items 5 --runs 1",
     "gateway --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
     "imap --layout 2x1 --records 3 --values 1000 --seconds 0 --runs 1",
     "main_job --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
