@@ -13,7 +13,6 @@ import time
 import warnings
 
 import numpy as np
-import pylops
 import scipy.sparse as sparse
 import scipy.sparse.linalg as linalg
 from distributed import Client, wait
@@ -27,6 +26,8 @@ SIZE, GRID = X.size * Z.size, 260
 
 
 def kirchhoff(shot):
+    import pylops
+
     wavelet, _, centre = pylops.utils.wavelets.ricker(T[:41], f0=15)
     source, receivers = np.array([[100.0 + 40 * shot], [20.0]]), np.vstack([X[::2], np.full(60, 20.0)])
     with warnings.catch_warnings(action="ignore", category=FutureWarning):
@@ -43,7 +44,7 @@ def superlu(shot):
     def solve(vector, how="N"):
         return factors.solve(np.pad(vector, (0, GRID**2 - SIZE)).astype(complex), how)[:SIZE].real
 
-    return pylops.FunctionOperator(solve, lambda data: solve(data, "T"), SIZE, SIZE)
+    return linalg.LinearOperator((SIZE, SIZE), solve, lambda data: solve(data, "T"), dtype=float)
 
 
 def forward(operator, model):

@@ -70,6 +70,11 @@ def test_a_local_benchmark(command):
     assert run(f"-m benchmarks.{command}")
 
 
+def test_lsqr():
+    pytest.importorskip("distributed")
+    assert "treefold" in run("-m benchmarks.lsqr superlu --shots 1 --workers 1 --iterations 2 --repeats 1")
+
+
 @pytest.mark.parametrize("command", ON_THE_TEST_BED, ids=name_of)
 def test_a_benchmark_on_the_test_bed(testbed, command):
     testbed(1, mbit=100)  # to be skipped where there can be none

@@ -49,9 +49,11 @@ class _Builder:
         self._codecs: list[ValueCodec] = []
         self._workers_position, self._shows_items = new_position(), False
         variables = ask_the_recipe(RecipesVariables())
-        self.runner = Runner(buffers, ask_the_recipe, self._position, variables, keeping=self._keeping)
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._files = RecipesFiles(name, self._manifest.ignored_files, ask_the_recipe)
+        self.runner = Runner(
+            buffers, ask_the_recipe, self._position, variables, keeping=self._keeping, more_guards=[self._files]
+        )
 
     def build(self, items: Span, task: Task, begin: Callable[[], None], *, shows_items: bool) -> Checking:
         """At least the first of them."""
@@ -60,9 +62,8 @@ class _Builder:
         order = Compute(task.order.job, span, [], is_dry=task.order.is_dry, may_write=task.order.may_write)
         self._workers_position, self._shows_items, self._position[1] = task.position, shows_items, False
         try:
-            with self._files.checking():
-                done = self.runner.run(dataclasses.replace(task, order=order), TaskData([], {}), begin)
-                self._files.span = span[0], max(done)[1]
+            done = self.runner.run(dataclasses.replace(task, order=order), TaskData([], {}), begin)
+            self._files.check((span[0], max(done)[1]))
             if what := self.runner.unfinished():
                 raise ImpureFunction(f"{self._name} left {what} open for writing. A live value may only read files.")
             checking, fills = self.runner.take_notes()

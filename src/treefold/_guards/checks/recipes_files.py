@@ -3,6 +3,7 @@
 import os
 import sys
 import tempfile
+import threading
 from collections.abc import Iterator
 
 from treefold._engine.core.tree import Span
@@ -11,11 +12,13 @@ from treefold._guards.tracing import tracing, write_guard
 from treefold._guards.tracing.opened_files import UNSEEN, WRITTEN, OpenedFiles
 from treefold._libraries.cache_folders import cache_starts
 from treefold._python.contexts import around_users_code
+from treefold._shipping.loading.guard import Check, Guard
 from treefold._shipping.loading.other_files import unnoticed
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.recipe_questions import FilesOfBuilds, FileState
 from treefold._system.file_stamps import digest_at, times_at, times_of
+from treefold._system.lifetimes import Lifetime
 
 MOST_DIGESTED_BYTES = 256 << 20
 """A larger file has to keep its times."""
@@ -24,41 +27,70 @@ _CODE = (".py", ".pyc")
 """A job has its own copy of the user's modules."""
 
 
-class RecipesFiles:
+class RecipesFiles(Guard):
+    """It watches `setup` and the items, but no library's import, which makes a great many calls."""
+
+    lifetime = Lifetime.JOB
+
     def __init__(self, name: str, ignored: IgnoredFiles, ask: Ask) -> None:
-        self._name, self._ignored, self._ask = name, ignored, ask
+        self._name, self._ignored, self._ask, self._pid = name, ignored, ask, os.getpid()
         self._states: dict[tuple[str, str], FileState] = {}
-        self.span: Span = 0, 0
-        """The items that have been built."""
+        self._opened: dict[str, str] = {}
+        self._watched: threading.Thread | None = None
+
+    def setting_up(self) -> Check:
+        return self.mapping()
 
     @around_users_code
-    def checking(self) -> Iterator[None]:
-        workers_own = os.path.dirname(tempfile.gettempdir())
-        caches = cache_starts(*write_guard.cache_places())
-        own = (f"{each}/" for each in (sys.prefix, sys.base_prefix, workers_own))
-        try:
-            tracing.watch()
-            tracing.ask("note_reads", OpenedFiles((*_SYSTEM, *own, *caches)))
-        except OSError as error:
-            raise self._unseen(str(error)) from None
+    def mapping(self) -> Iterator[None]:
+        self._begin()
         try:
             yield
         finally:
-            opened: dict[str, str] = {}
-            while batch := tracing.ask("take_reads"):
-                opened.update(batch)
+            self._end()
+
+    def watches_libraries(self) -> bool:
+        return self._watched is threading.current_thread() and os.getpid() == self._pid
+
+    @around_users_code
+    def importing_a_library(self) -> Iterator[None]:
+        if is_watched := self.watches_libraries():
+            self._end()
+        try:
+            yield
+        finally:
+            if is_watched:
+                self._begin()
+
+    def check(self, span: Span) -> None:
+        """Once these items have been built."""
+        opened, self._opened = self._opened, {}
         if why := opened.get(UNSEEN):
             raise self._unseen(why)
         with unnoticed():
-            self._compare({path: how for path, how in opened.items() if self._counts(path)})
+            self._compare(span, {path: how for path, how in opened.items() if self._counts(path)})
+
+    def _begin(self) -> None:
+        workers_own = os.path.dirname(tempfile.gettempdir())
+        own = (f"{each}/" for each in (sys.prefix, sys.base_prefix, workers_own))
+        try:
+            tracing.ask("note_reads", OpenedFiles((*_SYSTEM, *own, *cache_starts(*write_guard.cache_places()))))
+        except OSError as error:
+            raise self._unseen(str(error)) from None
+        self._watched = threading.current_thread()
+
+    def _end(self) -> None:
+        was_watched, self._watched = self._watched, None
+        while was_watched and os.getpid() == self._pid and (batch := tracing.ask("take_reads")):
+            self._opened = dict(batch) | self._opened
 
     def _counts(self, path: str) -> bool:
         is_code = path.endswith(_CODE) or "/__pycache__/" in path or "/site-packages/" in path
         return not (is_code or self._ignored.matches(path))
 
-    def _compare(self, opened: dict[str, str]) -> None:
+    def _compare(self, span: Span, opened: dict[str, str]) -> None:
         found = {path: self._state(path, times_at(path) if how == WRITTEN else how) for path, how in opened.items()}
-        if not (answer := self._ask(FilesOfBuilds(self.span, tuple(sorted(found.items()))))):
+        if not (answer := self._ask(FilesOfBuilds(span, tuple(sorted(found.items()))))):
             return  # This is their first build.
         began_ns, first = answer
         for path in sorted(each for each in first.keys() | found.keys() if opened.get(each) != WRITTEN):

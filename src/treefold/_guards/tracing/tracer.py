@@ -117,6 +117,7 @@ class SystemCallTracer:
         """Those that have ended, and go on following the programs that they have left to be fed."""
         self._writes: Any = None
         self._reads: Any = None
+        self._notes_reads = False
         self._fence = fence
         self._arriving: set[int] = set()
         """Those that are about to ask for something."""
@@ -214,12 +215,12 @@ class SystemCallTracer:
         self._observers.insert(0, observer)
 
     def note_reads(self, thread: int, observer: Observer) -> None:
-        """Until `take_reads`."""
-        self._reads = observer
-        self._observers.insert(0, observer)
+        """Until `take_reads`, every thread stops at every call. A filter would slow the worker for good."""
+        self._reads, self._notes_reads = observer, True
+        self._stop_the_others(thread)
 
     def take_reads(self, thread: int) -> list[tuple[str, Any]]:
-        self._observers[:] = [each for each in self._observers if each is not self._reads]
+        self._notes_reads, self._kept_until = False, time.monotonic() + _KEPT_S
         return _as_many_as_fit(self._reads.changes)
 
     def review_the_fence(self, thread: int = 0) -> None:
@@ -377,7 +378,7 @@ class SystemCallTracer:
 
     def _stops_at_every_call(self, thread: int) -> bool:
         under_way = self._arriving, self._refused, self._awaited, self._interruptions.going_on, self._installing
-        if any(thread in each for each in under_way) or self._filtered.get(thread) is False:
+        if self._notes_reads or any(thread in each for each in under_way) or self._filtered.get(thread) is False:
             return True
         if set_up := self._only_set_up_of(thread):
             return thread not in self._filtered or set_up.wants_another_stop()
@@ -506,7 +507,7 @@ class SystemCallTracer:
                     raise OSError("fn ran a 32-bit program")
                 self._inspect(thread, event, number)
             except Exception as error:
-                for observer in self._observers:
+                for observer in self._observers + [self._reads] * self._notes_reads:
                     observer.lose_sight(str(error))
             if before != bytes(registers):
                 ptrace(_SET_REGISTERS, thread, ctypes.addressof(vector), 1)
@@ -539,6 +540,8 @@ class SystemCallTracer:
         )  # A trial is no item.
         observers = observers[-1:] if call in CHANGE_MODES else observers  # Only the last has asked for those.
         is_entering = number == _AT_A_CALL and registers[machine.at_entry[0]] == machine.at_entry[1]
+        if is_entering and self._notes_reads:
+            self._reads.called(thread, call, arguments)
         if number == _AT_A_CALL and not is_entering:
             for tell in self._awaited.pop(thread, ()):
                 tell(max(-ctypes.c_long(registers[machine.result]).value, 0))

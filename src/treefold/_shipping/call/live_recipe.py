@@ -12,11 +12,6 @@ from treefold._shipping.pack.question import Question
 from treefold._shipping.pack.recipe_questions import FilesOfBuilds, FileState, Findings, RecipesVariables
 
 
-def is_built(value: object) -> int:
-    """The `fn` of the job that has the values built."""
-    return 1
-
-
 class LiveRecipe:
     def __init__(self, job: RecordedJob) -> None:
         """`job` is never run by itself. It answers for the first build, and `settle` then lets go of it."""
