@@ -6,13 +6,16 @@ being complete, `early_delivery` sends finished subtrees to the driver.
 
 from math import inf
 
+from treefold._engine.core import ranges
 from treefold._engine.core.job.early_delivery import EarlyDelivery
 from treefold._engine.core.job.losses import LEAST_TRANSFERS, Losses
+from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.pieces import Pieces
 from treefold._engine.core.job.reduction import Reduction
 from treefold._engine.core.job.roster import Roster
 from treefold._engine.core.job.sections import Sections
 from treefold._engine.core.job.spares import Spares
+from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.timings import MOST_AT_RISK_S
 from treefold._engine.core.tree import floor_power_of_two
 
@@ -21,6 +24,8 @@ GRAIN_TRANSFERS = 4  # a span is not cut below so many transfers' worth of one n
 SHORT_LIFE, SHORTEST_LIFE = 200, 40
 """In transfers of a partial. Below the first, subtrees go to the driver early. Below the second, none is copied."""
 MOST_PARTS, MOST_PARTS_OF_A_SECTION = 32, 4
+SMALL_COPY, CHEAP_COPY = 1 / 4, 1 / 16
+"""Beside the last round a node copies so much of the result, or for so much of the time that its loss would cost."""
 DRIVERS_SHARE = 1 / 4  # of its memory, for values that it cannot merge yet
 
 
@@ -32,12 +37,14 @@ class Safekeeping:
         self._pieces, self._sections, self._reduction = pieces, sections, reduction
         self._spares, self._early = Spares(roster, pieces), EarlyDelivery(roster, sections)
         self._has_one_result = not roster.goals.has_sections
-        self._look_at = -inf
+        self._look_at, self._was_final = -inf, False
         self.drivers_memory: float = inf
         self.is_on = False
 
     def plan(self, link_rate: float, now: float) -> None:
         losses, reduction, members = self._losses, self._reduction, self._roster.members.values()
+        if reduction.is_final != self._was_final:  # the last pieces have just come
+            self._look_at, self._was_final = -inf, reduction.is_final
         if losses.life_s == inf or now < self._look_at or not (busy_s := sum(m.heard.work.busy_s for m in members)):
             return
         self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
@@ -60,8 +67,18 @@ class Safekeeping:
         is_dear = LEAST_TRANSFERS * transfer_s > MOST_AT_RISK_S
         if losses.life_s < (SHORT_LIFE if is_dear and losses.have_all_had_notice else SHORTEST_LIFE) * transfer_s:
             period_s = inf
-        if not (reduction.is_final and not reduction.restarts):  # one try at the last round has the links to itself
-            self._spares.copy(period_s / 3 / item_s, in_round if not reduction.restarts else set())
+        most_waves = period_s / 3 / item_s
+        if not reduction.is_final:
+            in_round = in_round if not reduction.restarts else set()
+            self._spares.copy(lambda source, _: most_waves * source.cores, in_round)
+        else:  # one try at the last round has the links to itself, but for copies that cost it little
+
+            def most_items(source: Member, at_risk: Ranges) -> float:
+                if period_s < inf and _is_worth_a_last_copy(source, at_risk, link_rate):
+                    return 0
+                return most_waves * source.cores if reduction.restarts else inf
+
+            self._spares.copy(most_items, set())
 
     def _deliver_early(self, result_bytes: int, transfer_s: float) -> None:
         goals, is_short_lived = self._goals, self._losses.recur and self._losses.life_s < SHORT_LIFE * transfer_s
@@ -72,3 +89,11 @@ class Safekeeping:
         elif self._has_one_result and (is_short_lived or (self._reduction.restarts > 1 and not stores)):
             most_values = DRIVERS_SHARE * self.drivers_memory / max(result_bytes, 1)
             self._early.plan([*goals.open], goals.count / MOST_PARTS, most_values)
+
+
+def _is_worth_a_last_copy(source: Member, at_risk: Ranges, link_rate: float) -> bool:
+    """However many nodes share a lost piece's items, the round waits for the longest."""
+    work, pieces = source.heard.work, source.heard.pieces.items()
+    nbytes = sum(form.nbytes for span, form in pieces if ranges.touching(at_risk, span))
+    redo_bytes = work.longest_item_s * link_rate
+    return nbytes <= max(CHEAP_COPY * redo_bytes, min(SMALL_COPY * work.dense_bytes, redo_bytes))

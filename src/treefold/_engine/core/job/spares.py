@@ -5,12 +5,14 @@ and drop what lies within a longer piece of their own, so a node has about as ma
 """
 
 from collections import Counter, defaultdict, deque
+from collections.abc import Callable
 from itertools import islice
 
 from treefold._engine.core import ranges
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.pieces import Ending, Pieces, Transfer
 from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.timings import HEIRS_PATIENCE_S
 from treefold._engine.core.tree import Span, children, floor_power_of_two, length
 
@@ -32,8 +34,8 @@ class Spares:
         for member in live:
             self._order(member, period_s, in_use)
 
-    def copy(self, most_waves: float, leaving_soon: set[Span]) -> None:
-        """A node may be left with so many items for each of its cores in pieces that no other has."""
+    def copy(self, most_items: Callable[[Member, Ranges], float], leaving_soon: set[Span]) -> None:
+        """`most_items` says how many a node may be left with, of those that are in pieces that no other has."""
         live = self._roster.live
         safe = ranges.union(ranges.overlaps(member.heard.done for member in live), self._transfers, leaving_soon)
         able = [m for m in live if m.heard.has_inputs and m.role != "slow" and not m.is_doubted]
@@ -48,8 +50,9 @@ class Spares:
         outbound = Counter(transfer.source for transfer in self._transfers.values())
         for source in live:
             at_risk = ranges.subtract(ranges.union(source.heard.pieces), safe)
+            most = most_items(source, at_risk) if at_risk else 0
             for span in sorted(source.heard.pieces, key=length, reverse=True) if at_risk else ():
-                if ranges.size(at_risk) <= most_waves * source.cores or outbound[source] >= MOST_OUTBOUND:
+                if ranges.size(at_risk) <= most or outbound[source] >= MOST_OUTBOUND:
                     break
                 if ranges.intersect([span], at_risk) and (target := self._target(span, source, edges, turns)):
                     at_risk = ranges.subtract(at_risk, [span])
