@@ -24,6 +24,8 @@ class Relays:
         self._acquitted: set[Member] = set()
         self._half_fed: set[NodeId] = set()
         """Beside a lone source, the nodes that have all of the driver's tree."""
+        self._untried: set[tuple[NodeId, NodeId]] = set()
+        """Each node with a source that it was moved to part-way, until a transfer between them has timed out."""
 
     @property
     def link_rate(self) -> float:
@@ -34,6 +36,12 @@ class Relays:
         first, second = member.ordered.sources or (None, None)
         if first and second and status.state == "admitted" and not status.has_inputs:
             self._watch.observe(member.id, status, (first.id, second.id))
+
+    def excuses_a_time_out(self, member: Member, source: Member) -> bool:
+        """Once, since a new connection starts slowly on a full link. A cut gives some relay a third child for good."""
+        is_excused = (member.id, source.id) in self._untried and not member.heard.has_inputs
+        self._untried.discard((member.id, source.id))
+        return is_excused
 
     def plan(self, live: list[Member], *, changed: bool) -> None:
         if changed:
@@ -99,6 +107,8 @@ class Relays:
                 second = Peer(DRIVER)
             sources = (Peer(DRIVER), Peer(DRIVER)) if member is self._feed.member else (first, second)
             if not member.heard.has_inputs and sources != member.ordered.sources:
+                moves = zip(sources, member.ordered.sources or sources, strict=True)
+                self._untried.update((member.id, new.id) for new, old in moves if new and old and new != old)
                 member.ordered.sources = sources
                 self._touched.add(member.id)
 

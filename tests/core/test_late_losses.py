@@ -1,0 +1,76 @@
+"""What a loss costs in the broadcast and in the last round, in the simulator."""
+
+from dataclasses import replace
+
+import pytest
+
+from simulator import faults
+from simulator.node_state import NodeJob
+from simulator.scale import healthy_job
+from simulator.scenario import MB, Fault
+from simulator.world import World
+
+LONG_ITEM_S = 30.0
+
+
+def started(scenario, **job):
+    never = Fault("power_off", "map", 1e6, None, (0,), 0)  # or the world would allow no item to be mapped twice
+    jobs = [replace(scenario.jobs[0], **job)]
+    world = World(replace(scenario, jobs=jobs, link_rate=62.5e6, heal_at=1e5, faults=[never]))
+    world.drivers[0].link_rate = world.scenario.link_rate
+    world.start()
+    world.clock.run(0.1)
+    return world, world.drivers[0].runs["job0"].coordinator
+
+
+def power_off(world, node):
+    faults.strike(world, Fault("power_off", "map", 0, None, (node,), 0))
+
+
+def at_the_last_round(*, has_lost_a_node):
+    scenario = healthy_job(5, 1, 10, LONG_ITEM_S, "even")
+    world, coordinator = started(scenario, partial_bytes=100 * MB)
+    if has_lost_a_node:
+        world.clock.after(LONG_ITEM_S / 2, power_off, world, 4)
+    world.clock.run(1000, until=lambda: coordinator.reduction.is_final)
+    return world, coordinator
+
+
+@pytest.mark.parametrize("victim", [1, 3])
+def test_a_further_loss_in_the_last_round_costs_no_long_item(victim):
+    world, coordinator = at_the_last_round(has_lost_a_node=True)
+    began = world.clock.now
+    world.clock.after(4.0, power_off, world, victim)  # the copies share the links with the round
+    world.clock.run(200, until=world.all_ended)
+    assert coordinator.reduction.rounds > 1
+    assert world.clock.now < began + LONG_ITEM_S / 2
+
+
+def test_a_job_that_has_lost_no_node_copies_nothing_beside_its_round():
+    world, coordinator = at_the_last_round(has_lost_a_node=False)
+    world.clock.run(200, until=lambda: world.all_ended() or coordinator.pieces.transfers())
+    assert world.all_ended()
+
+
+@pytest.mark.parametrize(("time_outs", "is_cut"), [(1, False), (1000, True)])
+def test_one_time_out_of_a_new_source_does_not_cut_the_pair(monkeypatch, time_outs, is_cut):
+    connect, tries = NodeJob.connect, {}
+
+    def slow_at_first(job, peer, patience_s):
+        pair = job.node.id, peer.id
+        tries.setdefault(pair, time_outs * (job.node.clock.now > 1 and peer.id in coordinator.members))
+        if tries[pair] > 0:
+            tries[pair] -= 1
+            struck.add(pair)
+            yield patience_s
+            raise TimeoutError
+        return (yield from connect(job, peer, patience_s))
+
+    struck = set()
+    monkeypatch.setattr(NodeJob, "connect", slow_at_first)
+    world, coordinator = started(healthy_job(8, 1, 8, 1.0, "even"), buffer_sizes=[600 * MB], partial_bytes=1000)
+    world.clock.after(2.0, power_off, world, 1)
+    world.clock.run(100, until=lambda: all(each.heard.has_inputs for each in coordinator.members.values() if each.live))
+    live = {node for node, member in coordinator.members.items() if member.live}
+    assert struck and len(live) == 7
+    assert any(coordinator.members[node].cut_from & live for node in live) == is_cut
