@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from simulator.faults import strike
 from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
 from simulator.world import World
@@ -58,3 +59,20 @@ def test_a_node_that_is_back_gives_up_the_items_that_a_leaving_one_has_begun(kin
     for paused in (0, 1):
         faults = [Fault("pause", "map", 0.5, 8, (paused,), 0), notice(5, 1 - paused, kind=kind)]
         World(replace(scenario, jobs=[job], faults=faults, heal_at=900)).play()
+
+
+def test_a_drain_does_not_wait_for_a_job_that_is_only_winding_down():
+    scenario = healthy_job(3, 1, 3, 1.0, "even")
+    job = replace(scenario.jobs[0], elapsed_s=[0.0, 1.0, 100.0, 101.0], partial_bytes=8, writes=True)
+    world = World(replace(scenario, jobs=[job], faults=[notice(1e6, 0)], heal_at=1e7))
+    world.start()
+    world.clock.run(5)
+    coordinator, nodes = world.drivers[0].runs["job0"].coordinator, [machine.host for machine in world.machines]
+    coordinator.wind_down(world.clock.now, is_called_off=True)
+    world.clock.run(1)
+    heard = [coordinator.members[node.id].heard for node in nodes]
+    idle = next(at for at, each in enumerate(heard) if each.pieces and not each.mapping)
+    strike(world, notice(0, idle, kind="drain", replaced_in_s=None))
+    world.clock.run(2)
+    assert not nodes[idle].alive and any(each.mapping for each in heard)
+    assert coordinator.members[nodes[idle].id].outcome == "left"

@@ -55,6 +55,14 @@ class Handover:
             if not (status.done or status.mapping):  # it does not wait to be told
                 self._release(member, now)
 
+    def heard_while_winding_down(self, member: Member, status: Status, now: float) -> None:
+        """No piece is needed any more, so a leaving node does not wait for the items that others have begun."""
+        is_at_work = member.heard.tasks or status.mapping or member.to_map_again
+        if status.is_leaving and not is_at_work and self._roster.is_up_to_date(member):
+            if Cause.LEFT not in member.causes:
+                self._roster.touched.add(member.id)
+            self._roster.mark(member, Cause.LEFT, now)
+
     def plan(self, now: float, *, is_reducing: bool) -> None:
         """Call it after the leaving nodes' unstarted items have been given out, since pieces follow those.
 
