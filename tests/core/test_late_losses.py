@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from simulator import faults
+from simulator import faults, stripes
 from simulator.node_state import NodeJob
 from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
@@ -50,6 +50,18 @@ def test_a_job_that_has_lost_no_node_copies_nothing_beside_its_round():
     world, coordinator = at_the_last_round(has_lost_a_node=False)
     world.clock.run(200, until=lambda: world.all_ended() or coordinator.pieces.transfers())
     assert world.all_ended()
+
+
+def test_nodes_that_map_a_broken_rounds_items_send_one_partial_in_the_next(monkeypatch):
+    monkeypatch.setattr(stripes, "BATCHES", 24)  # with few, filling the pipeline would take most of the round
+    world, coordinator = started(healthy_job(8, 1, 16, 5.0, "even"), partial_bytes=200 * MB)
+    transfer_s = 200 * MB / world.scenario.link_rate
+    world.clock.run(100, until=lambda: coordinator.reduction.is_final)
+    world.clock.after(1.0, power_off, world, 3)
+    world.clock.run(100, until=lambda: coordinator.reduction.rounds > 1)
+    began = world.clock.now
+    world.clock.run(100, until=world.all_ended)
+    assert transfer_s < world.clock.now - began < 1.5 * transfer_s
 
 
 @pytest.mark.parametrize(("time_outs", "is_cut"), [(1, False), (1000, True)])

@@ -49,6 +49,17 @@ class _Sending:
     """None while the source adds up its pieces of the span."""
 
 
+def easiest_to_free_first(members: list[Member], count: int) -> list[Member]:
+    """The first have one piece, whose sibling is on a node that is not among them.
+
+    They can send it there while they map a broken round's lost items, and then have only one partial for the next.
+    """
+    pieces = {span: member for member in members if len(member.heard.pieces) == 1 for span in member.heard.pieces}
+    pairs = (children(above) for span in pieces if (above := parent(span, count)))
+    first = {pieces[left] for left, right in pairs if left in pieces and right in pieces}
+    return sorted(members, key=lambda member: member not in first)
+
+
 class SendingAhead:
     def __init__(self, count: int, roster: Roster, pieces: Pieces) -> None:
         self._count, self._roster, self._pieces = count, roster, pieces
