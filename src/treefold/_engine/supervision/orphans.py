@@ -17,11 +17,20 @@ _RLIMIT_LOCKS = 10
 _FIRST_MARK = 1 << 30
 UNMARKED = -_FIRST_MARK
 """What `worker_of` gives after `unmark`."""
+_A_RANK = 1 << 40
+"""A mark has the worker below this, and the rank above."""
 
 
 def mark_descendants(worker: int) -> None:
     with contextlib.suppress(ValueError):  # A site has lowered the hard limit.
         resource.setrlimit(_RLIMIT_LOCKS, (_FIRST_MARK + worker, resource.getrlimit(_RLIMIT_LOCKS)[1]))
+
+
+def mark_rank(rank: int) -> None:
+    """Tells its descendants from the other ranks', and from `mpiexec`. They are still their worker's."""
+    with contextlib.suppress(ValueError):
+        mark, most = resource.getrlimit(_RLIMIT_LOCKS)
+        resource.setrlimit(_RLIMIT_LOCKS, (mark + (rank + 1) * _A_RANK, most))
 
 
 def unmark(pid: int) -> None:
@@ -56,8 +65,12 @@ def _children() -> list[int]:
 
 
 def worker_of(pid: int) -> int | None:
+    return None if (mark := mark_of(pid)) is None else mark % _A_RANK - _FIRST_MARK
+
+
+def mark_of(pid: int) -> int | None:
     with contextlib.suppress(OSError):  # It has changed its user.
-        return resource.prlimit(pid, _RLIMIT_LOCKS)[0] - _FIRST_MARK
+        return resource.prlimit(pid, _RLIMIT_LOCKS)[0]
     return None
 
 

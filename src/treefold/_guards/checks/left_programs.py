@@ -7,7 +7,7 @@ import stat
 from collections.abc import Iterable
 from pathlib import Path
 
-from treefold._engine.supervision.orphans import worker_of
+from treefold._engine.supervision.orphans import mark_of
 from treefold._guards.open_files.fed_programs import children_of, command_of, descendants_of, is_running
 from treefold._libraries.mpi import is_a_process_manager
 from treefold._shipping.loading.other_files import unnoticed
@@ -49,10 +49,10 @@ def _but_managers(process: int) -> list[int]:
 
 
 def _listed() -> set[int]:
-    worker, mark = os.getpid(), worker_of(os.getpid())
+    worker, mark = os.getpid(), mark_of(os.getpid())
     with unnoticed():  # Its folder of threads stands in for a working folder that is missing.
         children = children_of(worker) + children_of(os.getppid())
-    return {each for each in children if each != worker and worker_of(each) == mark}
+    return {each for each in children if each != worker and mark_of(each) == mark}
 
 
 def _pipe_ends(processes: Iterable[int]) -> tuple[set[str], set[str]]:
