@@ -59,6 +59,15 @@ def variables_for_mpiexec(folder: str, *, lacks_cores: bool) -> dict[str, str]:
     return defaults | own | UNBOUND | _ON_THIS_MACHINE | _ENDS_BY_ITSELF | _FIXED_SUMS | {"TMPDIR": folder}
 
 
+def callers_variables() -> dict[str, str | None]:
+    """How Devito is to split a grid, which it reads as it is imported. Only a rank may follow the caller in that."""
+    variables = {name: os.environ.get(name) for name in ("DEVITO_MPI", "DEVITO_TOPOLOGY")}
+    if devito := sys.modules.get("devito"):
+        mode = devito.configuration["mpi"]
+        variables["DEVITO_MPI"] = mode if isinstance(mode, str) else str(int(mode))
+    return variables
+
+
 class World:
     """This process as a rank. It starts MPI."""
 
