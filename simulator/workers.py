@@ -277,7 +277,7 @@ class Workers:
         elif spec.page_bytes and not operands[0] == start // spec.page_items == (stop - 1) // spec.page_items:
             raise Violation(f"{node.id} gave page {operands[0]} to {task}")
         else:
-            end = start + 1 if worker.is_to_stop else stop
+            end = start + 1 if worker.is_to_stop or spec.ranks else stop
             self._map_until(worker, spec, node.clock.now, node.machine.cpu_slowdown, end)
 
     def _map_until(self, worker: Worker, spec: JobSpec, began: float, slowdown: float, end: int) -> None:

@@ -2,7 +2,10 @@
 
 import os
 import signal
+import socket
+import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -90,7 +93,35 @@ def hoard(nbytes):
 
 
 def start_a_program(shot):
-    import subprocess
-
     code = "from mpi4py import MPI; print(MPI.COMM_WORLD.size)"
     return world().gather(int(subprocess.check_output([sys.executable, "-c", code])))
+
+
+def write_and_sum(folder, victim, shot):
+    """Rank 1 writes the shot's file. On the victim it first waits to be told, and the other nodes wait for that."""
+    is_the_victim = socket.gethostname() == victim
+    if world().rank == 1:
+        if is_the_victim:
+            Path(folder, "begun").mkdir(exist_ok=True)
+        while not Path(folder, "go on" if is_the_victim else "begun").exists():
+            time.sleep(0.01)
+        Path(folder, f"{shot}.out").write_text(socket.gethostname())
+    return world().reduce(np.random.default_rng([shot, world().rank]).standard_normal(1000))
+
+
+def run_programs(shot):
+    """After an item that has started none, since a worker then knows that it has no children."""
+    if shot:
+        subprocess.run(["true"], check=True)
+    return world().reduce(shot)
+
+
+def split_a_grid(is_gathered, shot):
+    from devito import Function, Grid
+
+    field = Function(name="field", grid=Grid((8, 8)))
+    field.data[:] = shot
+    if is_gathered:
+        whole = field.data_gather(rank=0)
+        return on_rank_0([(field.shape, np.shape(whole), np.sum(whole))])
+    return on_rank_0([np.asarray(field.data)])

@@ -4,6 +4,9 @@ import functools
 import operator
 import os
 import re
+import signal
+import sys
+import time
 
 import numpy as np
 import psutil
@@ -11,7 +14,9 @@ import pytest
 
 import treefold
 from tests.ranks import items
-from tests.ranks.conftest import nodes_with
+from tests.ranks.mpis import nodes_with
+from treefold._engine.node.footprint import children_of
+from treefold._engine.node.pulse import GroupsPulse
 from treefold._options import with_defaults
 from treefold._serial import run_serially
 
@@ -120,3 +125,42 @@ def test_other_misuses_are_refused():
         treefold.accumulate(max, [1], shape=1, **TWO)
     with pytest.raises(TypeError, match="inside fn or op takes no ranks_per_worker"):
         run_serially(abs, max, [1], with_defaults(TWO))
+
+
+@only_mpich
+def test_the_rest_of_its_group_is_no_program_that_a_rank_has_left(cluster):
+    assert cluster.map_reduce(items.run_programs, operator.add, range(3), **TWO) == 6
+
+
+@only_mpich
+def test_devito_splits_its_grids_as_the_caller_says_and_a_part_is_refused(cluster):
+    devito = pytest.importorskip("devito")
+    with devito.switchconfig(mpi=True):
+        seen = cluster.map_reduce(functools.partial(items.split_a_grid, True), operator.add, [2], **TWO)
+        assert seen == [((4, 8), (8, 8), 128)]
+        with pytest.raises(treefold.JobError, match="spread over the ranks"):
+            cluster.map_reduce(functools.partial(items.split_a_grid, False), operator.add, [2], **TWO)
+
+
+def test_a_rank_that_hangs_shows_although_the_other_spins():
+    script = f"sleep 1000 & {sys.executable} -Sc 'while True: pass' & sleep 1000 & wait"
+    leader = psutil.Popen(script, shell=True, start_new_session=True)
+    try:
+        while len(children := children_of(leader.pid)) < 3 or psutil.Process(children[2]).name() != "sleep":
+            time.sleep(0.01)
+        spinner = psutil.Process(children[1])
+
+        def after_more_spinning(pulse):
+            before = sum(spinner.cpu_times()[:2])
+            while sum(spinner.cpu_times()[:2]) < before + 0.03:
+                time.sleep(0.01)
+            return pulse.take(leader.pid)
+
+        assert len({*map(after_more_spinning, [GroupsPulse(1)] * 3)}) == 3
+        os.kill(children[2], signal.SIGSTOP)
+        while psutil.Process(children[2]).status() != psutil.STATUS_STOPPED:
+            time.sleep(0.01)
+        assert len({*map(after_more_spinning, [GroupsPulse(2)] * 3)}) == 1
+    finally:
+        os.killpg(leader.pid, signal.SIGKILL)
+        leader.wait()

@@ -25,6 +25,7 @@ from treefold._engine.core.tree import Span
 from treefold._engine.node.arena import Segment
 from treefold._engine.node.client import Client
 from treefold._engine.node.footprint import Gauge, activity, orphans_bytes
+from treefold._engine.node.pulse import GroupsPulse
 from treefold._engine.supervision.protocol import (
     INLINE_BYTES,
     LENGTH,
@@ -84,6 +85,7 @@ class WorkerProcess:
         self._peak: tuple[JobId, int] = "", 0
         self._messages_since_peak = 0
         self._gauge: Gauge | None = None
+        self.pulse: GroupsPulse | None = None
         self.orphans: list[int] = []
         self._orphans_bytes = 0
         """Its descendants that the zygote has adopted."""
@@ -198,6 +200,8 @@ class WorkerProcess:
 
     def activity(self) -> int:
         """Its tracer wakes for every lease, which must not hide an item that hangs."""
+        if self.pulse and self.pid:
+            return self.pulse.take(self.pid)
         tracer = self.position()[TRACER]
         return sum(activity(each, is_coarse=each == tracer) for each in (self.pid, *self.orphans)) if self.pid else 0
 
