@@ -199,3 +199,25 @@ def test_values_outlive_a_node(run):
             velocity[:] = 0
             assert list(derived) == expected == list(cluster.imap(lambda solver: solver.apply(model), solvers))
     """)
+
+
+def test_a_plain_value_that_is_slow_to_load_is_loaded_once_and_never_changes(run):
+    run("""
+        import argparse, fractions
+
+        def marks(cluster, values):  # as a library fills a private field on first use
+            return list(cluster.imap(lambda value: vars(value).setdefault("_mark", os.urandom(8)), values))
+
+        def total(**options):
+            return cluster.map_reduce(lambda value: value.numbers[1], operator.add, values, **options)
+
+        with treefold.Cluster.local(1, 1) as cluster:
+            make = lambda shot: argparse.Namespace(numbers=[fractions.Fraction(shot, k) for k in range(1, 20_000)])
+            values = cluster.persist(make, [2, 4])
+            assert marks(cluster, values) == marks(cluster, values)
+            with raises(treefold.ImpureFunction, "never changes"):
+                cluster.map_reduce(lambda value: value.numbers.pop(0), operator.add, values)
+            assert total() == 3
+            cluster.map_reduce(lambda value: value.numbers.pop(0), operator.add, values, scratch=True)
+            assert total() == 3
+    """)

@@ -1,5 +1,6 @@
 """Knows items by their content, so that `_engine/core/whereabouts` can send each back to where its state is."""
 
+import functools
 import threading
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import replace
@@ -8,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from treefold._driver.call import Call
 from treefold._driver.job import Job
 from treefold._driver.purpose import Launch
 from treefold._engine.core.whereabouts import MOST_ITEMS, Placement, Whereabouts
@@ -23,9 +25,9 @@ class Placing:
         self._lock, self._whereabouts = threading.RLock(), Whereabouts()
         self._lessons: dict[Job[Any], Callable[[], None]] = {}
 
-    def place(self, job: Job[Any], launch: Launch[PackedJob]) -> None:
+    def place(self, call: Call, launch: Launch[PackedJob]) -> None:
         """In the caller's thread. A call whose items have built nothing pays for no look at them."""
-        admit, items = launch.admit, launch.source.inputs.items
+        job, admit, items = call.job, launch.admit, launch.source.inputs.items
         if admit.count > MOST_ITEMS:
             return
         series = [*admit.live, *admit.reads][:1]
@@ -49,6 +51,13 @@ class Placing:
         launch.policy = replace(launch.policy, placement=placement, homes=homes)
         self._lessons[job] = learn
         job.add_done_callback(self._learn)
+        call.let_go = functools.partial(self._learn_and_let_go, job, call.let_go)
+
+    def _learn_and_let_go(self, job: Job[Any], let_go: Callable[[], None]) -> None:
+        """Nothing may hold the items once a call has returned, and the job's callback may be yet to run."""
+        if job.done():
+            self._learn(job)
+        let_go()
 
     def _learn(self, job: Any) -> None:
         with self._lock:

@@ -12,6 +12,7 @@ from treefold._engine.core.parcels import Parcel, SeriesId
 from treefold._engine.core.tree import Span
 from treefold._engine.partials.encoding import Encoded
 from treefold._guards.checks.live_items import LiveItem
+from treefold._guards.checks.loaded_values import LoadedValues
 from treefold._shipping.loading.guard import Task
 from treefold._shipping.loading.inputs import FileRange
 from treefold._shipping.pack.manifest import Manifest
@@ -22,6 +23,8 @@ Buffers = list[list[FileRange]]
 
 class Live(Protocol):
     """The worker's live values. See `_worker/live`."""
+
+    loaded: LoadedValues
 
     def build(self, task: Task, manifest: Manifest, buffers: Buffers, ask: Ask, begin: Callable[[], None]) -> Task: ...
     def find(self, series: SeriesId, index: int) -> LiveItem | None: ...

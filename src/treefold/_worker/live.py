@@ -19,6 +19,7 @@ from treefold._engine.core.tree import Span, first_span
 from treefold._engine.supervision.protocol import Compute
 from treefold._errors import ImpureFunction
 from treefold._guards.checks.live_items import LiveItem
+from treefold._guards.checks.loaded_values import LoadedValues
 from treefold._guards.checks.recipes_files import RecipesFiles
 from treefold._shipping.loading.guard import Task
 from treefold._shipping.loading.inputs import read_extents
@@ -98,6 +99,7 @@ class LiveValues:
     def __init__(self) -> None:
         self._builders = defaultdict[SeriesId, list[_Builder]](list)
         self._jobs: dict[_Builder, str] = {}
+        self.loaded = LoadedValues()
         self.notes = _NOTHING
         """Of the last task's builds."""
 
@@ -136,17 +138,21 @@ class LiveValues:
     def drop(self, manifest: Manifest, items: Collection[int] | None) -> None:
         """`fn` has broken off at these. With None its task has failed, and may have changed what all values share."""
         if (columns := manifest.persistence.reads) and (items is None or items):
+            for series in columns.lasting:
+                self.loaded.drop(series)
             for builder in (each for series in columns.live for each in self._builders[series]):
                 kept = () if items is None else (it for it in builder.values if it // (columns.block or 1) not in items)
                 builder.is_spent, builder.values = True, {index: builder.values[index] for index in kept}
 
     def add_notes(self, checking: Checking) -> Checking:
         """To those of the task that has just run."""
-        notes, self.notes = self.notes, _NOTHING
+        notes = replace(self.notes, building_s=self.notes.building_s + self.loaded.building_s)
+        self.notes, self.loaded.building_s = _NOTHING, 0.0
         return _together(checking, notes)
 
     def release(self, series: SeriesId) -> bool:
         """False if the worker has to end."""
+        self.loaded.drop(series)
         return self._close(self._builders.pop(series, []))
 
     def tidy_up(self) -> bool:

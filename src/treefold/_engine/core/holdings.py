@@ -269,7 +269,7 @@ class Holdings:
         keeps, self._keeps = self._keeps, defaultdict(Keep)
         for keep in keeps.values():
             keep.irreplaceable = [series.id for series in self.kept.values() if series.irreplaceable]
-            keep.live, keep.newest = [series.id for series in self.kept.values() if series.is_live], self._last_id
+            keep.live, keep.newest = [*self.kept], self._last_id
         return [*(SendKeep(node, keep) for node, keep in keeps.items()), *commands]
 
     def _needs(self, wanted: list[Series], *, counts_the_silent: bool = False) -> dict[Series, Ranges]:
@@ -314,8 +314,9 @@ class Holdings:
         earlier, self.kept = self.kept, {series.id: series for series in (*used, *starts, *needs, *repaired)}
         for series in (series for series in earlier.values() if series.id not in self.kept):
             series.wants_two = series.has_had_two = False
-            self._has_had_live |= series.is_live
-            self._tell_of_live(self._nodes if series.is_live else ())
+            if series.is_live or series.is_loaded:
+                self._has_had_live = True
+                self._tell_of_live(self._nodes)
             for parcel in [*series.holders]:
                 self._drop(series, parcel, series.holders[parcel])
 

@@ -55,4 +55,4 @@ class Keep(Message):
     """All those with values that a repair might not bring back."""
     live: list[SeriesId] = field(default_factory=list)
     newest: SeriesId = 0
-    """Up to this series, workers are to keep the live values of only those."""
+    """Up to this series, workers are to keep the live and loaded values of only those."""

@@ -4,6 +4,7 @@ They are mapped copy-on-write, and not read-only, because much compiled code tak
 """
 
 import contextlib
+import functools
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -16,6 +17,7 @@ from treefold._engine.partials.value_digests import is_plain_array
 from treefold._engine.supervision.protocol import INLINE_BYTES
 from treefold._errors import ImpureFunction
 from treefold._guards.checks.live_items import LiveItem, refusing_writes
+from treefold._guards.checks.loaded_values import LoadedValues
 from treefold._guards.checks.task import CheckedTask
 from treefold._python.collector import collect
 from treefold._python.contexts import around_users_code
@@ -23,6 +25,7 @@ from treefold._python.objects import ATOMS
 from treefold._shipping.loading.inputs import is_surely_unwritten
 from treefold._shipping.loading.loaded import LoadedJob
 from treefold._shipping.pack.lazy_fields import LazyFields
+from treefold._shipping.pack.packet import copy_memory
 from treefold._shipping.pack.persistence import Columns, ValueCodec
 from treefold._shipping.pack.variables import take_marks
 from treefold._system.libc import same_bytes
@@ -34,6 +37,7 @@ class PersistedItems:
         self.parcels: dict[Parcel, Callable[[], memoryview]] = {}
         """The present task's. Each call maps one afresh."""
         self.find_live: Callable[[SeriesId, int], LiveItem | None] = lambda series, index: None
+        self.loaded = LoadedValues()
         self._mappings: list[weakref.ref[Any]] = []
 
     def is_still_mapped(self) -> bool:
@@ -54,8 +58,14 @@ class PersistedItems:
         mapped: list[tuple[Parcel, Array]] = []
         for series, its_values in values.items():
             for parcel, part in tiling((each for each in self.parcels if each.series == series), span):
-                stored = self._map(parcel)
-                its_values += (new := unpack(parcel, stored.data, part, codec))
+                may_last = series in columns.lasting and job.manifest.check_fn
+                if may_last and (found := self.loaded.find(parcel, part)):
+                    its_values += found
+                    continue
+                may_last = may_last and self.loaded.has_room_for(parcel)
+                stored = np.asarray(copy_memory(self._map(parcel).data)) if may_last else self._map(parcel)
+                load = functools.partial(unpack, parcel, stored.data, part, codec)
+                its_values += (new := self.loaded.load(parcel, part, load) if may_last else load())
                 mapped += [(parcel, stored)] * any(map(is_plain_array, new))
         job.local = codec.local  # The objects that the values have brought are the task's, as a page's are.
         rows = columns.rows(

@@ -38,6 +38,8 @@ class Columns(NamedTuple):
     scratch: tuple[SeriesId, ...] = ()
     """The live ones that `fn` may write to."""
     has_on_error: bool = False
+    lasting: tuple[SeriesId, ...] = ()
+    """The plain ones that a worker may keep loaded. They hold libraries' objects, and nothing of any job's."""
 
     def rows(self, plain: Sequence[Any], values: dict[SeriesId, list[Any]]) -> list[Any]:
         if not self.is_zipped:
