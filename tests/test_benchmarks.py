@@ -21,7 +21,7 @@ ROOT = Path(__file__).parent.parent
 LOCAL = [
     "busy_cores even heavy-dense --toy --costs",
     "calls 2000x0 4x1e6 --layout 2x1 --runs 1",
-    "fake_nodes 24 4 4000 --item-s 0.3 --lose 1",
+    "fake_nodes 24 4 4000 --item-s 0.3 --lose 1 --evict-s 4",
     "full_node --workers 2 --megabytes 2 --items 20 --runs 1",
     "items --count 100 --stream-gb 0.002",
     "large_image --rows 2 --depth 2 --layout 2x1 --memory 1GB",

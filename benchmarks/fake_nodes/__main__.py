@@ -29,11 +29,14 @@ def play(options):
         cluster.nodes[at].slowdown = 1 / 0.7
     for node in (lost := cluster.nodes[options.nodes // 2 :][: options.lose]):
         node.dies_at = options.lose_at * seconds.sum() / options.nodes / options.workers
-    driver = Driver(cluster, hint, options.speed)
+    gap_s, end_s = options.evict_s, seconds.sum() / options.nodes / options.workers - 5
+    times = np.arange(min(gap_s, 10), end_s, gap_s).tolist() if gap_s else []
+    evictions = [(now, cluster.nodes[at]) for now, at in zip(times, random.permutation(options.nodes), strict=False)]
+    slowdowns = np.repeat([node.slowdown for node in cluster.nodes if node not in lost], options.workers)
+    driver = Driver(cluster, hint, options.speed, evictions)
     gc.disable()  # or the driver would be charged for the nodes' objects too
     driver.run()
     members = driver.coordinator.members.values()
-    slowdowns = np.repeat([node.slowdown for node in cluster.nodes if node not in lost], options.workers)
     central_s = BROADCAST_S + queue_s(seconds, slowdowns.tolist())
     in_round = Counter(driver.coordinator.reduction.holders.values())
     return {
@@ -49,7 +52,7 @@ def play(options):
         "longest_turn_in_map_s": max(driver.turns_s[:-1]),
         "rounds_turn_s": driver.turns_s[-1],
         "heartbeat_bytes": driver.counts["bytes heard"] // driver.counts["hear"],
-        "falsely_suspected": sum(bool(member.past_causes) for member in members) - options.lose,
+        "falsely_suspected": sum(bool(member.past_causes) for member in members) - options.lose - len(evictions),
     }, driver
 
 
@@ -65,6 +68,7 @@ def make_parser():
     parser.add_argument("--slow", type=float, default=0, help="the share of the nodes that are 30%% slower")
     parser.add_argument("--lose", type=int, default=0, help="so many neighbouring nodes go silent")
     parser.add_argument("--lose-at", type=float, default=0.5, help="at this share of the ideal time (0.5)")
+    parser.add_argument("--evict-s", type=float, default=0, help="a node is evicted and replaced so often")
     parser.add_argument("--speed", type=float, default=1, help="with 0 the driver takes no time, and runs repeat (1)")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--save", type=Path, metavar="FILE")

@@ -24,8 +24,9 @@ decode = msgspec.msgpack.Decoder(Status | Beat).decode
 
 
 class Driver:
-    def __init__(self, cluster, hint, speed):
-        """A second of processor time is `speed` seconds on its clock."""
+    def __init__(self, cluster, hint, speed, evictions=()):
+        """A second of processor time is `speed` seconds on its clock. Each eviction is a time and a node."""
+        self._evictions = deque(evictions)
         self._cluster, self._speed, self._nodes = cluster, speed, {node.name: node for node in cluster.nodes}
         self.now, self.turns_s = 0.0, []
         self.spent_s, self.longest_s, self.counts = Counter(), Counter(), Counter()
@@ -51,6 +52,10 @@ class Driver:
             self.turns_s.append(self.spent_s.total() - before_s)
 
     def _turn(self):
+        while self._evictions and self._evictions[0][0] <= self.now:
+            new = self._cluster.replace(self._evictions.popleft()[1], self.now)
+            self._nodes[new.name] = new
+            self._work("connect", self._connect, new, extra_s=SEND_S)
         while self._cluster.statuses:
             node, data = self._cluster.statuses.popleft()
             self._work("hear", self._hear, node, data, extra_s=RECEIVE_S)

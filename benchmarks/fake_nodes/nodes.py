@@ -1,4 +1,4 @@
-"""Nodes on virtual time. They obey real orders and send real statuses, but have no memory, merges or sockets."""
+"""Nodes on virtual time. They obey real orders and send real statuses, but have no memory or sockets."""
 
 import heapq
 import itertools
@@ -14,11 +14,11 @@ from treefold._engine.core.messages import Admit, Beat, Orders, Running, Status,
 from treefold._engine.core.node.backlog import Backlog
 from treefold._engine.core.summary import may_only_beat, summarize
 from treefold._engine.core.timings import beat_s, status_s
-from treefold._engine.core.tree import cover
+from treefold._engine.core.tree import children, cover, length, parent
 
 JOB = "0" * 12
 MODEL_BYTES, IMAGE_BYTES = 2_000_000_000, 400_000_000
-BROADCAST_S, ADD_S = 0.8, 0.05
+BROADCAST_S, LATE_BROADCAST_S, ADD_S = 0.8, 10.0, 0.05
 BEAT, READY, MAIL = -1, -2, -3  # the events other than an item's end
 
 
@@ -49,6 +49,13 @@ class Cluster:
         for node in self.nodes if self._with_sources == len(self.nodes) else ():
             heapq.heappush(self.events, (now + BROADCAST_S + node.at % 16 * 0.005, node.at, READY))
 
+    def replace(self, node, now):
+        """Gives the node that starts as this one is evicted."""
+        node.dies_at = now
+        self.nodes.append(new := Node(self, len(self.nodes), is_late=True))
+        heapq.heappush(self.events, (now + LATE_BROADCAST_S, new.at, READY))
+        return new
+
     def run_until(self, now):
         events, nodes = self.events, self.nodes
         while events and events[0][0] <= now:
@@ -57,14 +64,14 @@ class Cluster:
 
 
 class Node:
-    def __init__(self, cluster, at):
+    def __init__(self, cluster, at, *, is_late=False):
         self.at, self.name, self.dies_at, self.slowdown = at, f"{at:016x}", inf, 1.0
         self._cluster, self._backlog, self._mail = cluster, Backlog(cluster.count), []
         self._queue, self._begun, self._running = deque(), [], {}
-        self._pieces, self._asked_for = {}, set()
+        self._pieces, self._asked_for, self._merged = {}, set(), 0
         self._targets, self._items_left = [], []
         self._timings, self._work, self._item_s = [], Work(), 0.0
-        self._orders, self._padding, self._has_sources, self._is_ready = None, b"", False, False
+        self._orders, self._padding, self._has_sources, self._is_ready = None, b"", is_late, False
         self._reported, self._last_status, self._beat_at, self._progress_at = None, (None, 0.0), 0.0, 0.0
 
     def post(self, message, at):
@@ -84,12 +91,23 @@ class Node:
             elif isinstance(message, tuple):
                 self._pieces[message] = self._cluster.form(message)
         self._start(now)
+        if self._orders and self._orders.piece_items and not self._orders.round:
+            self._merge_siblings()
         news = self._is_ready, len(self._pieces), bool(self._queue), self._backlog.changes, bool(self._running)
         if news != self._reported or self._padding or (now >= self._beat_at and not self._is_steady(now)):
             self._reported, self._last_status = news, (self._orders, now)
             self._report(now)
         elif now >= self._beat_at:
             self._send(Beat(JOB, now), now)
+
+    def _merge_siblings(self):
+        """As a node does once its job guards its work."""
+        for span in sorted(self._pieces, key=length) if len(self._pieces) != self._merged else ():
+            while (above := parent(span, self._cluster.count)) and self._pieces.keys() >= {*children(above)}:
+                for half in children(above):
+                    del self._pieces[half]
+                self._pieces[span := above] = self._cluster.form(above)
+        self._merged = len(self._pieces)
 
     def _is_steady(self, now):
         (orders, at), cluster = self._last_status, self._cluster
@@ -104,13 +122,16 @@ class Node:
     def _obey(self, orders, now):
         cluster, self._begun = self._cluster, ranges.union(self._begun)
         self._backlog.obey(orders)
+        for span in orders.surplus:
+            self._pieces.pop(span, None)
         if stopped := ranges.subtract(self._mapping(), orders.wanted):
             self._begun = ranges.subtract(self._begun, stopped)
             self._running = {it: at for it, at in self._running.items() if not ranges.contains(stopped, (it, it + 1))}
         self._backlog.refill(self._begun, None)
         self._queue, self._orders, self._padding = deque(self._backlog.queue), orders, orders.padding
         unfinished = ranges.subtract(orders.wanted, ranges.union(self._pieces))
-        if (targets := [span for items in unfinished for span in cover(*items, cluster.count)]) != self._targets:
+        targets = [span for items in unfinished for span in cover(*items, cluster.count, orders.piece_items)]
+        if targets != self._targets:
             done = ranges.subtract(self._begun, self._mapping())
             self._targets, self._items_left = targets, [ranges.size(ranges.subtract([span], done)) for span in targets]
             self._pieces |= {span: cluster.form(span) for span in targets if ranges.contains(done, span)}

@@ -1,5 +1,6 @@
 """What a loss costs in the broadcast and in the last round, in the simulator."""
 
+from collections import Counter
 from dataclasses import replace
 
 import pytest
@@ -9,6 +10,8 @@ from simulator.node_state import NodeJob
 from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
 from simulator.world import World
+from treefold._engine.core.job import pieces
+from treefold._engine.core.job.assignment import Assignment
 
 LONG_ITEM_S = 30.0
 
@@ -39,8 +42,11 @@ def at_the_last_round(*, has_lost_a_node):
 @pytest.mark.parametrize("victim", [1, 3])
 def test_a_further_loss_in_the_last_round_costs_no_long_item(victim):
     world, coordinator = at_the_last_round(has_lost_a_node=True)
+    world.drivers[0].machine.link_slowdown = 5  # so that the round outlasts the copies
+    world.clock.run(0.5)
+    world.clock.run(10, until=lambda: not coordinator.pieces.transfers())
     began = world.clock.now
-    world.clock.after(4.0, power_off, world, victim)  # the copies share the links with the round
+    power_off(world, victim)
     world.clock.run(200, until=world.all_ended)
     assert coordinator.reduction.rounds > 1
     assert world.clock.now < began + LONG_ITEM_S / 2
@@ -62,6 +68,19 @@ def test_nodes_that_map_a_broken_rounds_items_send_one_partial_in_the_next(monke
     began = world.clock.now
     world.clock.run(100, until=world.all_ended)
     assert transfer_s < world.clock.now - began < 1.5 * transfer_s
+
+
+def test_a_guarded_jobs_merges_cost_the_driver_no_walk_over_all_pieces(monkeypatch):
+    walks, tile, cover_orphans = Counter(), pieces.tile, Assignment.cover_orphans
+    monkeypatch.setattr(pieces, "tile", lambda *given: walks.update(["tile"]) or tile(*given))
+    monkeypatch.setattr(Assignment, "cover_orphans", lambda *given: walks.update(["cover"]) or cover_orphans(*given))
+    world, coordinator = started(healthy_job(5, 1, 200, 2.0, "even"), partial_bytes=MB)
+    world.clock.after(5.0, power_off, world, 4)
+    world.clock.run(30)
+    assert coordinator.safekeeping.is_on
+    walks.clear()
+    world.clock.run(200, until=lambda: coordinator.reduction.is_final)
+    assert 1 <= walks["tile"] <= 3 and walks["cover"] <= 3
 
 
 @pytest.mark.parametrize(("time_outs", "is_cut"), [(1, False), (1000, True)])

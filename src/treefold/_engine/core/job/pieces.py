@@ -14,7 +14,7 @@ from treefold._engine.core.form import Form
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.roster import Roster
 from treefold._engine.core.messages import Broken, Copy, NodeId, Peer
-from treefold._engine.core.tree import Span, length, tile
+from treefold._engine.core.tree import Span, ceil_power_of_two, length, tile
 
 MEMORY_SHARE = 1 / 4
 """A node whose pieces take so much of its memory should get no more."""
@@ -37,6 +37,8 @@ class _OfGoal:
     holders: dict[Span, list[Member]] = field(default_factory=dict)
     items: int = 0
     """In all its pieces, which may overlap."""
+    reached: int = 0
+    """Where the search for a missing item goes on. Earlier ones were there, but may have been lost since."""
 
 
 class Pieces:
@@ -113,11 +115,12 @@ class Pieces:
         for goal in changed:
             of = self._of[goal]
             held = (span for span, members in of.holders.items() if any(member.holds for member in members))
-            may_be_tiled = of.items >= length(goal) and goal not in self.withheld
-            if may_be_tiled and (tiling := tile(held, goal[1], goal[0])):
-                self._tilings[goal] = tiling
-            else:
-                self._tilings.pop(goal, None)
+            self._tilings.pop(goal, None)
+            if of.items >= length(goal) and goal not in self.withheld and not _finds_a_gap(of, goal):
+                if tiling := tile(held, goal[1], goal[0]):
+                    self._tilings[goal] = tiling
+                else:
+                    of.reached = 0
         return changed
 
     def tiling(self, goal: Span) -> list[Span]:
@@ -210,3 +213,20 @@ class Pieces:
             self._inbound[target] = transfers
         else:
             del self._inbound[target]
+
+
+def _finds_a_gap(of: _OfGoal, goal: Span) -> bool:
+    """It stays at a missing item until that has come, so most news costs a few look-ups and no walk over all pieces."""
+    of.reached = max(of.reached, goal[0])
+    while of.reached < goal[1]:
+        width = ceil_power_of_two(length(goal))
+        while width:
+            start = of.reached - of.reached % width
+            span = start, min(start + width, goal[1])
+            if span in of.holders and any(member.holds for member in of.holders[span]):
+                break
+            width >>= 1
+        else:
+            return True
+        of.reached = span[1]
+    return False

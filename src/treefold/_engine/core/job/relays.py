@@ -1,5 +1,6 @@
 """Keeps every node that lacks the inputs supplied with sources, as nodes come, go and prove slow."""
 
+from math import inf
 from operator import attrgetter
 
 from treefold._engine.core.job.direct_feed import DirectFeed
@@ -10,13 +11,15 @@ from treefold._engine.core.job.roster import Roster
 from treefold._engine.core.messages import DRIVER, Admit, NodeId, Peer, Status
 from treefold._engine.core.timings import MOST_PATIENCE_S
 
+FEW_NODES, LOOK_S_PER_NODE = 100, 300e-6  # a look costs time for each node, and one newcomer is reason for it
+
 
 class Relays:
     def __init__(self, admit: Admit, roster: Roster) -> None:
         self._members, self._touched = roster.members, roster.touched
         self._watch = LinkWatch(admit.chunk_bytes)
         self._feed = DirectFeed(sum(admit.buffer_sizes))
-        self.outdated = False
+        self.outdated, self._look_at = False, -inf
         self._supplied: set[NodeId] = set()
         self._lone_source: NodeId | None = None
         self._accused: dict[Member, Role] = {}
@@ -43,7 +46,10 @@ class Relays:
         self._untried.discard((member.id, source.id))
         return is_excused
 
-    def plan(self, live: list[Member], *, changed: bool) -> None:
+    def plan(self, live: list[Member], now: float, *, changed: bool) -> None:
+        if not (changed or self.outdated or now >= self._look_at):
+            return
+        self._look_at = now + LOOK_S_PER_NODE * max(len(live) - FEW_NODES, 0)
         if changed:
             self.outdated = True
             for member in self._members.values():

@@ -43,8 +43,9 @@ class Safekeeping:
 
     def plan(self, link_rate: float, now: float) -> None:
         losses, reduction, members = self._losses, self._reduction, self._roster.members.values()
-        if reduction.is_final != self._was_final:  # the last pieces have just come
+        if reduction.is_final != self._was_final:  # The last pieces have just come. The round's orders go out first.
             self._look_at, self._was_final = -inf, reduction.is_final
+            return
         if losses.life_s == inf or now < self._look_at or not (busy_s := sum(m.heard.work.busy_s for m in members)):
             return
         self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
