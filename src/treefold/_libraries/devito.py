@@ -138,6 +138,8 @@ def clear_devitos_caches(devito: Any) -> None:
 def adapt_devito(devito: Any, worker: WorkerFacts) -> None:
     """It keeps compiled kernels in $TMPDIR, and a worker's own goes with the worker."""
     vars(sys.modules["devito.tools.os_helper"])["gettempdir"] = lambda: _place_for_caches(worker.temp_folder)
+    devito.Operator.__new__ = staticmethod(worker.as_building(devito.Operator.__new__))
+    devito.Operator._jit_compile = worker.as_building(devito.Operator._jit_compile)
     if other := VARIABLES_AT_START.get(COMPILE_AS.encode()):
         _compile_as(devito, msgspec.json.decode(other, type=Machine))
 

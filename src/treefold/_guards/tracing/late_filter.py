@@ -38,7 +38,7 @@ def can_install(thread: int, machine: Architecture, registers: Any) -> bool:
     return has_succeeded and bytes_at(thread, address, len(instruction)) == instruction
 
 
-def install(thread: int, machine: Architecture, registers: Any, request: int) -> Installing:
+def install(thread: int, machine: Architecture, registers: Any) -> Installing:
     """The thread runs the instruction of its last call again for each of ours, and then goes on as it would have."""
     saved, mask = [*registers], block(thread, (1 << 64) - 1)
     numbers = {name: number for number, name in names_of_calls(machine).items()}
@@ -56,7 +56,7 @@ def install(thread: int, machine: Architecture, registers: Any, request: int) ->
     flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
     page = failure = yield from call(numbers["mmap"], 0, mmap.PAGESIZE, *flags, -1)
     if page > 0:
-        code = narrow_filter(machine, FOLLOWED_CALLS, request)
+        code = narrow_filter(machine, FOLLOWED_CALLS)
         put_bytes(thread, page, code + struct.pack("HP", len(code) // 8, page))
         yield from call(_PRCTL[machine.column], PR_SET_NO_NEW_PRIVS, 1)
         failure = yield from call(machine.seccomp, *FILTER_ALL_THREADS, page + len(code))

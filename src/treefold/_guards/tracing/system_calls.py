@@ -130,13 +130,11 @@ def install_filter(machine: Architecture) -> None:
     _install(machine, _stopping_at(machine, _numbers(machine, _NAME_FILES | _NAME_PEERS | SHIELDED), {}))
 
 
-def narrow_filter(machine: Architecture, starts: tuple[str, ...], request: int) -> bytes:
-    """It stops at the calls whose names start so, but for opens that only read, and at a `faccessat` of `request`."""
-    equals, has_bits, writes = 0x15, 0x45, os.O_ACCMODE | os.O_TRUNC | os.O_CREAT
-    only_if = {"open": (1, has_bits, writes), "openat": (2, has_bits, writes), "faccessat": (0, equals, request)}
+def narrow_filter(machine: Architecture, starts: tuple[str, ...]) -> bytes:
+    """It stops at the calls whose names start so."""
     calls = names_of_calls(machine).items()
-    picked = {number: name for number, name in calls if name.startswith(starts) or name in (*only_if, *SHIELDED)}
-    return _code_of(_stopping_at(machine, picked, only_if))
+    picked = {number: name for number, name in calls if name.startswith(starts) or name in SHIELDED}
+    return _code_of(_stopping_at(machine, picked, {}))
 
 
 def _stopping_at(machine: Architecture, calls: dict[int, str], only_if: dict[str, tuple[int, int, int]]) -> _Steps:

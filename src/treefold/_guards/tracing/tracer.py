@@ -394,7 +394,7 @@ class SystemCallTracer:
             del set_up.calls[thread]
             if self._seize_the_others(thread):
                 self._filtered |= dict.fromkeys(_threads_beside(thread) & self._threads.keys(), False)
-                self._installing[thread] = late_filter.install(thread, machine, registers, REQUEST)
+                self._installing[thread] = late_filter.install(thread, machine, registers)
                 self._go_on_installing(thread)
 
     def _go_on_installing(self, thread: int) -> None:

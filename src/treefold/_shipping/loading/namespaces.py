@@ -58,6 +58,8 @@ class _UsersModules(State):
         """The caller's modules whose imports are under way, each with its thread."""
         self.replaced: set[str] = set()
         """Those that have left another object in `sys.modules`. It serves the imports under way, and no job."""
+        self.fetches = 0
+        """How often code has looked for a global that the job had not brought."""
 
 
 users_modules = _UsersModules()
@@ -120,6 +122,7 @@ def _missing(module: types.ModuleType, name: str | None) -> Any:
         is_sent = not (name or "").startswith("__") or name in as_imported
         is_the_imports = name in as_imported and _import_keeps_its_own(name, as_imported[name or ""])
         if job and not job.is_loading and is_sent and not is_the_imports:
+            users_modules.fetches += 1
             if (copy := job.fetcher.fetch_global(space, name)) is not ABSENT:
                 return copy
             as_imported = {}

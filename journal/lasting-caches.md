@@ -1,0 +1,59 @@
+# A cache's entry lasts while all that it used is unchanged
+
+**Problem.** At e7ff702b a worker's caches ended with each call. That was the cure for [stale entries](cached-functions.md), but inversions repeat the call. A study timed these on six cores, in seconds an iteration:
+
+| Program | Dask | e7ff702b |
+|---|---|---|
+| Devito's TTI inversion, with a cached solver | 4.9-6.7 | 16.3-19.2 |
+| The same, with a solver that the caller builds | | 4.1-6.8 |
+| That with `checkpoint=`, which got new workers for each call | | 10.7-13.6 |
+| LSQR over cached SuperLU factors | 0.31-0.83 | 4.1-10.0 |
+
+The report called the first "93% math", and advised more nodes.
+
+## Options
+
+Only the last was built. The others were judged from the older cases of caches and from the code.
+
+| Option | Verdict |
+|---|---|
+| Keep every entry, as Dask does | A changed global gives the old value on warm workers, and the new one on others. |
+| Keep the loaded job while its pickle is the same | The model changes in every call. |
+| Stamp the function in the caller, as for kernels | It misses globals that an argument's methods read, and whatever `setup` or an item has assigned. |
+| Hear of files by an audit hook | It misses h5py, segyio, SQLite and programs. |
+| **At a miss, digest in the worker all that the call can reach, and let the tracer record the rest** | Chosen |
+
+A job's caches still begin empty, so nothing else had to change. A miss gets a kept value only if a new worker would make the same.
+
+| What is compared | How | Module |
+|---|---|---|
+| Code, arguments, globals, classes, `setup`, and earlier cached calls that returned None | One digest of what they reach. A large array is hashed once a job, and only for an entry that is worth it. | `build_inputs` |
+| Files, listings and missing names | The tracer already follows a fill. A file is synced once, so that a later write through a map moves its times. | `build_sources` |
+| Variables and settings | All of them, since C code and programs may read any | `build_sources` |
+| What the value holds | Nothing that is loaded anew. Objects of the script's classes move to the next call's classes. An entry that holds another's value is valid only with that very value. | `build_parts` |
+| `cache_clear()` | The caller's token for the cache changes. | `builds_kept` |
+
+A call that gives plain data in under 10 ms of processor time and 0.1 s in all is not kept. That is only for speed: the older tests of caches also pass with the first limit at zero.
+
+**What it costs.** A set-up with over 1,000 system calls leaves a filter on its worker. That passed opens for reading, and now has to stop at them, for the worker's life.
+
+**Memory** needed no new rule. A node already counts an idle worker's private pages, ends it when a job needs the room or its caller goes, and gives it no other caller's task.
+
+## Checkpoints
+
+A worker that had read any data served no later call with a checkpoint. Now it does if all that it read is unchanged, and that counts for the later call too, since a kept entry never opens its file again.
+So a save may depend on a file that only an earlier round read. To tell which reads a library has kept is not possible. A worker whose items wrote files is still replaced.
+
+## The report
+
+Workers time their cached calls, Devito's and numba's compilers, and the check of `fn`. They send the totals with their fills whenever those have grown by a twentieth. JAX's and torch's compiling still counts as math.
+
+## Not built
+
+- **A program that a cached call or `setup` has started** still ends or starts anew with each call. One that is fed by a pipe may write its output only when that closes, and nothing shows this beforehand.
+  To keep it would lose that output with the worker. Its reads after the fill would need following too. `ranks_per_worker` serves the warm MPI solver.
+- **Ranks** keep nothing. A fill may be collective, so all would have to agree on each hit.
+- **Workers with GPUs** keep nothing, since no node counts a device's memory.
+- **A kept value that `scratch=` does not list** is still hashed after each task, to see writes. Only its digest for the comparison between workers is reused.
+- **A call that the caller has made too** is repeated and compared in each job, as before.
+- The simulator has no part in this, since every decision is a worker's. The soak has no kept entries.
