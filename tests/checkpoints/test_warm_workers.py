@@ -21,12 +21,13 @@ def workers_of(cluster, fn, folder, version):
     return cluster.map_reduce(fn, operator.or_, [version] * 64, checkpoint=folder / "saved")
 
 
-@pytest.mark.parametrize("use", ["nothing", "reads", "writes", "lists", "misses"])
-def test_only_a_worker_that_has_used_no_data_serves_the_next_call(cluster, tmp_path, use):
+@pytest.mark.parametrize("use", ["nothing", "reads", "reads what changes", "writes", "lists", "misses"])
+def test_only_a_worker_whose_data_are_unchanged_serves_the_next_call(cluster, tmp_path, use):
     def fn(version):
         {
             "nothing": (tmp_path / "never").exists,
             "reads": (tmp_path / "model").read_text,
+            "reads what changes": (tmp_path / "gain").read_text,
             "writes": lambda: (tmp_path / f"log {version} {os.getpid()}").write_text("mapped"),
             "lists": lambda: os.listdir(tmp_path),
             "misses": (tmp_path / "override").exists,
@@ -34,9 +35,12 @@ def test_only_a_worker_that_has_used_no_data_serves_the_next_call(cluster, tmp_p
         return {os.getpid()}
 
     (tmp_path / "model").write_text("1")
+    (tmp_path / "gain").write_text("1")
     first = workers_of(cluster, fn, tmp_path, 1)
     (tmp_path / "override").touch()
-    assert bool(first & workers_of(cluster, fn, tmp_path, 2)) == (use == "nothing")
+    (tmp_path / "gain").write_text("22")
+    assert bool(first & workers_of(cluster, fn, tmp_path, 2)) == (use in ("nothing", "reads"))
+    assert not cluster.last_report.checkpoint_notes
 
 
 def test_the_next_call_gets_the_workers_though_the_last_ones_callbacks_are_still_running():
@@ -62,6 +66,32 @@ with treefold.Cluster.local(workers=1) as cluster:
         total = cluster.map_reduce(migrate, operator.add, [step] * 8, checkpoint="saved", scratch=True)
 print(total, treefold.last_report().items_resumed)
 """
+
+
+READER = """
+import functools, operator, os, pathlib, threading, treefold
+
+@functools.cache
+def gain():
+    threading.Event().wait(0.11)
+    print("built")
+    return int(pathlib.Path("gain").read_text())
+
+with treefold.Cluster.local(workers=1) as cluster:
+    for step in eval(os.environ["STEPS"]):
+        total = cluster.map_reduce(lambda shot: shot * gain(), operator.add, [step] * 8, checkpoint="saved")
+print(total, treefold.last_report().items_resumed)
+"""
+
+
+def test_a_kept_entrys_file_is_an_input_of_the_call_that_never_opens_it(tmp_path, run_script):
+    (tmp_path / "job.py").write_text(READER)
+    (tmp_path / "gain").write_text("1")
+    assert run_script(STEPS="1, 2") == ("built\n16 0\n", "")
+    assert run_script(STEPS="2,")[0] == "16 8\n"
+    (tmp_path / "gain").write_text("3")
+    printed, said = run_script(STEPS="2, 3, 4")
+    assert printed == "built\n96 0\n" and said.count("starting afresh") == 1
 
 
 def test_what_a_worker_looked_for_only_in_an_earlier_call_is_an_input(tmp_path, run_script):

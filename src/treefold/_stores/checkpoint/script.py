@@ -41,6 +41,8 @@ class _Script:
         """Those of them that no other call has followed yet."""
         self.passed: set[Path] = set()
         """Further entries of those very calls, as one that was locked and so resumed into a copy."""
+        self.found_to_differ: set[Path] = set()
+        """Other runs' entries, of which a call has said that it cannot resume them."""
         self.facts: dict[Path, tuple[float, dict[str, str]]] = {}
         """Of the finished entries that it has read, with their times. An entry's facts never change."""
         self.compacted: set[Path] = set()

@@ -130,7 +130,7 @@ class FinishedWork(Parts[Stored]):
         """Those of the parts and of the total in this entry's last save."""
         self._inherited: Index | None = None
         """The earlier run's save, if this one goes on in its entry."""
-        self._nearest: list[tuple[int, float, list[str]]] = []
+        self._nearest: list[tuple[int, float, list[str], Path]] = []
         self._blocked: list[tuple[Index, Entry, Obstacle]] = []
         """Saves of this job of which no item can be used."""
         self._damage: list[Damaged] = []
@@ -196,8 +196,10 @@ class FinishedWork(Parts[Stored]):
         elif matches and not alike:
             self._say("starting afresh, since what is saved is for another call with the same inputs, in one process")
         elif self._nearest and not alike:
-            differences = first_few(min(self._nearest)[2])
-            self._say(f"starting afresh, since this job differs from what is saved in {differences}")
+            *_, differences, path = min(self._nearest)
+            if path not in script.finished | script.passed | script.found_to_differ:  # Else it is only a new round.
+                script.found_to_differ.add(path)
+                self._say(f"starting afresh, since this job differs from what is saved in {first_few(differences)}")
         elif self._damage:
             self._say("starting afresh")
 
@@ -277,7 +279,7 @@ class FinishedWork(Parts[Stored]):
             changed = job.first_changed(index.facts, match.files, index.processor)
             differences = [changed] if changed else job.differences(index.facts)
         if differences:
-            self._nearest.append((len(differences) - bool(match.files), -index.saved_at, differences))
+            self._nearest.append((len(differences) - bool(match.files), -index.saved_at, differences, match.entry.path))
         elif obstacle := job.obstacle(match.files, is_finished=match.is_finished()):
             self._blocked.append((index, match.entry, obstacle))
             match.items.clear()
