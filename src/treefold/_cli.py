@@ -2,6 +2,7 @@
 
 import argparse
 import atexit
+import contextlib
 import io
 import json
 import logging
@@ -19,6 +20,7 @@ from treefold._errors import ClusterUnreachable, JobError
 from treefold._launch import succession, supervised
 from treefold._launch.key import find_key, key_source, new_key
 from treefold._launch.resources import available_cores, available_memory
+from treefold._launch.slurm_job import Machine, own_machine, own_rack
 from treefold._python.collector import exempt_all_objects, pause_collections
 from treefold._sizes import format_size, parse_size
 from treefold._system.cores import BINDING_VARIABLES, use_own_cores
@@ -204,21 +206,28 @@ def _node(args: argparse.Namespace) -> int:
     supervised.forget_mpi_rank()
     succession.take_over()
     key, machine = supervised.read_orders(0) if args.supervised else (find_key(), None)
-    advertise, share = (machine.host, machine.share) if machine else (args.advertise, None)
+    use_own_cores()  # A site's start-up code may have loaded OpenMP.
+    for name in BINDING_VARIABLES:
+        os.environ.pop(name, None)
     pause_collections()
+    from treefold._engine.node.starting import with_an_early_zygote
+
+    with contextlib.nullcontext() if key.startswith(NODES_KEY) else with_an_early_zygote():
+        _serve(args, key, machine)
+    return 0
+
+
+def _serve(args: argparse.Namespace, key: str, machine: Machine | None) -> None:
+    advertise, share = (machine.host, machine.share) if machine else (args.advertise, None)
     from treefold._engine.core.node.ledger import usable_bytes
     from treefold._engine.node.command import run_node
     from treefold._engine.node.footprint import count_shared_pages
     from treefold._engine.node.on_demand import OnDemand
-    from treefold._launch.slurm_job import own_machine, own_rack
     from treefold._node import INSPECTOR
 
     exempt_all_objects()
     if args.sums_resident_sizes or (machine and machine.sums_resident_sizes):
         count_shared_pages()
-    use_own_cores()  # numpy may have loaded OpenMP
-    for name in BINDING_VARIABLES:
-        os.environ.pop(name, None)
     memory = args.memory or available_memory(share=share)
     if args.workers != 0 and not usable_bytes(memory):
         raise ValueError(f"{format_size(memory)} of memory leaves none for jobs: give a node more, such as 8GB")
@@ -241,7 +250,6 @@ def _node(args: argparse.Namespace) -> int:
         most_nodes=args.most_nodes,
         on_demand=args.on_demand and OnDemand(args.on_demand),
     )
-    return 0
 
 
 def _key(args: argparse.Namespace) -> int:

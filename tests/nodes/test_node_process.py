@@ -6,10 +6,12 @@ import os
 import secrets
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 
 import numpy as np
+import psutil
 import pytest
 
 import treefold
@@ -74,3 +76,12 @@ def test_a_death_before_fn_is_not_put_down_to_an_item():
 
     with node_and_cluster() as (_, cluster, _), pytest.raises(treefold.WorkerCrashed, match="outside fn, as in setup"):
         cluster.map_reduce(abs, operator.add, range(4), setup=setup, timeout=60)
+
+
+def test_one_that_cannot_listen_leaves_no_zygote_and_no_folder(tmp_path):
+    environment = os.environ | {"TREEFOLD_KEY": secrets.token_hex(32), "TMPDIR": str(tmp_path)}
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        command = [sys.executable, "-m", "treefold", "node", "--listen", f"127.0.0.1:{taken.getsockname()[1]}"]
+        assert subprocess.run(command, env=environment).returncode == 1
+    assert not [each for each in psutil.process_iter(["cmdline"]) if f"{tmp_path}/" in str(each.info["cmdline"])]
+    assert not os.listdir(tmp_path)

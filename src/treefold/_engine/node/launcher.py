@@ -7,7 +7,6 @@ import json
 import os
 import signal
 import socket
-import subprocess
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import Executor
@@ -19,9 +18,10 @@ from treefold._engine.core.timings import START_PYTHON_S
 from treefold._engine.node.footprint import children_of, own_bytes, parent_of
 from treefold._engine.node.processes import EXIT_S, WorkerProcess
 from treefold._engine.node.pythons import Python, Pythons
+from treefold._engine.node.starting import start_zygote, started_early
 from treefold._engine.supervision.orphans import UNMARKED, end_all_children, worker_of
 from treefold._engine.supervision.protocol import Exited, Fork, Forked, Kill, NotForked
-from treefold._engine.supervision.tempfolder import new_parent, sweep, sweep_all
+from treefold._engine.supervision.tempfolder import sweep, sweep_all
 from treefold._system.libc import adopt_orphans
 
 OWN_SIGTERM_S = EXIT_S / 2
@@ -31,21 +31,12 @@ class _Zygote:
     def __init__(self, python: Python) -> None:
         self.python = python
         self.has_answered = False
-        self.socket, its_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with its_socket, contextlib.ExitStack() as undo:
-            undo.enter_context(self.socket)
-            self.folder = new_parent()
-            undo.callback(sweep_all, self.folder)
+        if started_early:  # A launcher begins with the node's own Python.
+            started = started_early.pop()
+        else:
             expected = [json.dumps(python.builds)] if python.nbytes else []
-            self.process = subprocess.Popen(
-                [*python.command("zygote"), str(its_socket.fileno()), self.folder, *expected],
-                env=python.environment(),
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                pass_fds=[its_socket.fileno()],
-                start_new_session=True,
-            )
-            undo.pop_all()
+            started = start_zygote(python.command("zygote"), python.environment(), *expected)
+        self.process, self.socket, self.folder = started
 
     def tell(self, message: Fork | Kill, fds: list[int]) -> None:
         with contextlib.suppress(ConnectionError):  # its reader deals with a dead zygote

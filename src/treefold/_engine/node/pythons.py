@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from treefold._engine.core.form import KEEPS_OTHER_NANS
 from treefold._engine.core.timings import START_PYTHON_S
 from treefold._engine.node.footprint import charged_bytes
+from treefold._engine.node.starting import command_for, for_workers
 from treefold._engine.partials.fingerprints import fingerprints, nans_fingerprint
 from treefold._engine.wire.protocol import (
     VERSION,
@@ -32,7 +33,7 @@ from treefold._libraries.imitation import CannotImitate, libraries_settings, num
 from treefold._system.accounts import Accounts, account_name, is_on_own_path
 from treefold._system.hardware import Machine
 from treefold._system.interpreter import Interpreter, installation, library_path, prefixes
-from treefold._system.machine import THREAD_VARIABLES, are_same_builds, core_versions, is_same_build, versions_in
+from treefold._system.machine import are_same_builds, core_versions, is_same_build, versions_in
 from treefold._system.threads import Threads
 
 MOST_KNOWN, MOST_TRIALS_AT_ONCE, MOST_TURNS = 1024, 2, 8
@@ -59,14 +60,10 @@ class Python:
 
     def command(self, module: str) -> list[str]:
         """`Popen` waits until its program is loaded, and a caller's may lie on a file system that hangs."""
-        return _THEN_RUN * bool(self.changes) + [self.executable, "-Pu", "-m", f"treefold._worker.{module}"]
+        return _THEN_RUN * bool(self.changes) + command_for(self.executable, module)
 
     def environment(self) -> dict[bytes, bytes]:
-        """Thread counts and the order of sets change results' bits, so they are the same in every worker."""
-        pinned = dict.fromkeys(map(os.fsencode, THREAD_VARIABLES), b"1") | {b"PYTHONHASHSEED": b"0"}
-        return {
-            name: value for name, value in self._changed({**os.environb}).items() if name != b"TREEFOLD_KEY"
-        } | pinned
+        return for_workers(self._changed({**os.environb}))
 
     def versions(self, more_folders: Iterable[bytes] = (), owners: Iterable[str] = ()) -> dict[str, str]:
         """On its path and then in `more_folders`, as a worker looks. The caller has those `owners` for them."""
