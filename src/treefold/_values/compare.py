@@ -49,14 +49,16 @@ def digest(value: Any) -> str:
 
 def differences(first: Summary, second: Summary) -> set[str]:
     """The paths at which the bits differ."""
-    return {path for path in first.keys() | second.keys() if repr(first.get(path)) != repr(second.get(path))}
+    one, other = ({(path, getattr(part, "exact", part)) for path, part in each.items()} for each in (first, second))
+    return {path for path, _ in one ^ other}
 
 
 def clear_differences(first: Summary, second: Summary, terms: list[Summary]) -> set[str]:
     """The paths at which they differ by more than rounding can explain, if they are both made of `terms`."""
+    if not (paths := differences(first, second)):
+        return paths
     # A part that is a small difference of large ones, such as a third moment, has their rounding errors.
     noise = max((_size(each) * _epsilon(each) for each in first.values() if type(each) is _Numbers), default=0)
-    paths = differences(first, second)
     return {
         path
         for path in paths
@@ -103,7 +105,7 @@ def _differ(noise: float, a: Any, b: Any, *terms: Any) -> bool:
 def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order: bool) -> None:
     kind: Any = type(value)
     if kind is int or (kind is not np.timedelta64 and issubclass(kind, np.integer | np.bool_)):
-        summary[path] = _Numbers(f"{int(value):x}", (), float(value) if abs(int(value)) < 1e308 else math.inf)
+        summary[path] = _SMALL_COUNTS.get(value := int(value)) or _whole_number(value)
     elif kind is bool or issubclass(kind, CONSTANTS):
         summary[path] = getattr(value, "__qualname__", None) or str(value)
     elif kind is not np.timedelta64 and issubclass(kind, numbers.Number):
@@ -136,6 +138,13 @@ def _add(summary: Summary, path: str, value: Any, seen: dict[int, Any], in_order
                 _add(summary, path + step, part, seen, in_order)
         if kind in (tuple, list, dict):  # These are visited again, unless that would be a cycle.
             del seen[id(value)]
+
+
+def _whole_number(value: int) -> _Numbers:
+    return _Numbers(f"{value:x}", (), float(value) if abs(value) < 1e308 else math.inf)
+
+
+_SMALL_COUNTS = {count: _whole_number(count) for count in range(64)}
 
 
 def _rank(value: Any) -> list[tuple[str, float]]:
@@ -204,7 +213,7 @@ def _tolerance(value: Any) -> float:
 
 
 def _text(value: Any) -> str:
-    return repr(value if _is_literal(value) else summarize(value))
+    return repr(value if type(value) is str or _is_literal(value) else summarize(value))
 
 
 def _is_literal(value: Any) -> bool:
