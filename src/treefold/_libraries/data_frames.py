@@ -119,7 +119,10 @@ def columns_of_objects(table: Any) -> list[Any]:
 def shared_blocks(managers: list[Any]) -> list[tuple[Any, int]]:
     """Those that pandas would copy before a write. Its pickles forget that."""
     blocks = ((manager, *each) for manager in managers for each in enumerate(getattr(manager, "blocks", ())))
-    return [(manager, at) for manager, at, block in blocks if hasattr(block, "refs") and block.refs.has_reference()]
+    found = [(manager, at, block.refs) for manager, at, block in blocks if hasattr(block, "refs")]
+    # All the rows of a frame have one list of holders, which each question walks.
+    shared = {key for key, refs in {id(refs): refs for *_, refs in found}.items() if refs.has_reference()}
+    return [(manager, at) for manager, at, refs in found if id(refs) in shared]
 
 
 def with_shared_blocks(value: Any, blocks: list[tuple[Any, int]]) -> Any:

@@ -32,7 +32,7 @@ def runs_no_code(iterator: Any) -> bool:
         parts = [part for each in gc.get_referents(iterator) for part in (each if type(each) is tuple else [each])]
         return all(runs_no_code(part) for part in parts if isinstance(part, Iterator))
     if type(iterator) is _INDEXER:
-        return all(type(each) in STORED for each in gc.get_referents(iterator))
+        return all(type(each) in STORED or _is_a_table(type(each)) for each in gc.get_referents(iterator))
     if type(iterator) is types.GeneratorType and iterator.gi_code.co_name == "<genexpr>" and iterator.gi_frame:
         # `((shot, model) for shot in shots)`, for example, only packs what it is given.
         steps = [each.opname for each in dis.get_instructions(iterator.gi_code)]
@@ -46,6 +46,11 @@ def runs_no_code(iterator: Any) -> bool:
     if type(iterator) is types.GeneratorType and iterator.gi_frame:
         return iterator.gi_code.co_qualname in row_of(iterator.gi_frame.f_globals.get("__name__")).readers
     return type(iterator) in _READERS
+
+
+def _is_a_table(kind: type) -> bool:
+    index = inspect.getattr_static(kind, "__getitem__", None)
+    return type(index) is types.FunctionType and index.__qualname__ in row_of(index.__module__).readers
 
 
 def is_a_generators(code: types.CodeType) -> bool:
