@@ -12,6 +12,7 @@ import numpy as np
 from treefold._errors import ImpureFunction
 from treefold._guards.checks.cached_values import CachedValues, tell_of_fills
 from treefold._guards.checks.item_writes import ItemWrites
+from treefold._guards.checks.kept_marks import KeptMarks
 from treefold._libraries.table import lazy_for
 from treefold._python.objects import walk
 from treefold._shipping.loading.loaded import SHARED_MEMORY, LoadedJob
@@ -22,7 +23,16 @@ from treefold._shipping.pack.lazy_fields import LazyFields
 from treefold._shipping.pack.packages import is_library_module
 from treefold._shipping.pack.reach import class_variables
 from treefold._shipping.pack.snapshot import Snapshot
-from treefold._shipping.pack.variables import Mark, Variables, changes, is_a_generator, leaves, quoted, take_marks
+from treefold._shipping.pack.variables import (
+    Mark,
+    Variables,
+    afresh,
+    changes,
+    is_a_generator,
+    leaves,
+    quoted,
+    take_marks,
+)
 from treefold._values.arrays import Array
 
 _MOST_SEARCHED = 1000
@@ -69,6 +79,7 @@ class Watch:
             job.manifest.most_fills_told,
             job.folder.position,
         )
+        self._kept = KeptMarks(lambda arrays: own._digests(arrays))
         self._bindings: dict[str, int] = {}
         self._mark([*job.variables()])
         self._page: tuple[list[bytes], list[bytes]] = [], []
@@ -152,16 +163,18 @@ class Watch:
     def _mark_of(self, value: Any, is_first: bool) -> object:
         is_a_class = issubclass(type(value), type) and not is_library_module(value.__module__)
         variables = class_variables([value]) if is_a_class else [("", value)]
-        return self._take(variables, self._scratch + [each.containers[0] for each in self._plain], is_first)
+        exempt = self._scratch + [each.containers[0] for each in self._plain]
+        return self._take(variables, exempt, is_first, keeps=False)  # It would keep what a cache has dropped.
 
     def _exempt(self) -> list[Any]:
         # One that has changed is marked as anything else is. The others keep their places in the list.
         return [*self._scratch, *(each.containers[0] if each.is_unchanged() else each for each in self._plain)]
 
-    def _take(self, variables: Variables, exempt: list[Any], is_first: bool) -> dict[str, Mark]:
+    def _take(self, variables: Variables, exempt: list[Any], is_first: bool, keeps: bool = True) -> dict[str, Mark]:
         of_array = self._digest if self._scratch_arrays else self._job.inputs.digest
+        recall = functools.partial(self._kept.recall, exempt, is_first) if keeps else afresh
         with self._lazy.marking(is_first):
-            return take_marks(variables, exempt, of_array, (), self._digests, self._lazy)
+            return take_marks(variables, exempt, of_array, (), self._digests, self._lazy, recall)
 
     def _digests(self, arrays: list[Array]) -> list[bytes]:
         return [*map(self._digest, arrays)] if self._scratch_arrays or not arrays else self._job.inputs.digests(arrays)

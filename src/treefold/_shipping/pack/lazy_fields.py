@@ -17,7 +17,7 @@ from treefold._libraries.row import WhatCounts
 from treefold._libraries.table import lazy_fields_of, lazy_for, users_fields_of
 from treefold._python.containers import attributes
 from treefold._python.derived_fields import derived_fields, given_fields, known_names, settable_fields
-from treefold._python.objects import referents, shows_all_its_state
+from treefold._python.objects import ATOMS, referents, shows_all_its_state
 from treefold._shipping.pack.cache_entries import attributes_of
 from treefold._shipping.pack.caches import CACHE, store_of
 from treefold._shipping.pack.packages import is_library_module, top_of
@@ -47,6 +47,7 @@ def _is_set(value: Any) -> bool:
     return value is not None and value is not False
 
 
+@functools.lru_cache(maxsize=4096)
 def _is_its_cache(kind: Any, name: str) -> bool:
     """The program may have given the object a field of such a name."""
     return bool(_NAME_OF_A_CACHE.search(name)) and (name.startswith("_") or name in known_names(kind))
@@ -235,6 +236,8 @@ class LazyFields:
         counted = {name: each for name, each in fields.items() if not is_lazy(name, each)}
         if not is_a_librarys:
             return counted
+        if ATOMS.issuperset(map(type, counted.values())):
+            return {name: counted[name] for name in sorted(counted, key=str)}
         if not issubclass(kind, Iterator):  # Any other reader of a library's seeks for itself, as an `.npz` file does.
             counted |= {name: id(each) for name, each in counted.items() if _is_a_file(each)}
         return {name: self._values_of(counted[name]) for name in sorted(counted, key=str)}

@@ -160,6 +160,10 @@ class Mark(NamedTuple):
         return self.content if type(self.content) is list and type(self.content[0]) is Mark else [self]
 
 
+def afresh(value: Any, take: Callable[[], Mark]) -> Mark:
+    return take()
+
+
 def take_marks(
     variables: Variables,
     exempt: Sequence[Any] = (),
@@ -167,8 +171,12 @@ def take_marks(
     known: Collection[str] = (),
     of_arrays: _Digests = lambda arrays: [*map(digest_of, arrays)],
     lazy: LazyFields | None = None,
+    recall: Callable[[Any, Callable[[], Mark]], Mark] = afresh,
 ) -> dict[str, Mark]:
-    """By name. `exempt` objects and the `known` names are left out. `of_arrays` is `of_array` for many."""
+    """By name. `exempt` objects and the `known` names are left out. `of_arrays` is `of_array` for many.
+
+    `recall` may know a value's mark without taking it.
+    """
     marks = collections.defaultdict[str, list[Mark]](list)  # Two functions may each have a variable of one name.
     by_id: dict[int, tuple[Any, Mark]] = {}
     exempt_ids = set(map(id, exempt))
@@ -176,7 +184,8 @@ def take_marks(
         for name, value in leaves(root, whole, exempt_ids, lazy):
             if name not in known and not issubclass(type(value), types.ModuleType):
                 if id(value) not in by_id:
-                    by_id[id(value)] = value, _mark(value, exempt, of_array, of_arrays, lazy)
+                    take = functools.partial(_mark, value, exempt, of_array, of_arrays, lazy)
+                    by_id[id(value)] = value, recall(value, take)
                 marks[name].append(by_id[id(value)][1])
     return {name: same[0] if len(same) == 1 else same[-1]._replace(content=same) for name, same in marks.items()}
 
