@@ -53,6 +53,11 @@ def test_a_repeat_gives_each_worker_its_share_at_once(node, item_s, lengths):
     assert [length(task.span) for task in maps(call(node, item_s=item_s))] == lengths
 
 
+def test_what_a_task_costs_beside_its_items_does_not_make_them_look_heavy(node):
+    call(node, WORKERS, item_s=0.003, checking=Checking(may_have_written=False, items_s=1e-5))
+    assert [task.span for task in maps(call(node, WORKERS))] == [(0, WORKERS)]
+
+
 @pytest.mark.parametrize(
     "first",
     [

@@ -95,6 +95,8 @@ class Checking(Struct, frozen=True, array_like=True):
     """False if the kernel shows that it has written no file and started no program."""
     building_s: float = 0.0
     """What the task has spent on state that stays in its worker."""
+    items_s: float = 0.0
+    """What a map has spent in `fn` and `op`, or 0 if that is not known."""
 
 
 NOT_CHECKED = Checking()

@@ -1,7 +1,9 @@
 """Maps and merges on one copy of a job's state, inside the checks that apply."""
 
 import contextlib
+import functools
 import os
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -31,6 +33,8 @@ class CheckedJob:
         self._items, self.purity = Items(job, self._item_writes.turn_to), Purity(job, self._item_writes)
         self._mapped: ranges.Ranges = []
         self._has_folded = False
+        self.items_s = 0.0
+        """Of the last map."""
         is_listed = any(each is os.environ for each in job.roots["scratch"])
         self._variables = LeftVariables(is_checked=job.manifest.check_fn and not is_listed)
         if job.manifest.check_fn:
@@ -47,9 +51,11 @@ class CheckedJob:
         before, task = self._mapped, CheckedTask(span, page)
         looks_early = self.job.manifest.check_fn and not self._has_folded and span[1] > span[0] + 1
         self._has_folded = True
-        halts = (lambda: any(each() for each in task.suspicions)) if looks_early else None
+        halts = functools.partial(self._is_suspect, task) if looks_early else None
         with self._mapping(task):
+            self.items_s = -time.perf_counter()
             task.values = self.job.folder.fold_until_stopped(task.items, span[0], observers, hold, halts)
+            self.items_s += time.perf_counter()
         self._mapped = ranges.union(before, task.values)
         return task.values
 
@@ -85,6 +91,13 @@ class CheckedJob:
                 self.purity.before_first_item(task)
                 with refusing_patches(job), self._variables.in_force(), guards.mapping():
                     yield
+
+    def _is_suspect(self, task: CheckedTask) -> bool:
+        self.items_s += time.perf_counter()
+        try:
+            return any(each() for each in task.suspicions)
+        finally:
+            self.items_s -= time.perf_counter()
 
     def _enter(self) -> None:
         """Make the job's state the process's."""

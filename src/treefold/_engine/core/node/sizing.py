@@ -77,7 +77,9 @@ class Sizing:
 
     def measure(self, span: Span, form: Form, seconds: float, checking: Checking) -> None:
         item_s, self._look_s = max((seconds - checking.seconds) / length(span), 1e-9), checking.look_s
-        self.lightness.measure(length(span), item_s)
+        # A task's own cost would make a few light items look heavy, and so keep them in tasks of their own.
+        is_timed = checking.items_s > 0 and form.nbytes <= SMALL_VALUE_BYTES
+        self.lightness.measure(length(span), checking.items_s / length(span) if is_timed else item_s)
         weight = min(1.0, max(0.3, length(span) / (self._longest_span or 1) - 1)) if self.item_s else 1.0
         self.item_s += weight * (item_s - self.item_s)
         self._longest_span = max(self._longest_span, length(span))
