@@ -71,7 +71,8 @@ class Sizing:
         admit, self.lightness.recalled_item_s = self._admit, last.light_item_s
         has_places = admit.in_order or admit.keeps or admit.reads or admit.has_state  # Those decide its tasks.
         is_alike = admit.count == last.items and least_bytes(admit) <= SAME_INPUTS * last.least_bytes
-        if is_alike and not (has_places or admit.streamed or admit.has_on_error or admit.ranks):
+        is_saved = admit.evidence != "none"  # A wrong guess would hold finished items back from the first save.
+        if is_alike and not (has_places or is_saved or admit.streamed or admit.has_on_error or admit.ranks):
             self._guessed_item_s = last.item_s
             self._stored_leaf_bytes = self.mapped_bytes = last.leaf_bytes
 
