@@ -55,6 +55,7 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     option("--tell-racks", action="store_true", help="start treefold's nodes with --rack")
     option("--skewed", action="store_true", help="clustered, heavy-tailed item costs")
     option("--user-op", action="store_true", help="give treefold an op that it cannot stripe")
+    option("--elementwise", action="store_true", help="give treefold a formula of two steps in treefold.elementwise")
     option("--fault", choices=[*FAULTS, "sick"], help="hit a different node in each run; sick: in each way in turn")
     option(
         "--when",
@@ -164,7 +165,7 @@ def run_faults(name: str, bench: Bench, nodes: BedCluster, args: argparse.Namesp
 
 
 def run_treefold(args: argparse.Namespace) -> list[Row]:
-    with fresh_setup(args, "user-op" if args.user_op else "add") as setup:
+    with fresh_setup(args, "user-op" if args.user_op else "elementwise" if args.elementwise else "add") as setup:
         nodes = on_treefold.start_nodes(setup, args.memory, args.tell_racks)
         bench, name = Bench(setup, nodes.driver), f"treefold:{setup.variant}"
         rows = record(name, bench, args, healthy_runs(bench, args, BASELINE_RUNS if args.fault else args.runs))

@@ -122,3 +122,22 @@ gets a fixed, ample room, and the signature hashes a description of the structur
 | `Counter` | 12 µs | 4 µs |
 
 Combining one small chunk takes 3 µs.
+
+## Formulas
+
+An `elementwise` op that was no single ufunc travelled whole: five transfers in a row on 16 nodes, where a striped round takes about one.
+
+| Option | Outcome |
+|---|---|
+| Nodes hand each chunk of a round to a worker | Not built. It covers every op, but a round would hold workers, and need their faults, guards and memory. |
+| A whole round for each slice of the arrays | Not built. Pieces, merges and replicas are all keyed by a span alone. |
+| Trace the op to numpy's calls, which nodes make | Chosen. Rounds, replicas and `out=` are unchanged, since the formula is only an operation's name. |
+
+The text rides in the name, because a new field would change the index of every stored partial. What the trace refuses, it refuses to keep the bits:
+
+- numpy reuses a temporary of 256 KiB, and for that turns `x + temporary` into `temporary += x`, which keeps the other of two NaNs. A chunk of `float64` has just that size, and a tracer cannot tell a temporary from a named value.
+- `exp`, `log` and the like differ between builds, and a node's numpy need not be its workers'.
+- Nodes skip what is zero in both operands, and `out=` computes zeros beside a box. So two zeros must give 0 with no flag.
+
+A formula is not known to be associative, so it does not excuse the trial. Values that the trial takes, small ones and those of all zeros stay with workers.
+Overlapping a whole partial's transfer with its storing and loading was not tried.

@@ -1,7 +1,8 @@
 """treefold, with nothing tuned.
 
-add      `operator.add`, which treefold knows to be elementwise.
-user-op  A function that it knows nothing about.
+add          `operator.add`, which treefold knows to be elementwise.
+user-op      A function that it knows nothing about.
+elementwise  A sum in two steps, in `treefold.elementwise`.
 """
 
 import functools
@@ -9,6 +10,7 @@ import operator
 
 import psutil
 
+import treefold
 from benchmarks.job import MB, add
 from benchmarks.systems import Setup, set_runner
 from testbed.cluster import BedCluster
@@ -28,7 +30,8 @@ def start_nodes(setup: Setup, memory: str | None, tell_racks: bool = False) -> B
     nodes = BedCluster(
         site.bed, site.scratch, workers=setup.workers, memory=memory, env=site.env, tell_racks=tell_racks
     )
-    nodes.run(connect, unproved_add if setup.variant == "user-op" else operator.add)
+    ops = {"user-op": unproved_add, "elementwise": treefold.elementwise(lambda a, b: a - -b)}
+    nodes.run(connect, ops.get(setup.variant, operator.add))
     return nodes
 
 

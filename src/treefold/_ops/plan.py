@@ -15,9 +15,12 @@ from treefold._engine.partials.axis_orders import AxisOrders
 from treefold._engine.partials.flat import Flattened, NotFlat
 from treefold._engine.partials.operations import Operation
 from treefold._ops.known_ops import recognise
+from treefold._ops.proof.formula import formula_of
 from treefold._ops.proof.prove import Prover
+from treefold._ops.trial import LARGEST_TRIAL_BYTES, is_all_zeros
 from treefold._python.closed_code import Unproved
 from treefold._python.containers import Skeleton, container_kind, summed_kind
+from treefold._python.objects import is_larger
 from treefold._values.add import ADD, add, combine
 from treefold._values.elementwise import by_chunks, elementwise
 from treefold._values.in_place import Op, apply_in_place
@@ -43,13 +46,19 @@ class OpPlan:
         elif type(op) is elementwise:
             self.on_owned, self._to_prove = functools.partial(combine, by_chunks(op.op), True), op.op
         self._proofs: dict[object, list[Operation] | str] = {}
+        self._formulas: dict[str, str] = {}
         self._unproved = 0
         """How many values it has been shown before the first proof."""
 
     def flatten(self, value: Any) -> tuple[Flattened, list[Operation]]:
         """The value's arrays and scalars, and what `op` does to each. Raises `NotFlat` if that is not known."""
         if self._needs_a_proof(value):
-            return self._flatten_by_proof(value)
+            parts, operations = self._flatten_by_proof(value)
+            # A formula may not be associative. Workers try that on small values, and where zeros meet others.
+            is_untried = any(each.is_formula for each in operations)
+            if is_untried and (not is_larger(value, LARGEST_TRIAL_BYTES) or is_all_zeros(value)):
+                raise NotFlat("a partial result is small or all zeros, so workers apply op to it")
+            return parts, operations
         ufunc = self.listed if isinstance(self.listed, np.ufunc) else None
         parts = Flattened(value, summed_kind if self.is_leafwise_add else lambda _: None, takes_tensors=not ufunc)
         for_arrays = Operation((ufunc or np.add).__name__, in_place=self.listed is operator.iadd)
@@ -58,7 +67,7 @@ class OpPlan:
     def explains(self, value: Any) -> bool:
         """Whether `op` is proved to apply only associative operations to values like this."""
         try:
-            return self._needs_a_proof(value) and bool(self._flatten_by_proof(value))
+            return self._needs_a_proof(value) and not any(each.is_formula for each in self._flatten_by_proof(value)[1])
         except (NotFlat, RecursionError):
             return False
 
@@ -71,17 +80,33 @@ class OpPlan:
             raise NotFlat(f"{_UNKNOWN} for a {type(value).__name__}")
         if isinstance(prover := self._prover, str):
             raise NotFlat(prover)
-        if not any(isinstance(proof, list) for proof in self._proofs.values()):
+        if not (any(isinstance(proof, list) for proof in self._proofs.values()) or any(self._formulas.values())):
             self._unproved += 1
             # Walking large values in vain is slow.
             if self._unproved > _KEPT_PROOFS and self._unproved.bit_count() > 1:
                 raise NotFlat(f"{_UNKNOWN} for these partial results")
         parts = Flattened(value, container_kind)
         if self._is_chunked:
-            return parts, [self._proved(prover, "leaf", [_chunk_of(leaf)])[0] for leaf in parts.leaves]
+            return parts, [self._on_chunks_of(prover, leaf) for leaf in parts.leaves]
         if parts.has_repeats or sharing_groups([leaf for leaf in parts.leaves if type(leaf) is np.ndarray]):
             raise NotFlat("a partial result holds one object twice, which op might change twice")
         return parts, self._proved(prover, parts.skeleton, parts.leaves, parts.classes)
+
+    def _on_chunks_of(self, prover: Prover, leaf: Any) -> Operation:
+        try:
+            return self._proved(prover, "leaf", [_chunk_of(leaf)])[0]
+        except NotFlat:
+            if type(leaf) is np.ndarray and leaf.size > 1 and (formula := self._formula_for(leaf.dtype)):
+                return Operation(formula)
+            raise
+
+    def _formula_for(self, dtype: np.dtype[Any]) -> str:
+        if dtype.char not in self._formulas:
+            try:
+                self._formulas[dtype.char] = formula_of(self._to_prove, dtype)
+            except Unproved:
+                self._formulas[dtype.char] = ""
+        return self._formulas[dtype.char]
 
     @functools.cached_property
     def _prover(self) -> Prover | str:

@@ -15,7 +15,7 @@ from treefold._engine.core import ranges
 from treefold._engine.core.grid import Box, Grid, grown
 from treefold._engine.core.tree import Span, children
 from treefold._engine.partials.layout import ArrayLeaf
-from treefold._engine.partials.runs import Runs, packed, rows_of_box
+from treefold._engine.partials.runs import Runs, fold_runs, packed, rows_of_box
 from treefold._native.kernels import fold as fold_tiles
 from treefold._values.arrays import Array, Index
 
@@ -133,7 +133,5 @@ class BoxSum:
             elements[...] = stack[0]
             return out
         operands, counts = zip(*steps, strict=True)
-        self.flags |= fold_tiles(
-            out, [*operands], bytes(counts), size, (0, size), how.ufunc, how.swapped, how.keeps_zeros
-        )
+        self.flags |= fold_runs(self._leaf, out, [*operands], bytes(counts), (0, size))
         return out

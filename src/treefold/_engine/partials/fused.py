@@ -24,10 +24,9 @@ from treefold._engine.partials.layout import (
     read_index,
 )
 from treefold._engine.partials.operations import CHOOSE_A_NAN
-from treefold._engine.partials.runs import Runs, one_run, packed, stored_runs, union
+from treefold._engine.partials.runs import Runs, fold_runs, one_run, packed, stored_runs, union
 from treefold._engine.partials.sides import Side, read_sides, sides_bytes, write_sides
 from treefold._native.kernels import TILE_ELEMENTS
-from treefold._native.kernels import fold as fold_tiles
 from treefold._values.arrays import Array, aligned
 
 SLICE_BYTES = 16 << 20
@@ -190,12 +189,9 @@ class FusedValue:
         return int(min(nbytes // SLICE_BYTES + 1, _MOST_SLICES, threads)) if target.elements.size else 1
 
     def _fold(self, leaf: ArrayLeaf, target: Runs, operands: list[Runs], tiles: tuple[int, int]) -> int:
-        how = leaf.operation
         if len(operands) == 1 and operands[0].elements.ctypes.data == target.elements.ctypes.data:
             return 0  # It was made in its place.
-        return fold_tiles(
-            target, [*operands], self._merges, prod(leaf.shape), tiles, how.ufunc, how.swapped, how.keeps_zeros
-        )
+        return fold_runs(leaf, target, [*operands], self._merges, tiles)
 
 
 def _lined_up(sides: list[Side]) -> list[Side]:

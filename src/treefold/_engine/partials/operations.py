@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from treefold._engine.partials.float_flags import noting_flags
+from treefold._engine.partials.formulas import evaluate, stretches
 
 UFUNCS: dict[str, np.ufunc] = {
     name: getattr(np, name)
@@ -24,11 +25,15 @@ _FOR_SCALARS: dict[str, Callable[[Any, Any], Any]] = {"+": operator.add, "max": 
 
 class Operation(Struct, frozen=True, array_like=True):
     name: str
-    """A ufunc's. For a scalar it may also be Python's own "+", "max" or "min"."""
+    """A ufunc's. For a scalar it may also be Python's own "+", "max" or "min". For an array it may be a formula."""
     swapped: bool = False
     """Whether the right partial is the first argument, which decides which of two NaNs survives."""
     in_place: bool = False
     """Whether the result overwrites the first argument. That changes bits only in an array of one element."""
+
+    @property
+    def is_formula(self) -> bool:
+        return " " in self.name
 
     @property
     def ufunc(self) -> np.ufunc:
@@ -43,7 +48,7 @@ class Operation(Struct, frozen=True, array_like=True):
     @property
     def depends_on_kind(self) -> bool:
         """IEEE 754 leaves their rounding, or the sign of their zeros, to libm and to numpy's choice of loop."""
-        return self.name in ("hypot", "logaddexp", "logaddexp2", "fmax", "fmin")
+        return self.is_formula or self.name in ("hypot", "logaddexp", "logaddexp2", "fmax", "fmin")
 
     def on_scalars(self, left: Any, right: Any) -> Any:
         function = _FOR_SCALARS.get(self.name) or self.ufunc
@@ -53,7 +58,10 @@ class Operation(Struct, frozen=True, array_like=True):
         """Gives the floating-point flags that it raised. `out` may be an operand."""
         first, second = (right, left) if self.swapped else (left, right)
         with noting_flags() as flags:
-            if out.size > 1:
+            if self.is_formula:
+                for start, stop in stretches(0, out.size):
+                    out[start:stop] = evaluate(self.name, first[start:stop], second[start:stop])
+            elif out.size > 1:
                 self.ufunc(first, second, out=out)
             else:  # numpy has another loop for one element in place, so do just what `op` does.
                 first = first.copy()

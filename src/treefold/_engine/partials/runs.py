@@ -7,8 +7,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from treefold._engine.partials.float_flags import noting_flags
+from treefold._engine.partials.formulas import evaluate, stretches
 from treefold._engine.partials.layout import ArrayLeaf
-from treefold._native.kernels import find_nonzero, normalize
+from treefold._native.kernels import TILE_ELEMENTS, find_nonzero, normalize
 from treefold._native.kernels import fold as fold_tiles
 from treefold._values.arrays import Array, Index, array_over, usable_array_over
 from treefold._values.boxes import boxes_around
@@ -45,6 +47,32 @@ class Runs(NamedTuple):
 @lru_cache(maxsize=64)
 def one_run(start: int, stop: int) -> Array:
     return np.array([[start], [stop], [0]], np.int64)
+
+
+def fold_runs(leaf: ArrayLeaf, target: Runs, operands: list[Runs], merges: bytes, tiles: tuple[int, int]) -> int:
+    """Writes those tiles of a subtree's value, and gives the floating-point flags. `merges` follow each operand."""
+    how, size = leaf.operation, prod(leaf.shape)
+    if not how.is_formula:
+        return fold_tiles(target, [*operands], merges, size, tiles, how.ufunc, how.swapped, how.keeps_zeros)
+    if len(operands) == 1 or not target.table.size:
+        return fold_tiles(target, [operands[0]], b"\0", size, tiles)
+    starts, stops, _ = target.table
+    count = max(size // TILE_ELEMENTS, 1)  # the last takes in a shorter rest
+    first = max(tiles[0], min(int(starts[0]) // TILE_ELEMENTS, count - 1))
+    last = min(tiles[1], -(-int(stops[-1]) // TILE_ELEMENTS), count)
+    end = size if last == count else last * TILE_ELEMENTS
+    with noting_flags() as flags:
+        for start, stop in stretches(first * TILE_ELEMENTS, end) if first < last else ():
+            if starts.searchsorted(stop) > stops.searchsorted(start, "right"):
+                stack: list[Array] = []
+                for runs, following in zip(operands, merges, strict=True):
+                    part = runs.part(start, stop - start, size)
+                    stack.append(np.zeros(stop - start, leaf.code) if part is None else part)
+                    for _ in range(following):
+                        stack.append(evaluate(how.name, stack.pop(-2), stack.pop()))
+                within = start // TILE_ELEMENTS, stop // TILE_ELEMENTS or 1
+                fold_tiles(target, [Runs(one_run(start, stop), stack.pop())], b"\0", size, within)
+    return flags.bits
 
 
 def packed(starts: Array, stops: Array) -> Array:

@@ -71,7 +71,9 @@ _KNOWN: dict[int, Any] = {
 
 
 class Sandbox:
-    def __init__(self) -> None:
+    def __init__(self, known: dict[int, Any] = _KNOWN) -> None:
+        """`known` has the copies of library functions, by the ids of those."""
+        self._known = known
         self._made: dict[int, tuple[Any, Any]] = {}
         self.reads_shapes = False
 
@@ -79,8 +81,8 @@ class Sandbox:
         """Raises `Unproved` if there can be none."""
         if real is None or type(real) in BUILTIN_ATOMS:
             return real
-        if id(real) in _KNOWN:
-            return _KNOWN[id(real)]
+        if id(real) in self._known:
+            return self._known[id(real)]
         if id(real) in self._made:
             return self._made[id(real)][1] or refuse()
         if type(real) is tuple:
