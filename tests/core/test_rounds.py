@@ -124,6 +124,11 @@ def test_a_node_whose_piece_is_absent_takes_no_part():
     assert all(part.absent == [(1, 2)] for part in parts.values() if (0, 4) in part.merges)
 
 
+def test_a_fast_link_gets_larger_chunks_but_still_several_periods():
+    rates = (None, 12.5e6, 125e6, 600e6, 1e11)
+    assert [stripe_bytes(20_000_000, 8, 1 << 33, rate) >> 10 for rate in rates] == [64, 64, 128, 512, 512]
+
+
 def test_only_a_shallow_tree_with_room_for_their_buffers_gets_large_chunks():
     assert [stripe_bytes(400_000_000, pieces, 1 << 37) >> 20 for pieces in (3, 7, 16, 300)] == [4, 2, 1, 1]
     assert [stripe_bytes(400_000_000, 3, gib << 30) >> 20 for gib in (2, 4, 8)] == [1, 2, 4]

@@ -15,6 +15,7 @@ MOST_CHUNK_BYTES = 8 << 20
 MOST_PATH_BYTES = 48 << 20  # a chunk for each hop; a relay also takes time to decode one
 CHUNKS_PER_HOP = 100  # a chunk takes two turns on the link at each hop, so filling the trees adds 2 parts in this many
 LEAST_CHUNK_S = 0.002  # on the link; a chunk holds up a relay's GIL for up to 1 ms, whatever its size
+LEAST_CHUNKS, SMALL_CHUNK_BYTES = 16, 128 << 10  # however fast the link, or each hop would hold up a large share
 FAST_LINK_RATE = 1.25e9  # one lane to a tree fills 10 Gbit/s, and there a second would only overtake it
 TWO_LANES_CHUNK_BYTES, TWO_LANES_CORES = 4 << 20, 6  # with less, the GIL or the cores are the limit
 
@@ -70,7 +71,8 @@ def chunks(number: int, block_bytes: int, tree: int, chunk_bytes: int) -> list[P
 def chunk_size(input_bytes: int, nodes: int, link_rate: float) -> int:
     """Large chunks cost less to handle, and small ones reach the last node sooner. Shorter ones fill such a frame."""
     hops = max(nodes.bit_length() * 3 // 2 - 1, 1)
-    wanted = max(input_bytes // (hops * CHUNKS_PER_HOP), int(link_rate * LEAST_CHUNK_S), UNIT_BYTES)
+    brief = min(int(link_rate * LEAST_CHUNK_S), max(input_bytes // LEAST_CHUNKS, SMALL_CHUNK_BYTES))
+    wanted = max(input_bytes // (hops * CHUNKS_PER_HOP), brief, UNIT_BYTES)
     return floor_power_of_two(min(wanted, MOST_PATH_BYTES // hops, MOST_CHUNK_BYTES))
 
 

@@ -94,6 +94,8 @@ class Reduction:
         self._collection: tuple[Round, float] | None = None
         self.link_rate: float | None = None
         """As a broadcast has measured it."""
+        self.known_rate = 0.0
+        """What earlier calls have shown that the driver's link carries at least."""
         self.root_rate = 0.0
         """The most bytes a second at which a round has brought the root, or 0. A link carries at least that."""
         self.peak_rate = 0.0
@@ -253,8 +255,8 @@ class Reduction:
         is_one_piece = len(holders) == 1 and self._goals.is_plain and not (form.sparse or form.side_bytes)
         if not (self.why_whole or stores or (self._is_local and is_one_piece)):  # The driver reads that for itself.
             least_memory = min(self._members[node].memory for node in set(holders.values()))
-            nbytes = int(form.dense_bytes * scale(forms))
-            chunk_bytes = stripe_bytes(nbytes, len(holders), least_memory, self.link_rate or self.root_rate)
+            nbytes, rate = int(form.dense_bytes * scale(forms)), max(self.link_rate or self.root_rate, self.known_rate)
+            chunk_bytes = stripe_bytes(nbytes, len(holders), least_memory, rate)
             period = stripe_period(len(holders), (form.dense_bytes - ranges.size(kept)) // chunk_bytes + 1)
         isolated = {
             member.id for member in self._members.values() if sum(self._members[n].live for n in member.cut_from) > 2

@@ -15,6 +15,7 @@ LEAST_PERIOD, MOST_PERIOD = 4, 32
 LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES, LEAST_CHUNKS = 64 << 10, 1 << 20, 16
 MOST_LANES, LANE_BYTES = 4, 8 << 20  # one connection is slower than a fast link
 LARGE_CHUNK_BYTES, LEAST_PERIODS_OF_LARGE = 4 << 20, 16  # for a shallow tree, which even those fill soon
+LEAST_CHUNK_S, LEAST_PERIODS = 0.002, 4  # on the link; a shorter chunk waits for the GIL instead
 SLOW_LINK_RATE = 500e6  # the usual chunks fill such a link, and large ones only start late
 BUFFER_CHUNKS, BUFFER_SHARE = 64, 1 / 32  # of a node's memory
 LEAST_WEIGHT = 1 / 64  # each chunk costs something, however few of its bytes travel
@@ -41,11 +42,12 @@ def why_whole(forms: Collection[Form]) -> str:
 
 def stripe_bytes(dense_bytes: int, pieces: int, least_memory: int, link_rate: float | None = None) -> int:
     """Enough chunks that filling the pipeline takes a small share of the time."""
-    chunks = LEAST_PERIODS_OF_LARGE * stripe_period(pieces, dense_bytes)
-    large = min(dense_bytes / chunks, least_memory * BUFFER_SHARE / BUFFER_CHUNKS, LARGE_CHUNK_BYTES)
+    for_one_period, room = dense_bytes / stripe_period(pieces, dense_bytes), least_memory * BUFFER_SHARE
+    large = min(for_one_period / LEAST_PERIODS_OF_LARGE, room / BUFFER_CHUNKS, LARGE_CHUNK_BYTES)
     if large >= 2 * MOST_CHUNK_BYTES and not (link_rate and link_rate < SLOW_LINK_RATE):
         return floor_power_of_two(large)
-    return min(max(floor_power_of_two(dense_bytes / 256), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
+    brief = min((link_rate or 0) * LEAST_CHUNK_S, for_one_period / LEAST_PERIODS, room / LEAST_CHUNKS)
+    return min(max(floor_power_of_two(max(dense_bytes / 256, brief)), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
 
 
 def stripe_period(pieces: int, chunks: int) -> int:
