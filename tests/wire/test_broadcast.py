@@ -9,7 +9,7 @@ import pytest
 
 from benchmarks.models import make_model
 from tests.wire.test_set_aside import Disk
-from treefold._driver.chunking import choose_chunk_bytes, serve_chunks
+from treefold._driver.chunking import choose_chunk_bytes, samples_of, serve_chunks
 from treefold._engine.core.blocks import TREES, UNIT_BYTES, block_sizes, chunk_size, chunks, digest, half, lane_count
 from treefold._engine.core.messages import Admit, Peer, Traffic, TreeTraffic
 from treefold._engine.node import relayed
@@ -17,6 +17,7 @@ from treefold._engine.node.block_store import BlockStore
 from treefold._engine.node.broadcast import Broadcast
 from treefold._engine.node.lacking import Lacking
 from treefold._engine.node.set_aside import SetAside
+from treefold._engine.node.shifted import RecentBuffers
 from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.chunks import frame_of, send_frame
 from treefold._engine.wire.codec import Encoder
@@ -26,6 +27,7 @@ from treefold._engine.wire.pool import Pool, Scope, in_background
 from treefold._engine.wire.protocol import Chunk, PullChunks
 from treefold._engine.wire.streams import answer_requests
 from treefold._engine.wire.window import RequestWindow, RoundTrips
+from treefold._shipping.call.copies import cut_into_blocks
 from treefold._system.threads import Threads
 
 KIB, MIB = 1 << 10, 1 << 20
@@ -196,6 +198,18 @@ def test_chunks_tile_a_block(nbytes, nodes, link_rate):
         places = [place for tree in TREES for place in chunks(0, size, tree, chunk_size(nbytes, nodes, link_rate))]
         assert [0, *(stop for _, _, stop in places)] == [*(start for _, start, _ in places), size]
         assert all(start % UNIT_BYTES == 0 and 0 < stop - start <= 8 * MIB for _, start, stop in places)
+
+
+@pytest.mark.parametrize("nbytes", [300_000, 3 * MIB - 20, 3 * MIB + 100])
+def test_only_a_buffer_with_like_samples_is_tried_as_a_shifted_one(nbytes):
+    def samples(data, shift):
+        return samples_of(cut_into_blocks([memoryview(bytes(shift) + data)]), [shift + nbytes])[0]
+
+    data, other = (make_model("noise", 4 * MIB, seed).tobytes()[:nbytes] for seed in (0, 1))
+    (recent := RecentBuffers()).note(0, keys := [(b"", nbytes + 16)], samples(data, 16))
+    assert samples(data, 48) == samples(data, 16)
+    assert recent.sources_for(0, nbytes + 48, samples(data[:-9] + other[-9:], 48)) == [(keys, 32)]
+    assert recent.sources_for(0, nbytes + 48, samples(other, 48)) == []
 
 
 def test_a_model_that_shrinks_gets_larger_chunks():

@@ -11,6 +11,7 @@ DIGEST_BYTES = 16
 TREES = (0, 1)
 UNIT_BYTES = 32 << 10
 """Chunks begin at multiples of this, so jobs whose chunks differ in size can share the fetch of a block."""
+LEAST_SHIFTED_BYTES = 256 << 10  # a smaller array shares its buffer
 MOST_CHUNK_BYTES = 8 << 20
 MOST_PATH_BYTES = 48 << 20  # a chunk for each hop; a relay also takes time to decode one
 CHUNKS_PER_HOP = 100  # a chunk takes two turns on the link at each hop, so filling the trees adds 2 parts in this many

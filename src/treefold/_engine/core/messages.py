@@ -100,6 +100,8 @@ class Admit(Message):
     rebalance: bool = True
     earlier_jobs: tuple[JobId, ...] = ()
     """Those of killed runs with the same checkpoint, whose workers may only be paused."""
+    samples: dict[int, list[bytes]] = field(default_factory=dict)
+    """By large buffer: digests of a few stretches, which do not depend on its array's alignment."""
     live: dict[int, tuple[int, int]] = field(default_factory=dict)
     """The live series that it reads, each with the blocks of its recipe. Workers keep those mapped."""
     builds: bool = False

@@ -12,6 +12,7 @@ from math import inf
 from typing import NamedTuple
 
 from treefold._engine.core.blocks import (
+    LEAST_SHIFTED_BYTES,
     MOST_CHUNK_BYTES,
     TREES,
     UNIT_BYTES,
@@ -43,7 +44,6 @@ MOST_ASKED = 2048
 STARVED_S = 0.1
 """A source says "later" after this long. The chunk is then free for another job, whose source may have it."""
 DAMAGE_SHARE = 1 / 32  # of what a link brings, the most that its damaged frames should waste
-LEAST_SHIFTED_BYTES = 256 << 10  # a smaller array shares its buffer
 MOST_MISSES = 2  # blocks that an earlier buffer fails to give, beyond those that it gives
 RELAYING_S = 0.3  # after a request; by then the listener has found the connection idle, and dropped its buffers
 
@@ -69,7 +69,7 @@ class Broadcast:
         on_unreachable: Callable[[Peer], None],
     ) -> None:
         self._job, self._chunk_bytes, self._store, self._pool = admit.job, admit.chunk_bytes, store, pool
-        self._sizes = all_block_sizes(admit.buffer_sizes)
+        self._sizes, self._samples = all_block_sizes(admit.buffer_sizes), admit.samples
         self._homes = [
             (number, nbytes, start)
             for number, nbytes in enumerate(admit.buffer_sizes)
@@ -136,13 +136,16 @@ class Broadcast:
     def _remember_a_whole_buffer(self) -> None:
         number, nbytes, start = self._homes[len(self.blocks) - 1]
         if nbytes >= LEAST_SHIFTED_BYTES and start + self.blocks[-1].key[1] == nbytes:
-            self._store.recent.note(number, [block.key for block in self.blocks[-len(block_sizes(nbytes)) :]])
+            keys = [block.key for block in self.blocks[-len(block_sizes(nbytes)) :]]
+            self._store.recent.note(number, keys, self._samples.get(number, []))
 
     def _claim_local(self, blocks: list[Block]) -> None:
         claimed: list[tuple[Block, int, int, list[Source]]] = []
         for block, (number, nbytes, start) in zip(blocks, self._homes[len(self.blocks) :], strict=False):
             is_untouched = block.missing == units(0, block.key[1]) and not block.claimed
-            sources = self._store.recent.sources_for(number, nbytes) if is_untouched else []
+            sources = (
+                self._store.recent.sources_for(number, nbytes, self._samples.get(number, [])) if is_untouched else []
+            )
             if sources or (is_untouched and block.key in self._store.set_aside):
                 block.claimed = block.missing
                 claimed.append((block, number, start, sources))

@@ -19,15 +19,17 @@ class RecentBuffers:
     """By their number in their jobs."""
 
     def __init__(self) -> None:
-        self._keys = defaultdict[int, deque[list[BlockKey]]](lambda: deque(maxlen=_REMEMBERED))
+        self._keys = defaultdict[int, deque[tuple[list[BlockKey], list[bytes]]]](lambda: deque(maxlen=_REMEMBERED))
 
-    def note(self, number: int, keys: list[BlockKey]) -> None:
-        if keys in (known := self._keys[number]):
-            known.remove(keys)
-        known.appendleft(keys)
+    def note(self, number: int, keys: list[BlockKey], samples: list[bytes]) -> None:
+        if (keys, samples) in (known := self._keys[number]):
+            known.remove((keys, samples))
+        known.appendleft((keys, samples))
 
-    def sources_for(self, number: int, nbytes: int) -> list[Source]:
-        sources = ((keys, nbytes - sum(size for _, size in keys)) for keys in self._keys.get(number, ()))
+    def sources_for(self, number: int, nbytes: int, samples: list[bytes]) -> list[Source]:
+        """None whose samples all differ. A block is not fetched while it is tried, so a miss holds up the trees."""
+        alike = (keys for keys, its in self._keys.get(number, ()) if not (samples and its) or {*its} & {*samples})
+        sources = ((keys, nbytes - sum(size for _, size in keys)) for keys in alike)
         return [(keys, shift) for keys, shift in sources if 0 < abs(shift) < ALIGNMENT]
 
 
