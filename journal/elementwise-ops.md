@@ -141,3 +141,6 @@ The text rides in the name, because a new field would change the index of every 
 
 A formula is not known to be associative, so it does not excuse the trial. Values that the trial takes, small ones and those of all zeros stay with workers.
 Overlapping a whole partial's transfer with its storing and loading was not tried.
+
+`benchmarks.main_job --elementwise`, with 8 MB on 8 nodes at 100 Mbit/s, where one transfer takes 0.64 s: the reduction took 0.72 to 0.77 s for 2.70 to 2.72, and the overhead 1.67 s for 3.66.
+On a machine that was far too busy, the reduction took 1.5 to 4.2 s for 3.3 to 3.7.

@@ -1,0 +1,73 @@
+# Chunk sizes on fast links, and why there is no native pump
+
+## Problem
+
+At 10 and 25 Gbit/s, MPI that is tuned for those links was as fast as treefold or faster. Our benchmark hid that, since its MPI was tuned for 1 Gbit/s.
+These are seconds of overhead from a study of `e7ff702b`, on quiet machines of 32 Zen 3 cores. The cases are those of `benchmarks.fast_links`.
+
+| Case | Bare relay in C | In Python | Tuned MPI | treefold | With sizes set by hand | And a lean round in Python | With a pump in C |
+|---|---|---|---|---|---|---|---|
+| A | 0.057 | 0.076 | 0.08 | 0.41 | 0.20 | 0.17 | 0.16 |
+| B | 0.52 | 0.58 | 0.73 | 1.03, 1.22 | 0.83 | 0.72 | 0.63 |
+| C | 1.11 | 1.31 | 1.78 | 1.76 | 1.63 | no gain | 1.23 |
+| D | under 2.30 | | 2.32 | 2.85 | | | 2.68 |
+| E | 3.2, by arithmetic | | | 4.41 | | | |
+
+The sizes set by hand included larger blocks and no copy of a worker's first leaf. By itself, a larger chunk in the round took A from 0.40 to 0.35, and larger frames and blocks took it to 0.31.
+The study found no gain in reused threads, warm buffers, a larger window, no hash on the nodes, or no lock on making frames.
+
+**Every figure below is from a machine with a load of 35 to 160, whose host took up to half of its processors.** A took 3 s there, and the bare relay 0.4. They show directions, and no aim was confirmed.
+
+## Measuring the link
+
+Chunks were sized by the last broadcast's rate, which small chunks keep low. At 10 Gbit/s on the busy machine they fell from 128 KiB to 32 within a few calls.
+
+| Measure | At 1 Gbit/s, MB/s | At 10 Gbit/s | Outcome |
+|---|---|---|---|
+| The broadcast's own | | About 15 | It locks itself in. |
+| TCP's delivery rate, the median of a call | 49 to 2,117 | 821 to 2,371 | Rejected. It sees a shaper's bursts. |
+| Bytes acknowledged over TCP's busy time, for one of two connections | 39 to 55 | 37 to 544 | Chosen. It never overstated the link. |
+| The interface's stated speed | | | Not built. It knows nothing of shapers or the path. |
+
+A busy machine acknowledges late, so the chosen measure is too low there. It therefore falls only after a call in which the link was mostly in use.
+It needs a call that sends over 8 MiB, so a cluster's first such call has the old sizes, and so have jobs whose inputs stay small.
+It sets only sizes. Other decisions keep the broadcast's rate, which says better how long a transfer will take.
+
+Each change by itself in A, with switches that alternated on one cluster. These are medians of two calls, and the single calls of a second cluster:
+
+| | A node's processor seconds | Overhead, s |
+|---|---|---|
+| Before | 1.19; 1.15 | 3.0; 2.8 |
+| Frames of 1 MiB in the broadcast | 1.06; 0.92 | 2.6; 3.4 |
+| Chunks of 512 KiB in the round | 0.61; 1.29 | 1.9; 3.2 |
+| Both | 0.52; 0.71 | 1.3; 2.1 |
+| Both, and no trial of shifted copies | ; 0.53 | ; 1.9 |
+| Both, and blocks of 2 MiB | 0.88; 0.66 | 2.0; 1.9 |
+| Both, no trial, and own partials added inside the round (first with blocks of 2 MiB) | 0.60; 1.11 | 1.6; 2.8 |
+
+As built, A took 0.90 s (0.64 to 3.50) for 2.42 (1.89 to 3.00), in six calls on a cluster each. The round fell from 1.2 s to 0.2 over those calls, as the measure rose.
+Before the measure was kept from falling, two such pairs gave 3.47 for 4.04, and 3.45 for 3.74.
+
+Blocks keep their size: larger ones showed no gain once frames were large, and an edit of 1% would resend a tenth of a 20 MB model.
+The trial of shifted copies held the GIL for 4% of a node's samples. It now runs only if one of two sampled stretches agrees. One at the tail alone would have lost a shifted model whose tail was edited.
+
+## The pump
+
+| | In C, with Debian's OpenSSL 3.0 | In Python, with `cryptography` |
+|---|---|---|
+| AES-GCM on one Zen 4 core, GB/s | 3.0 to 3.2 | 8.5 |
+| The bare relay in A, s | 0.42 (0.34-0.57); 0.34 with small records | 0.40 (0.37-0.59) |
+| The bare relay in B, s | 1.94 (1.87-2.41) | 2.25 (1.85-2.41) |
+
+`cryptography` exports no cipher to C. A pump would link the system's OpenSSL, so installing would need its headers, and on newer processors that cipher is the slower by far.
+Keeping the Python loops as a fallback would mean two data paths to test. So the loops stay in Python, and the study's further gain of 0.1 s in B and 0.4 s in C is forgone.
+
+The lean round was not built either. It needs a connection for each phase of each flow, and cannot resume. With large chunks, a profile of who holds a node's GIL in A was flat:
+sending stripes 11%, receiving them 6%, pulling the model 10%, and the node's loop 35%. So a rewrite could gain little, and this machine could not have shown it.
+
+## Next
+
+- Time A to E on a quiet machine, and check that the gauge reaches the 524 MB/s at which a frame has 1 MiB.
+- Let the gauge learn from a round, and within a first call.
+- Not checked: 64 nodes, racks, delay and loss, 1,000 small arrays, nodes of two cores, and links with no throttle.
+- One connection carries 15 to 17 Gbit/s, so 100 Gbit/s needs six to eight lanes. A relay would open, hash and seal 12.5 GB/s, which by [its profile](fast-links.md#the-limit-is-the-middle-nodes-cores) is about 30 Zen 3 cores.
