@@ -8,6 +8,7 @@ import pytest
 from simulator.lasting import FIRST_WITH_STATE, Inversion, InversionWorld
 from simulator.scenario import KB, MB, Fault, JobSpec, NodeSpec, Scenario
 from simulator.seeds import try_seed
+from treefold._engine.core import ranges
 from treefold._engine.core.messages import Mapped
 from treefold._engine.core.whereabouts import Placement, Whereabouts
 
@@ -26,7 +27,10 @@ def play(batches, *, is_live, building_s=1.0, faults=(), nodes=3):
 
 
 def test_live_values_are_built_once():
-    assert play([[*range(SHOTS)]] * 8, is_live=True).builds == dict.fromkeys(range(SHOTS), 1)
+    world = play([[*range(SHOTS)]] * 8, is_live=True)
+    assert world.builds == dict.fromkeys(range(SHOTS), 1)
+    rows = [each.span for owners in world.whereabouts.place(0, range(SHOTS)).owners.values() for each in owners]
+    assert sorted(rows) == [(start, start + 4) for start in range(0, SHOTS, 4)]
 
 
 def test_the_items_of_random_batches_are_built_once():
@@ -37,8 +41,9 @@ def test_the_items_of_random_batches_are_built_once():
 
 def test_a_lost_node_costs_only_its_own_values_and_only_once():
     kill = Fault("kill", "map", 4.5, None, (1,), 0)
-    builds = play([[*range(SHOTS)]] * 30, is_live=True, faults=[kill]).builds
-    assert sorted(builds.values()) == [1] * 32 + [2] * 16
+    world = play([[*range(SHOTS)]] * 30, is_live=True, faults=[kill])
+    assert sorted(world.builds.values()) == [1] * 32 + [2] * 16
+    assert [*map(ranges.size, world.whereabouts.place(0, range(SHOTS)).homes.values())] == [24, 24]
 
 
 @pytest.mark.parametrize(("building_s", "moves"), [(0.03, True), (1.0, False)])

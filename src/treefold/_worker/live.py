@@ -6,6 +6,7 @@ A recipe runs as a job of its own, between the tasks of the job that carries it,
 import dataclasses
 import pickle
 import time
+import types
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from typing import Any
@@ -24,6 +25,8 @@ from treefold._guards.checks.recipes_files import RecipesFiles
 from treefold._shipping.loading.guard import Task
 from treefold._shipping.loading.inputs import read_extents
 from treefold._shipping.loading.loaded import LoadedJob
+from treefold._shipping.pack.cache_entries import all_parts
+from treefold._shipping.pack.caches import recipe_of
 from treefold._shipping.pack.manifest import Manifest
 from treefold._shipping.pack.persistence import ValueCodec
 from treefold._shipping.pack.question import Ask, Question
@@ -65,13 +68,19 @@ class _Builder:
         try:
             done = self.runner.run(dataclasses.replace(task, order=order), TaskData([], {}), begin)
             self._files.check((span[0], max(done)[1]))
-            if what := self.runner.unfinished():
+            if what := next(iter(self.runner.open_outputs()), self.runner.unfinished()):
                 raise ImpureFunction(f"{self._name} left {what} open for writing. A live value may only read files.")
+            values = [each.value for each in self._new.values()]
+            if types.GeneratorType in map(type, all_parts(values, lambda part: callable(part) and recipe_of(part))):
+                raise ImpureFunction(
+                    f"a value of {self._name} holds a generator, and nothing would show that a call has advanced it. "
+                    "Keep a list, or make the generator in the call."
+                )
             checking, fills = self.runner.take_notes()
             if fills:
                 self._ask(Findings(fills))
             for codec in self._codecs[:1]:
-                codec.note_code_in([each.value for each in self._new.values()])
+                codec.note_code_in(values)
                 self._ask(NamedByValues(codec.names()))
             self.values |= self._new
         finally:

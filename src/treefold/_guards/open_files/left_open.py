@@ -76,6 +76,11 @@ class LeftOpen(Guard):
         self._writable = [each for each in self._writable if each.is_open()]
         return bool(self._writable)
 
+    def outputs(self) -> list[str]:
+        """The files that are open for writing, but for logs."""
+        paths = (each.path() for each in self._files if each.is_open() and not (each.only_reads() or each.is_a_log()))
+        return [path for path in paths if not self._ignored.matches(path)]
+
     def unfinished(self) -> str:
         """An output that may lack what finished items have written to it, or nothing."""
         fed = [each.output for each in self._pipelines if each.is_open() and each.may_have_output()]

@@ -99,4 +99,6 @@ class Dealer:
         """The unstarted items that keep it busy until further orders can come, but no more than its share of all."""
         item_s = member.heard.status.item_s if member.heard.status and member.pace.mapped_s else 0.0
         left = self._goals.size - ranges.size(self._goals.dealt)
-        return member.cores * (1 + min(self._lead_s / item_s if item_s else 0, left / self._cores))
+        owners = member.ordered.owners  # A few items in a row may all be one worker's.
+        owned = owners[-1].span[1] - owners[0].span[0] if owners else 0
+        return max(member.cores * (1 + min(self._lead_s / item_s if item_s else 0, left / self._cores)), owned)

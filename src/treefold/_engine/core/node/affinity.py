@@ -10,7 +10,7 @@ from treefold._engine.core import ranges
 from treefold._engine.core.messages import Owner
 from treefold._engine.core.node.commands import WorkerId
 from treefold._engine.core.node.job import NodeJob
-from treefold._engine.core.node.sizing import OVERRUN
+from treefold._engine.core.node.sizing import OVERRUN, TURN_S
 from treefold._engine.core.node.workers import WorkerState, WorkerTable
 from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.tree import Span, length
@@ -33,7 +33,7 @@ def choose(job: NodeJob, workers: WorkerTable, now: float) -> Choice | None:
     if job.admit.builds:
         return _in_equal_shares(job, workers, idle)
     free, waiting, last = None, Counter[WorkerId](), dict[WorkerId, Owner]()
-    for items, owner in _with_owners(backlog.queue, job.orders.owners if job.orders else []):
+    for items, owner in _with_owners(backlog.queue, owners := job.orders.owners if job.orders else []):
         worker = owner and workers.all.get(owner.worker)
         if worker and worker in idle:
             return Choice(items, worker)
@@ -45,7 +45,10 @@ def choose(job: NodeJob, workers: WorkerTable, now: float) -> Choice | None:
     for owner in () if free else (last[each] for each, _ in waiting.most_common()):
         if _is_worth_moving(job, workers.all[owner.worker], waiting[owner.worker], owner.building_s, now):
             return Choice(owner.span, workers.warm_for(job))
-    return Choice(free, workers.warm_for(job)) if free else None
+    if not free:
+        return None
+    most = ceil(TURN_S / max(owners[0].building_s, 1e-6))  # A task that overran would have built others in vain.
+    return Choice((free[0], min(free[1], free[0] + most)), workers.warm_for(job))
 
 
 def _is_worth_moving(job: NodeJob, owner: WorkerState, waiting: int, building_s: float, now: float) -> bool:
@@ -59,17 +62,21 @@ def _is_worth_moving(job: NodeJob, owner: WorkerState, waiting: int, building_s:
 
 
 def _in_equal_shares(job: NodeJob, workers: WorkerTable, idle: list[WorkerState]) -> Choice | None:
-    """Later calls take as long as the worker with the most values, whichever was the quickest to build them."""
+    """Later calls take as long as the worker with the most values, and need fewer tasks if those are in a row."""
     backlog, slots = job.folding.backlog, job.folding.slots
     given = {worker: items for worker, items in job.items_given.items() if worker in workers.all}
-    share, (start, stop) = ceil(ranges.size(backlog.wanted) / slots), backlog.queue[0]
+    share = ceil(ranges.size(backlog.wanted) / slots)
     takers = [worker for worker in idle if worker.id in given or len(given) < slots]
-    worker = min(takers, key=lambda each: given.get(each.id, 0), default=None)
-    if worker and (room := share - given.get(worker.id, 0)) > 0:
-        return Choice((start, min(stop, start + room)), worker)
-    if not workers.working_for(job):
-        return Choice((start, stop), worker)
-    return Choice((start, min(stop, start + max(share, 1))), None) if len(given) < slots else None
+    worker = min(takers, key=lambda each: ranges.size(given.get(each.id, [])), default=None)
+    if worker and ranges.size(given.get(worker.id, [])) >= share and workers.working_for(job):
+        worker = None
+    if not worker and len(given) >= slots and workers.working_for(job):
+        return None
+    its_own = given.get(worker.id, []) if worker else []
+    firsts = [stop for _, stop in its_own] + [*range(backlog.wanted[0][0], backlog.wanted[-1][1], share)][:slots]
+    rows = ((first, stop) for first in firsts for start, stop in backlog.queue if start <= first < stop)
+    start, stop = next(rows, backlog.queue[0])
+    return Choice((start, min(stop, start + max(share - ranges.size(its_own), 1))), worker)
 
 
 def _with_owners(queue: Ranges, owners: list[Owner]) -> Iterator[tuple[Span, Owner | None]]:

@@ -222,6 +222,8 @@ class WorkerTable:
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
         worker.waited_at = -inf
         worker.has_mapped |= task.kind == "map"
+        if job.admit.builds and task.kind == "map":
+            job.items_given[worker.id] = ranges.union(job.items_given.get(worker.id, []), [task.span])
         worker.recipes |= {it: {*job.keys[slice(*at)]} for it, at in job.admit.live.items() if it not in worker.recipes}
         self.busy[worker.id] = worker
 
