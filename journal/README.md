@@ -129,6 +129,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [The layout of the code around users' programs](layout.md)
 - [A job's source, typed questions, and no upward imports](a-jobs-source.md)
 - [One interface for the worker's guards, and an executor](guards-and-executors.md)
+- [Groups of MPI ranks](ranks.md)
 - [How far the worker's half of the source can shrink](cutting-the-worker.md)
 - [What could be cut from the caller's side](the-callers-size.md)
 - [Switches that are off by default](switches.md)

@@ -52,7 +52,7 @@ Workers time their cached calls, Devito's and numba's compilers, and the check o
 
 - **A program that a cached call or `setup` has started** still ends or starts anew with each call. One that is fed by a pipe may write its output only when that closes, and nothing shows this beforehand.
   To keep it would lose that output with the worker. Its reads after the fill would need following too. `ranks_per_worker` serves the warm MPI solver.
-- **Ranks** keep nothing. A fill may be collective, so all would have to agree on each hit.
+- **Ranks** have to [agree on each hit](ranks.md#cached-values-between-calls), since a fill may be collective.
 - **Workers with GPUs** keep nothing, since no node counts a device's memory.
 - **A kept value that `scratch=` does not list** is still hashed after each task, to see writes. Only its digest for the comparison between workers is reused.
 - **A call that the caller has made too** is repeated and compared in each job, as before.

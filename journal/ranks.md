@@ -29,6 +29,17 @@ The leader copies the lease to the others, and holds rank 0's value until all ha
 
 **A task maps one item.** A worker stops early for several reasons that are its own, and ranks that disagreed would hang. A trivial item so costs about 9 ms of processor time in each rank and 1 ms in the leader, on a host that was stealing half of it.
 
+## Cached values between calls
+
+A cached call may be collective, so a group hangs if only some ranks take a kept value. Two shots of 40³ cells on two ranks took 7.4-9.6 s a call while ranks kept nothing, and 2.0 once they did.
+
+| Option | Verdict |
+|---|---|
+| A collective vote at each miss | Not built. It hangs if only rank 0 calls the function. |
+| **The first rank to miss decides, through the leader** | A later rank that lacks the value is not answered. The group retires, and a new one runs the task. |
+
+MPI's own sockets first made every fill look as if it might read from a server. Those that are open once MPI has started now count as the worker's.
+
 ## What went wrong
 
 | Found | Cure |

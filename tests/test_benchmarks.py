@@ -15,6 +15,8 @@ import pytest
 import treefold
 from benchmarks import untuned
 from benchmarks.same import same
+from tests.patience import long_patience
+from tests.ranks.mpis import variables_for
 from treefold._launch.local import LocalNodes
 
 ROOT = Path(__file__).parent.parent
@@ -81,6 +83,14 @@ def test_a_benchmark_on_the_test_bed(testbed, command):
     if library := {"imap": "segyio", "persist": "numba", "phases": "numba", "storage": "zarr"}.get(name_of(command)):
         pytest.importorskip(library)
     assert run(f"-m benchmarks.{command}")
+
+
+def test_ranks(tmp_path):
+    pytest.importorskip("devito")
+    variables_for("mpich", "mpich", tmp_path)
+    command = "-m benchmarks.ranks --cores 2 --ranks 2 --shots 2 --cells 32 --samples 150 --calls 2 --repeats 1"
+    with long_patience():
+        assert "ratio" in run(command, PATH=f"{Path(sys.executable).parent}:{os.environ['PATH']}", TMPDIR=str(tmp_path))
 
 
 def test_untuned():

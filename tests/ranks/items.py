@@ -1,5 +1,6 @@
 """What the tests' ranks run. A function in a test module would make each rank import pytest."""
 
+import functools
 import os
 import signal
 import socket
@@ -125,3 +126,21 @@ def split_a_grid(is_gathered, shot):
         whole = field.data_gather(rank=0)
         return on_rank_0([(field.shape, np.shape(whole), np.sum(whole))])
     return on_rank_0([np.asarray(field.data)])
+
+
+@functools.cache
+def built_together(folder):
+    """Only rank 1 reads the file."""
+    sum(range(5_000_000))  # Quicker calls are not worth keeping.
+    print("built on rank", world().rank)
+    return world().allreduce(int(Path(folder, "weight").read_text()) if world().rank else 0)
+
+
+def use_what_was_built(folder, first, shot):
+    """The `first` rank misses before the other does."""
+    if world().rank != first:
+        world().recv()
+        time.sleep(0.2)
+    else:
+        world().send(None, 1 - first)
+    return world().reduce(built_together(folder))
