@@ -42,6 +42,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Repeated calls](repeated-calls.md)
 - [One call's milliseconds](one-calls-timeline.md)
 - [What a pure job pays for the guards](what-a-pure-job-pays.md)
+- [What a repeated call need not do again](a-repeated-calls-cost.md)
 - [A node's own processor time](a-nodes-own-time.md)
 - [One driver for 64,000 workers](the-drivers-load.md)
 - [Plain inputs, after the checks](plain-inputs.md)
