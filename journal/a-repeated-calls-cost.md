@@ -69,7 +69,7 @@ Each change below is measured on top of the earlier ones. The last column has it
 
 The first leaves of 20 MB, the Windows and the small blocks show no gain beyond the noise.
 
-- **Shares.** A worker's first task used to end after one item, since the second might undo a change. The checks now look there without ending the task. With that, a node can size the first tasks by the last call of the same code and count.
+- **Shares.** A worker's first task used to end after one item, since the second might undo a change. In a worker that has served another call, the checks now look there without ending the task. With that, a node can size the first tasks by the last call of the same code and count.
   It does so only if those items were short, wrote nothing and had small values, and for at most 64 items.
 - **Light items.** Shares alone gained nothing for 8 numbers, which surprised us. A trace showed that the call never counted as light: an item's time included its task's fixed cost, which is over 1 ms on this machine.
   So each repeat woke every worker, and the tasks stayed too short to show otherwise. Workers now time the fold by itself.
