@@ -76,6 +76,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [No lease, no overwriting, and `treefold.output`](leases.md)
 - [imap: values in order, in bounded memory](imap.md)
 - [persist: values that stay on the nodes](persist.md)
+- [Live values, and items that return to their state](live-values.md)
 - [Summing into storage](out.md)
 - [A caller that is paused or killed while it publishes to `out=`](paused-and-killed-publishers.md)
 - [Storage libraries](storage-libraries.md)

@@ -48,8 +48,8 @@ def test_a_short_soak_keeps_every_promise(tmp_path):
     assert verdict.passed, describe(history, verdict)
 
 
-@pytest.mark.parametrize("out", ["array", "zarr"])
-def test_a_job_with_a_chain_a_stream_and_a_target_gives_the_references_bits(tmp_path, monkeypatch, out):
+@pytest.mark.parametrize(("out", "is_live"), [("array", False), ("zarr", False), ("array", True)])
+def test_a_job_with_a_chain_a_stream_and_a_target_gives_the_references_bits(tmp_path, monkeypatch, out, is_live):
     """The short soak's seed draws none of these."""
     pytest.importorskip("zarr")
     monkeypatch.setattr("soak.client.CHAIN_SHARE", 1)
@@ -58,7 +58,7 @@ def test_a_job_with_a_chain_a_stream_and_a_target_gives_the_references_bits(tmp_
     monkeypatch.setattr("soak.client.MOST_AT_ONCE", 1)
     with treefold.Cluster.local(nodes=2, workers=1) as cluster:
         record = Recorder(tmp_path / "record", driver="d")
-        Client(cluster, record, 0, False, None, None, None, None, False, tmp_path).run_batch()
+        Client(cluster, record, 0, False, None, None, None, None, False, tmp_path, is_live=is_live).run_batch()
     history = History(read(tmp_path / "record"))
     assert [call.result for call in history.calls] == [reference.expected(SPEC | {"chain": CHAIN})]
     assert [*chains_grow(history), *target_is_never_torn(history)] == [""] * 4

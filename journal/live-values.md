@@ -1,0 +1,82 @@
+# Live values, and items that return to their state
+
+## The problem
+
+LSQR over 24 operators, in seconds an iteration at `e7ff702b`, on six cores:
+
+| Operators | Dask, pinned by hand | treefold | Why |
+|---|---|---|---|
+| PyLops' Kirchhoff, persisted | 0.21 to 0.29 | 1.1 to 5.2 | They moved between workers, and numba compiled each again: 90% of the time. |
+| SuperLU's factors | 0.31 to 0.83 | 4.1 to 10.0 | `persist` refused them, and a cache lasted one call. |
+
+## Who builds a lost value
+
+| Option | Verdict |
+|---|---|
+| Track each value as a parcel that a worker holds, and repair it by a separate job | Not built. A value could run on only one worker, so that worker's death, eviction or other task would block the job, and each wait would need a remedy. |
+| Send `build` with each reading call | Not built. It would be packed with that call's globals, so a rebuild after the model had changed would give another value. |
+| **Each reading job carries the recipe's blocks, and a task builds what its worker lacks** | Chosen. Any worker can run any item, so losses, drains and evictions need no new protocol, and placement only changes speed. |
+
+The recipe's blocks are saved and named once. They ride as the job's last buffers, so nodes have them cached and a new node gets them down the trees. The price is that they are pinned in each call, even if no value points into them.
+The first build takes the same path as a rebuild: `persist` runs a job that only reads the values. A recipe stays loaded in the worker for as long as it has values, so handles and captured arrays stay valid. Its items come as answers and are copied, which is slow for items of many gigabytes.
+
+A function in a value sees the globals of the call that reads it, as in a loop. The builder walks each value once, and names the user's code in it, so later calls send only those globals and not all that `build` used.
+
+## The files that a build reads
+
+Python's audit hook misses HDF5 and segyio, so the tracer notes the opens.
+
+| Option | A first build that imports PyLops, on a machine with a load of 50 |
+|---|---|
+| The seccomp filter, for good | 50 s, of which the import took 47. Later tasks' `stat` calls took 1.4 ms each. |
+| **Stop at every call, but only inside `setup` and items, and not in a library's import** | 26 s, of which the import took 23 |
+
+A file is the same if its digest is, so a node's own copy passes. Over 256 MiB only its times are compared. Listings, `stat` calls and servers are not noted. A file that only a rebuild opens must be older than the `persist` call.
+
+## Writes
+
+Each task marks its values once, after its items, and compares that with the last task's mark. That took 4 ms for a `LinearOperator` on the loaded machine, in a call of 180 ms. The kernel shows writes to the recipe's inputs, so a shared model is not hashed.
+Trying values of many kinds found two holes. A generator advanced unseen, and an open output would have been emptied by a rebuild. Both are refused. After a failed task all the worker's values of that series go, since they may share what was written.
+
+## Placement
+
+Workers report the seconds that a map spent on lasting state. The driver keeps, by each item's content, its node, its worker and that time. It adds the spread of the item's later times, since a Kirchhoff operator compiles when first applied: 2 s, far longer than its build.
+
+| Change | What it gains by itself |
+|---|---|
+| Owners and homes | With random batches of 12 from 24 cached items on two nodes of two workers, nine calls built 24 entries: each once. |
+| Equal shares, in rows, at the first build | Otherwise the quickest worker keeps the most values for good. Rows let one task map several. |
+| One item a task where state has to be built | In the simulator, overrun tasks had built 3 of a lost node's 16 values in vain. |
+| A lost node's items are priced with their builds | They had all gone to one neighbour, for shares of 32 and 16 in every later call. Now 24 and 24. To lower the price of a piece instead changed nothing. |
+
+Three rules keep placement from doing harm. State that all items share ties none, since over half of a call's items must have built something. An item that is built again where it was loses its place. An item returns to a node only if its build takes longer than a further partial does.
+Shares are never evened out over many calls: a node that joins gets values only if that pays within one call.
+
+## Plain values
+
+A worker keeps a plain persisted value loaded if it holds a library's objects and none of the caller's, and is slow to unpickle or has a kernel. It is loaded from a private copy, up to 256 MiB a worker.
+That copy also ends the restarts of workers that read PyLops' `AcousticWave2D`: 0.7 to 1.2 s a call in one worker, where it was 8.0 to 8.3. Something in the library had presumably kept the node's memory.
+
+## Figures
+
+`python -m benchmarks.lsqr OPERATOR --shots 6`, with three workers on three cores of an AMD EPYC. The machine had a load of 40 to 60, and its host took a fifth of the time or more, so these show little more than the order of magnitude.
+They are milliseconds an iteration, of two calls: the medians and ranges of three runs in turn.
+
+| Operators | The math | Dask | treefold | Overhead, as a share of Dask's |
+|---|---|---|---|---|
+| SuperLU | 319 (178 to 362) | 750 (323 to 971) | 605 (370 to 1,499) | 0.7. An earlier run, with values not yet in rows, gave 2.3. |
+| Kirchhoff | 31 (24 to 34) | 303 (221 to 337) | 492 (410 to 799) | 1.7. With the filter for good, it was 6.9. |
+
+The aim of half of Dask's overhead is missed. Nothing is built or compiled again, and what is left is mostly a call's fixed cost: on that machine a plain call of 12 trivial items took 139 ms, and one over live values about 145 ms beyond its math.
+A job is still packed, loaded, checked and unloaded in each call. These need timing again on a quiet machine.
+
+## Under faults
+
+About 170 of the simulator's seeds from 650,000,000 kept every promise. One soak of a minute ran, with seed 10000001 on three nodes and the same loaded cores. All four results had the right bits, and one was over live values through a repair.
+It broke `no_hang` for three calls, two of which had no live values. Two nodes had kept restarting and were set aside for about 70 s, which left only the 250 MB node. That reading comes from the logs, and a soak of full size is still due.
+
+## Not built
+
+- Live values made from a `Persisted`, or in groups of ranks. Both are refused. The first needs the parents' parcels in each reading task.
+- `treefold status` does not list live values. They show as their workers' memory.
+- A node takes a warm worker's memory for reusable heap. With live values it is not, so a node that is nearly full stops a task and builds again, where it should have waited.
