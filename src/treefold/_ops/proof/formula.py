@@ -79,7 +79,7 @@ def _constant(name: str, number: Any, dtype: np.dtype[Any]) -> Any:
     if type(number) is not int and not (type(number) is float and dtype.kind == "f"):
         refuse()
     with np.errstate(all="raise"):
-        cast = dtype.type(number)
+        cast = np.array(number).astype(dtype)[()]
     if cast != cast or (type(number) is int and int(cast) != number):
         refuse()
     return refuse() if name in ("maximum", "minimum") and dtype.kind == "f" and not cast else cast
