@@ -47,6 +47,8 @@ Each change by itself in A, with switches that alternated on one cluster. These 
 
 As built, A took 0.90 s (0.64 to 3.50) for 2.42 (1.89 to 3.00), in six calls on a cluster each. The round fell from 1.2 s to 0.2 over those calls, as the measure rose.
 Before the measure was kept from falling, two such pairs gave 3.47 for 4.04, and 3.45 for 3.74.
+On one cluster each, a third run gave 1.46 (0.87 to 1.79) for treefold, 0.78 for MPI's reduce-scatter and 0.35 for the bare relay.
+At 1 Gbit/s on four nodes, where the round's chunks double, two pairs gave 0.46 and 0.50 for 1.13 and 0.89, with a floor of 0.32. That shows no loss, and the rest is the machine.
 
 Blocks keep their size: larger ones showed no gain once frames were large, and an edit of 1% would resend a tenth of a 20 MB model.
 The trial of shifted copies held the GIL for 4% of a node's samples. It now runs only if one of two sampled stretches agrees. One at the tail alone would have lost a shifted model whose tail was edited.
@@ -68,6 +70,6 @@ sending stripes 11%, receiving them 6%, pulling the model 10%, and the node's lo
 ## Next
 
 - Time A to E on a quiet machine, and check that the gauge reaches the 524 MB/s at which a frame has 1 MiB.
-- Let the gauge learn from a round, and within a first call.
+- Let the gauge learn within a first call, and from a round. A round's present rate will not do, since it counts chunks of zeros that never travel.
 - Not checked: 64 nodes, racks, delay and loss, 1,000 small arrays, nodes of two cores, and links with no throttle.
 - One connection carries 15 to 17 Gbit/s, so 100 Gbit/s needs six to eight lanes. A relay would open, hash and seal 12.5 GB/s, which by [its profile](fast-links.md#the-limit-is-the-middle-nodes-cores) is about 30 Zen 3 cores.
