@@ -69,3 +69,24 @@ These are single runs on four cores, at a load of 30 to 75 on the machine, so th
 - **`frame-result`** is now the worst gap. A frame hides its references, so each leaf and each merge is copied. pandas' own `copy` joins blocks and changes their order in memory, on which bits can depend, so we did not try it.
 - **`numbered-dicts`:** items that a second list also holds, as after `enumerate` or a slice, are not proved. The caller skips its search if the pickler met nothing opaque, but workers still watch them.
 - Loading a result's tiny arrays with one call in the place of two took `arrays-result` from 1.00 s (0.91-1.05) to 0.95 (0.88-1.01). That is within the noise, so it was dropped.
+
+## Tables' rows, words and ObsPy
+
+These ran on three cores of a machine at a load of 45 to 90, and once each unless more are given.
+
+| Input | Cause | Change | Before | After |
+|---|---|---|---|---|
+| 10,000 rows of astropy's `Table` | Each row holds its table, which was read for changes as each was drawn. | The table of libraries lists it among those that refill no item. | Refused | 0.65 s; the loop takes 0.03 |
+| 10,000 rows of `iterrows` | pandas walks the holders of a block for each question, and all rows have the same holders. | One question for each page | 7.0 s of the caller's processor | 4.5; the rest is the pickling of each `Series` |
+| A trial of `op` on four `Counter`s of 7,000 words | The size of rounding errors was worked out for each word, though no bit differed. | Only if one differs | 1.25 s | 0.77 |
+| 120 traces of ObsPy, with 40,000 coefficients | Each look for writes pickled them all. | `_guards/checks/kept_marks` | 19.9 s; a pool 2.8 | 10.6; a pool 1.6 |
+
+**None of these is shown to be within twice its peer.** The whole word count took 12 to 20 s before and 13 to 16 after, where a pool took 5 to 7. In a quieter spell it took 3.6 to 5.8, and the pool 1.5.
+One digest for a whole `Counter` would be quicker, but the trial needs each key, to pass over those that differ between two equal runs.
+
+**Kept marks.** Comparing the stream's 87,000 containers by identity takes 73 ms. If all are the same, the value has its last mark. Otherwise it is marked as before, so a library may still fill its lazy fields.
+Only objects that are nothing but their fields qualify. One with compiled state or its own pickling makes the whole value take the old way, unless the table of libraries vouches for its `__getstate__`.
+One `gc.get_referents` of all objects takes only 17 ms, but it shows neither a dict's text keys nor where one list ends and the next begins.
+What is left is paid once a call: the caller's pickle, and each worker's load and first mark.
+
+**Not tried.** `persist` of a million numbers pickles and hashes each value by itself, and needs one digest for a run of numbers. `imap` of small arrays takes 0.74 of the time without its last copy, but then one kept value would pin its whole run.

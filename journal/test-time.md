@@ -124,3 +124,19 @@ At 4e8524de `.ci/run` took 1,651 s: 19 for the wheel, 793 for "engine" and 835 f
 - *Debian's optimised Python.* It ran imports of the standard library in 0.75, 0.96 and 1.05 times pyenv's time.
 
 **Left as it is.** A node with little memory reads its workers' `children` at every tick. To read it less often would let a program fill the memory unseen.
+
+**Not done in `.ci/run`.** "rest" installs for 44 s after the faults have ended, and could do so on the cores that "quiet" leaves. The same step could run `pytest --collect-only` with bytecode on, which would save each later process about 9 s.
+The new order of the lanes has not been timed as a whole.
+
+## The first call
+
+From `import treefold` to the first result, the aim was 0.8 s. **It is missed.** Caller, node and zygote each imported for about half a second, one after the other. A node now starts its zygote before its own imports (`_engine/node/starting`).
+
+| Three cores of a machine at a load of 45 | At 4e8524de | With that and the changes above |
+|---|---|---|
+| Three pairs | 1.50, 1.54, 1.66 | 1.43, 1.05, 1.81 |
+| Seven pairs, in a worse spell | 1.2 to 3.7, median 2.4 | 1.3 to 3.7, median 2.8 |
+| Ten pairs | 2.3 to 3.5, median 2.7 | 2.0 to 3.5, median 2.3 |
+
+The noise is as large as the gain, and the early zygote was not timed by itself. It needs a second free core.
+What is left is the caller's 0.5 s of imports before it starts its node. To overlap those, `map_reduce` would have to start the node and then import the driver inside the call: under its timeout, and perhaps after a fork or an upgrade. That was not tried.
