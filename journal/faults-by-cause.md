@@ -27,10 +27,9 @@ A second reader, who wrote none of the fixes, compared each row with its test's 
 |---|---|---|
 | Mended | 13 | The program gets the loop's result. |
 | Refused by name | 16 | It gets an error that names the cause. |
-| Narrowed | 22 | The tested cases are mended or refused, and a part is left. |
+| Narrowed | 23 | The tested cases are mended or refused, and a part is left. |
 | Condition | 7 | No fix exists, so the contract names it. The journal has the argument. |
 | Failed attempt | 4 | It stays a known bug. |
-| Not tried | 1 | It stays a known bug. |
 
 For A1 to A7 the outcome is a guest's, on a node that is not root. A group's root nodes have none of the seven, as [`test_groups_cluster.py`](../tests/sharing/test_groups_cluster.py) shows.
 
@@ -39,7 +38,7 @@ For A1 to A7 the outcome is a guest's, on a node that is not root. A group's roo
 | P1 | A probe empties the output of a consumed input | **Mended.** | [`test_so_does_one_whose_item_has_removed_its_own_input`](../tests/usercode/test_probes.py) |
 | P2 | A short outage leaves a finished item's file empty | **Mended.** | [`test_a_probe_that_fails_after_it_has_emptied_its_file_leaves_that_whole`](../tests/usercode/test_probes.py) |
 | P3 | A probe rewrites a file that `imap`'s loop reads | **Mended.** A repeat after a loss is Z3. | [`test_no_file_changes_once_the_loop_has_its_value`](../tests/usercode/test_probes.py) |
-| Z1 | A node wakes after the call, and empties a file | **Narrowed.** Left: compiled writers that no tracer follows, and an item that removes its file and then appends. | [`test_a_node_that_wakes_after_the_call_leaves_its_files_alone`](../tests/faults/test_leases.py) |
+| Z1 | A node wakes after the call, and empties a file | **Narrowed.** Left: compiled writers that no tracer follows. | [`test_a_node_that_wakes_after_the_call_leaves_its_files_alone`](../tests/faults/test_leases.py), [`test_appends.py`](../tests/faults/test_appends.py) |
 | Z2 | A repeat empties a file, and then misses its input | **Narrowed.** Left: compiled writers that no tracer follows. | [`test_a_repeat_that_fails_leaves_the_file_as_it_was`](../tests/faults/test_leases.py) |
 | Z3 | An attempt opens a file that `imap` has yielded, and dies | **Narrowed.** Left as for Z1. The test shows that it never opens the file. | [`test_a_node_that_is_back_leaves_the_files_that_imap_has_yielded`](../tests/faults/test_leases.py) |
 | Z4 | A call or a repair fails during a repeat | **Narrowed.** Left: the caller or that machine is lost. A repair's first attempts did not count as repeats, and now do. | [`test_a_repeat_that_fails_leaves_the_file_as_it_was`](../tests/faults/test_leases.py), [`test_a_repair_that_fails_leaves_the_file_as_it_was`](../tests/faults/test_failed_repairs.py) |
@@ -97,7 +96,7 @@ For A1 to A7 the outcome is a guest's, on a node that is not root. A group's roo
 | H1 | A retried attempt leaves half a record | **Narrowed.** The call raises, and the half stays. Left: a killed worker whose item had flushed. | [`test_an_attempt_that_has_left_half_a_record_is_the_last`](../tests/usercode/test_whole_records.py) |
 | H2 | A worker's row cuts the script's open line | **Failed attempt.** | [files-and-rows.md](files-and-rows.md#the-open-line) |
 | H3 | Another worker's array splits a record | **Refused by name.** After the split. | [`test_another_workers_array_may_not_come_between_an_items`](../tests/usercode/test_whole_records.py) |
-| T1 | In a traced worker, an ignored signal cuts a rare call short | **Not tried.** It is now wider, since leases trace jobs that write. An earlier fix covers the common calls, and names a cure that was never built. It is both a known bug and condition E, and no script shows it. | [bugs/tracing-cut-calls-short.md](bugs/tracing-cut-calls-short.md), [leases.md](leases.md#faults) |
+| T1 | In a traced worker, an ignored signal cuts a rare call short | **Narrowed.** `splice`, `sendmmsg` and `recvmmsg` now go on. Left: a `recvmsg` with room for ancillary data, other rare calls, and ARM. Two cures for all calls failed. | [`test_leased_calls.py`](../tests/faults/test_leased_calls.py), [bugs/tracing-cut-calls-short.md](bugs/tracing-cut-calls-short.md#without-a-filter) |
 | C1 | A program breaks one of the contract's conditions | **Condition.** A and C. `max` over a NaN is now refused. Each other program has a test with the loop's value and the job's. | [`test_a_late_change_that_the_iterator_undoes_reaches_no_item`](../tests/answers/test_broken_conditions.py), [`test_distant_items_get_copies_of_a_list_in_a_librarys_private_field`](../tests/answers/test_broken_conditions.py), [`test_an_op_that_changes_an_object_gets_a_copy_which_a_helper_does_not_find`](../tests/answers/test_broken_conditions.py), [`test_a_global_with_no_pickle_follows_each_calls_import`](../tests/answers/test_broken_conditions.py), [`test_an_op_that_is_wrong_for_one_untried_value_gives_the_trees`](../tests/answers/test_conditions.py), [what-pickles-lose.md](what-pickles-lose.md#each-fault) |
 
 Two protections were given up. A probe's writes on a server or through `srun` are no longer mended. Nor is [a cut item mapped again](pure-jobs.md#how-to-tell-that-items-write) if it writes only to a connection that it closes, or to a passing map in tmpfs.
@@ -118,3 +117,20 @@ There are 37 kinds, by the records' own counts. Three of them start afresh, and 
 | Values | 7 | [Six](what-pickles-lose.md#each-fault), and a captured dual tensor whose tangent is never asked for |
 
 Besides, items that overwrite files now wait for a paused caller, and a debugger cannot attach to a traced worker.
+
+## The older cases
+
+528 programs that treefold once got wrong were run at 4e8524de, at a load of 60 to 160. 26 failed, and none by a wrong answer or a loss. The cases of churn, faults, sharing and stalls were stopped, since they measure time.
+
+| Why it fails | Cases |
+|---|---|
+| Rule 6 overturns it: the job waits for its own kind of node. The changelog has the step. | `merge_on_other_kind`, `pause_deletes_saved_work` |
+| e7ff702b gives the same refusal. | `resumed_value_differs`, `views_inside_a_value_come_apart`, `overwritten_outputs_stop_a_resume`, `sparse_read_called_impure` |
+| An earlier change overturned it, as its entry in `bugs/` says. | `replanned_merge_overlaps`, `package_installed_after_a_mismatch` |
+| It shows a known fault of speed or memory. | `rows_of_a_small_table_are_too_large`, `captured_stream_with_responses_crawls`, `growing_item_passes_memory` |
+| It lacked a package index, libfuse, an older release, or a treefold that its own Python can import. | `devito_4_8_20`, `failed_stat_keeps_an_old_chunk`, `retried_write_loses_an_hdf5_chunk`, `new_release_deletes_the_old_ones_outputs`, `gateway_crashes_the_head_on_debians_python`, `slow_pythons_of_others_fail_a_job` |
+| It passed with treefold on `PYTHONPATH`. | `package_upgraded_under_a_caller`, `own_python_keeps_a_stale_library_path` |
+| It passed when it was run again. | `full_disk_loses_rows_of_a_kept_file`, `k2_consolidated_store_hides_the_mark`, `resume_forgets_writes_to_shared_items`, `spack_installed` |
+| It ran out of time twice. One of its three rounds, run alone, lost no record in 127 s. | `leaving_node_loses_saved_items_records` |
+| It ran out of time, at e7ff702b too. Side by side, a smaller job like it took 9.0 s for e7ff702b's 7.5, in one run. | `on_error_fails_with_few_good_items` |
+| It ran out of time, and was not run again. | `rising_priorities_silence_the_nodes` |
