@@ -232,7 +232,8 @@ class Ownership:
         """`value`, in which no gradient can end unnoticed at a copy of one of torch's leaves."""
         if not self._copied_leaves:
             return value
-        parts, junction = [*reachable(value)], junction_of([*self._copied_leaves.values()])
+        parts = [*reachable(value)]
+        junction = junction_of([*self._copied_leaves.values(), *filter(is_a_leaf, parts)])
         new = {id(each): cut(each, each, junction) for each in filter(has_a_graph, parts)}
         for each in filter(is_a_leaf, parts):
             if (origin := self.origins.of(each)) is not each and are_same(each, origin):
