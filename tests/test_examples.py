@@ -104,6 +104,16 @@ def test_lsqr_over_live_pylops_operators_improves_on_the_migration():
     assert inverted > migrated + 0.1
 
 
+def test_the_deepwave_inversion_has_the_serial_bits_and_lowers_the_misfit():
+    pytest.importorskip("deepwave")
+    options = ["--shots", "2", "--iterations", "4"]
+    argv = [sys.executable, "-m", "treefold", "run", "--workers", "2", EXAMPLES / "deepwave_inversion.py", *options]
+    output = subprocess.check_output(argv, text=True)
+    misfits = [float(number) for number in re.findall(r"misfit (\S+)", output)]
+    assert misfits[-1] < 0.75 * misfits[0]
+    assert output == run_serially("deepwave_inversion.py", options)
+
+
 def test_the_gpu_migration_has_the_serial_bits_and_finds_the_reflector(tmp_path):
     """With numpy in the place of a GPU's library, on made-up devices."""
     options = ["--library", "numpy", "--shape", 160, 120, "--shots", 4, "--steps", 900, "--out", tmp_path / "image.npy"]

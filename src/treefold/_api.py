@@ -18,6 +18,7 @@ from treefold._ops.accumulate import add_block, block_length, count_in_items, re
 from treefold._options import NOT_FOR_IMAP, NOT_FOR_PERSIST, CallOptions, shows_options, with_defaults
 from treefold._report.report import Report
 from treefold._serial import run_serially
+from treefold._shipping.call.gradients import differentiable_sum, tensors_to_differentiate
 from treefold._shipping.call.iterators import as_sequence, in_blocks
 from treefold._system.waiting import seconds_until
 from treefold._values.add import add
@@ -40,6 +41,13 @@ def map_reduce(
 
     cluster: a `Cluster` or its address. By default $TREEFOLD_CLUSTER, or else this machine's cores.
     """
+    cluster = cluster if isinstance(cluster, Cluster | str | None) else [*cluster]
+
+    def run(fn: Callable[[Any], Result], op: Callable[[Result, Result], Result], items: Any, options: Any) -> Result:
+        return Call(options.get("timeout")).run(lambda call: _map_reduce(call, fn, op, items, cluster, options))
+
+    if not _worker.inside and (tensors := tensors_to_differentiate(fn, op, options)):
+        return differentiable_sum(run, tensors, fn, op, items, options, is_held=Zipped.of(items) is not None)
     return Call(options.get("timeout")).run(lambda call: _map_reduce(call, fn, op, items, cluster, options))
 
 

@@ -2,10 +2,11 @@
 
 import itertools
 import warnings
-from collections.abc import Callable, Iterable
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
 
 from treefold._guards.tracing import write_guard
+from treefold._libraries.backward import is_recording
 from treefold._ops.arguments import check_arguments
 from treefold._ops.bad_items import BadItems, OnError, warning_for
 from treefold._ops.fold import Folder
@@ -13,9 +14,6 @@ from treefold._ops.initial import NO_INITIAL, empty_result
 from treefold._ops.thread_pools import in_one_thread
 from treefold._python.notes import show_place
 from treefold._values.float_state import default_float_state
-
-if TYPE_CHECKING:
-    from treefold._options import CallOptions
 
 
 def serial_map_reduce(
@@ -33,6 +31,19 @@ def serial_map_reduce(
 
     Nothing is pickled, so a debugger can step into `fn` and `op`. It refuses no write, and so ignores `scratch`.
     """
+    options = {"initial": initial, "setup": setup, "check_op": check_op, "on_error": on_error}
+    if is_recording():  # Packing takes long to import.
+        from treefold._shipping.call.gradients import differentiable_sum, tensors_to_differentiate
+
+        if tensors := tensors_to_differentiate(fn, op, options):
+            return differentiable_sum(run_serially, tensors, fn, op, items, options)
+    return run_serially(fn, op, items, options)
+
+
+def run_serially(fn: Any, op: Any, items: Iterable[Any], given: Mapping[str, Any]) -> Any:
+    if given.get("ranks_per_worker"):
+        raise TypeError("a call inside fn or op takes no ranks_per_worker=, since it runs in that worker's process")
+    initial, setup, check_op, on_error = (given[name] for name in ("initial", "setup", "check_op", "on_error"))
     check_arguments(fn, op, setup, on_error)
     rest = iter(items)
     first = list(itertools.islice(rest, 1))
@@ -52,7 +63,7 @@ def serial_map_reduce(
         with default_float_state():
             root = in_one_thread(fold)
         if bad_items and bad_items.found:
-            warnings.warn(warning_for(bad_items.found), stacklevel=2)
+            warnings.warn(warning_for(bad_items.found), stacklevel=3)
         last_step = Folder(fn, op, guard=write_guard.without_writes)
         root = folder.ownership.without_copied_leaves(folder.ownership.with_originals(root))
         return last_step.finish(last_step.ownership.copy(initial), root)
@@ -61,17 +72,3 @@ def serial_map_reduce(
             write_guard.lift()
         show_place(error)
         raise
-
-
-def run_serially(fn: Any, op: Any, items: Iterable[Any], given: "CallOptions") -> Any:
-    if given["ranks_per_worker"]:
-        raise TypeError("a call inside fn or op takes no ranks_per_worker=, since it runs in that worker's process")
-    return serial_map_reduce(
-        fn,
-        op,
-        items,
-        initial=given["initial"],
-        setup=given["setup"],
-        check_op=given["check_op"],
-        on_error=given["on_error"],
-    )

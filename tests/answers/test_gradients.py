@@ -140,7 +140,7 @@ def test_a_result_may_go_into_the_next_call(cluster):
 
 
 def test_the_value_stays_usable(cluster):
-    loss, v = captured(cluster.map_reduce)
+    loss, v = captured(lambda *arguments: cluster.submit(*arguments).result())
     with pytest.raises(treefold.NotSerializable, match="graphs do not travel"):
         loss.backward()
     loss /= 5

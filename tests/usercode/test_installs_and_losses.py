@@ -77,7 +77,7 @@ def test_a_tensor_that_would_lose_something_is_refused(cluster, write_module, lo
         "item": (len, [velocity]),
     }[where]
     with pytest.raises(treefold.NotSerializable, match=f"would lose (the|its gradient) {loss.split()[-1]}"):
-        cluster.map_reduce(fn, operator.add, items)
+        cluster.map_reduce(fn, max if loss == "graph" and where != "item" else operator.add, items)  # A sum keeps it.
 
 
 def distribution(prefix, name, **files):

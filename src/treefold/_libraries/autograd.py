@@ -2,14 +2,16 @@
 
 `torch.autograd.grad` runs only the nodes that lead to the tensors that it is asked about. So a cut leads to each leaf
 that it may have come from: those in its own value, and those that this process has pickled and still holds.
+`_shipping/call/gradients` replaces the cuts in a sum.
 """
 
 import contextlib
+import contextvars
 import functools
 import importlib
 import sys
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn
 
 from treefold._errors import NotSerializable
@@ -42,6 +44,83 @@ class _SentLeaves:
 
 
 sent_leaves = _SentLeaves()
+met_tensors = contextvars.ContextVar[list[Any] | None]("met_tensors", default=None)
+"""While it is set, pickling only lists the tensors."""
+
+
+class _Captured:
+    """The tensors with graphs that running calls capture. Each travels with those of its call that it comes from."""
+
+    def __init__(self) -> None:
+        self._calls: dict[object, tuple[dict[int, list[Any]], set[int]]] = {}
+
+    @contextlib.contextmanager
+    def travelling(self, tensors: Mapping[Any, str]) -> Iterator[None]:
+        """Each has its name."""
+        sources, left_out = {}, set[int]()
+        for each in (each for each in tensors if each.grad_fn):
+            nodes = nodes_behind([each])
+            leaves = leaves_among(nodes)
+            sources[id(each)] = [tensors[each], *(other for other in tensors if node_of(other) in nodes)]
+            left_out.update(map(id, leaves))
+            for sent in (each, *leaves):
+                sent_leaves.add(sent)
+        try:
+            self._calls[key := object()] = sources, left_out.difference(map(id, tensors))
+            yield
+        finally:
+            del self._calls[key]
+
+    def sources_of(self, tensor: Any) -> list[Any] | None:
+        """After its name."""
+        return next((each[id(tensor)] for each, _ in [*self._calls.values()] if id(tensor) in each), None)
+
+    def is_left_out(self, leaf: Any) -> bool:
+        """Of the sources of a tensor that travels, so that no worker would know that one to depend on it."""
+        return any(id(leaf) in each for _, each in [*self._calls.values()])
+
+
+captured = _Captured()
+
+
+def node_of(tensor: Any) -> Any:
+    """The one that takes its gradient."""
+    with recording():
+        return tensor.grad_fn or sys.modules["torch"].autograd.graph.get_gradient_edge(tensor).node
+
+
+def nodes_behind(tensors: Iterable[Any], ends: Iterable[Any] = ()) -> set[Any]:
+    """Those that their gradients flow into, from their own nodes on, as far as the tensors at the `ends`."""
+    stops = {(node_of(each), each.output_nr) for each in ends}
+    found, pending = set(), [each.grad_fn for each in tensors if each.grad_fn]
+    pending = [node for node in pending if all(node is not stop for stop, _ in stops)]
+    while pending:
+        for node, number in pending.pop().next_functions:
+            if node and node not in found and (node, number) not in stops:
+                found.add(node)
+                pending.append(node)
+    return found
+
+
+def leaves_among(nodes: Iterable[Any]) -> list[Any]:
+    return [node.variable for node in nodes if node.name() == "torch::autograd::AccumulateGrad"]
+
+
+def joined(values: list[Any], backward: Callable[..., Sequence[Any]], inputs: list[Any], saved: Sequence[Any]) -> Any:
+    """Tensors over the memory of `values`. `backward(seeds, saved)` gives the gradients of the first `inputs`.
+
+    It is called only if some seed is not None. torch raises if a `saved` tensor has changed by then.
+    """
+    with recording():
+        return _joining_function().apply((values, backward, saved), *inputs)
+
+
+def boundary(values: Any, name: str, *sources: Any) -> Any:
+    """A captured tensor in a worker, where its graph ends."""
+    anchor = sys.modules["torch"].zeros((), device="cpu", requires_grad=True)
+    (tensor,) = joined([values], functools.partial(_refuse_in_fn, name), [anchor, *sources], ())
+    tensor.grad_fn.anchor = anchor
+    return tensor
 
 
 def cut(values: Any, *sources: Any) -> Any:
@@ -80,10 +159,21 @@ def recording() -> Iterator[None]:
         yield
 
 
-def _refuse(*_: Any) -> NoReturn:
+def refuse(why: str) -> NoReturn:
     raise NotSerializable(
-        "this gradient needs the graph of a tensor that came from treefold, and graphs do not travel. Compute the "
-        "gradient inside fn and return it. If the tensor is to count as a constant, use its `.detach()`."
+        f"this gradient needs the graph of a tensor that came from treefold, and graphs do not travel. {why} "
+        "Compute the gradient inside fn and return it. If the tensor is to count as a constant, use its `.detach()`."
+    )
+
+
+def _refuse(*_: Any) -> NoReturn:
+    refuse("Only a sum by map_reduce over captured tensors can be differentiated, and only once.")
+
+
+def _refuse_in_fn(name: str, *_: Any) -> NoReturn:
+    raise NotSerializable(
+        f"fn differentiates through {name}, whose graph has stayed in the caller. Compute that tensor "
+        "inside fn, or return the loss and differentiate the call's result."
     )
 
 
@@ -101,3 +191,23 @@ def _cut_function() -> Any:
         backward = staticmethod(_refuse)
 
     return GraphDidNotTravel
+
+
+@functools.cache
+def _joining_function() -> Any:
+    class MapReduce(sys.modules["torch"].autograd.Function):  # type: ignore[misc]
+        @staticmethod
+        def forward(node: Any, boxed: tuple[Any, ...], *inputs: Any) -> Any:
+            values, node.differentiate, saved = boxed
+            node.junction, node.count = None, len(inputs)
+            node.set_materialize_grads(False)
+            node.save_for_backward(*saved)
+            return tuple(each.detach() for each in values)
+
+        @staticmethod
+        def backward(node: Any, *seeds: Any) -> Any:
+            has_seeds = any(each is not None for each in seeds)
+            gradients = node.differentiate(seeds, node.saved_tensors) if has_seeds else ()
+            return None, *gradients, *[None] * (node.count - len(gradients))
+
+    return MapReduce

@@ -5,6 +5,7 @@ import importlib
 import io
 import pickle
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -77,9 +78,14 @@ def set_torch_in_thread(torch: Any, state: tuple[Any, ...]) -> None:
 
 def reduce_tensor(tensor: Any) -> Any:
     """As an array of integers of the same width, since numpy lacks some of torch's types."""
+    if (met := autograd.met_tensors.get()) is not None:
+        met.append(tensor)
+        return int, ()
+    if (sources := autograd.captured.sources_of(tensor)) is not None:
+        return autograd.boundary, (tensor.detach(), *sources), vars(tensor) or None, None, None, _set_attributes
     if tensor.grad_fn is not None and autograd.is_cut(tensor):
         return reduce_to_a_cut(tensor)
-    if tensor.grad_fn is not None or autograd.has_a_tangent(tensor):
+    if tensor.grad_fn is not None or autograd.has_a_tangent(tensor) or autograd.captured.is_left_out(tensor):
         raise pickle.PicklingError(
             "it would lose the graph that leads to its parameters. Use `.detach()`, or compute it and its gradient "
             "inside fn."
@@ -104,7 +110,9 @@ def view_of_tensor(tensor: Any) -> gpu_arrays.View | None:
     """None also for one that `reduce_tensor` refuses."""
     if not (_is_plain(tensor) and tensor.is_cuda and tensor.numel()) or tensor.grad_fn or _has_hooks(tensor):
         return None
-    if autograd.has_a_tangent(tensor):
+    if autograd.has_a_tangent(tensor) or autograd.met_tensors.get() is not None:
+        return None
+    if autograd.captured.is_left_out(tensor):
         return None
     if tensor.requires_grad:
         autograd.sent_leaves.add(tensor)
@@ -131,6 +139,23 @@ def _when_ready(tensor: Any) -> Any:
     if tensor.is_cuda:
         gpu_arrays.wait_for_devices()
     return tensor
+
+
+def can_take_gradients(tensor: Any) -> bool:
+    """From a call. Hooks would not travel, and transforms and forward mode have ways of their own."""
+    has_hooks = _has_hooks(tensor) and not autograd.is_cut(tensor)
+    return not (has_hooks or autograd.is_under_a_transform(tensor) or autograd.has_a_tangent(tensor))
+
+
+@contextlib.contextmanager
+def under(state: tuple[Any, ...]) -> Iterator[None]:
+    """This thread's grad mode and autocast are those of an earlier `get_torch`."""
+    before = get_torch(torch := sys.modules["torch"])
+    try:
+        set_torch_in_thread(torch, state)
+        yield
+    finally:
+        set_torch_in_thread(torch, before)
 
 
 def _has_hooks(tensor: Any) -> bool:

@@ -1,0 +1,93 @@
+"""The `fn` of a job that differentiates a sum: one item's share of the gradients of the tensors that it captures."""
+
+import weakref
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from treefold._libraries import autograd
+from treefold._libraries.backward import gradients_of, unit_seed
+from treefold._libraries.torch import is_a_leaf, is_tensor
+from treefold._python.collector import collect
+from treefold._python.containers import summed_kind, take_apart
+from treefold._python.objects import walk
+
+Path = tuple[Any, ...]
+"""The keys that lead to a part of a value."""
+_HIDDEN = "It adds objects whose tensors treefold cannot find."
+_NOT_CAPTURED = "It also depends on a tensor that fn does not capture, such as an item's, a cache's or a library's."
+
+
+class Share(NamedTuple):
+    """`treefold.add` sums these."""
+
+    terms: dict[Path, Any]
+    """The value's parts that have a seed, detached."""
+    gradients: list[Any]
+    counts: dict[Path, tuple[int, int]]
+    """How many items have a term there, and in how many of those another part of the value comes from it."""
+
+
+def parts_of(value: Any, *, is_leafwise: bool, path: Path = ()) -> Iterator[tuple[Path, Any]]:
+    """Those that the sum adds with `+`."""
+    if is_leafwise and (kind := summed_kind(value.__class__)):
+        for key, child in zip(*take_apart(value, kind), strict=True):
+            yield from parts_of(child, is_leafwise=True, path=(*path, key))
+    elif value is not None:
+        yield path, value
+
+
+def terms_of(value: Any, paths: Any, *, is_leafwise: bool) -> dict[Path, Any]:
+    terms = {}
+    for path, part in parts_of(value, is_leafwise=is_leafwise):
+        is_hidden = not is_tensor(part) and any(is_tensor(each) and each.requires_grad for each in walk([part]))
+        if is_hidden and any(each[: len(path)] == path for each in paths):
+            autograd.refuse(_HIDDEN)
+        if path in paths:
+            terms[path] = part
+    return terms
+
+
+def share_of(
+    fn: Callable[[Any], Any], tensors: list[Any], seeds: dict[Path, Any], is_leafwise: bool, item: Any
+) -> Share:
+    share, others = _share_of(fn(item), tensors, seeds, is_leafwise)
+    # A leaf that fn has made has gone with its graph. Anyone who holds another may ask for its gradient.
+    if any(each() is not None for each in others):
+        collect()
+        if any(each() is not None for each in others):
+            autograd.refuse(_NOT_CAPTURED)
+    return share
+
+
+def scalars_share(fn: Callable[[Any], Any], tensors: list[Any], item: Any) -> tuple[Share | None, int]:
+    """For a unit seed, before anyone has asked for it. With 1 in its place if that cannot be had."""
+    has_returned = False
+
+    def scalar(item: Any) -> Any:
+        nonlocal has_returned
+        value, has_returned = fn(item), True
+        if not (type(value) in (int, float) or (is_tensor(value) and value.ndim == 0 and value.is_floating_point())):
+            raise TypeError("no scalar")
+        return value
+
+    try:
+        return share_of(scalar, tensors, {(): unit_seed()}, False, item), 0
+    except Exception:  # The loop would raise that only in `backward`.
+        if not has_returned:
+            raise
+        return None, 1
+
+
+def _share_of(value: Any, tensors: list[Any], seeds: dict[Path, Any], is_leafwise: bool) -> tuple[Share, list[Any]]:
+    """With weak references to the other leaves that it depends on."""
+    terms, known = terms_of(value, seeds, is_leafwise=is_leafwise), {*map(id, tensors)}
+    roots = {path: term for path, term in terms.items() if is_tensor(term) and term.requires_grad}
+    held = [each for each in walk([value]) if is_tensor(each) and each.requires_grad]
+    if any(is_a_leaf(each) and id(each) not in known for each in held):
+        autograd.refuse(_NOT_CAPTURED)
+    others = [*map(weakref.ref, autograd.leaves_among(autograd.nodes_behind(roots.values(), tensors)))]
+    inner = autograd.nodes_behind(held, tensors) if len(held) > 1 else ()
+    counts = {path: (1, int(path in roots and term.grad_fn in inner)) for path, term in terms.items()}
+    gradients = gradients_of([*roots.values()], [seeds[path] for path in roots], tensors)
+    detached = {path: term.detach() if is_tensor(term) else term for path, term in terms.items()}
+    return Share(detached, gradients, counts), others
