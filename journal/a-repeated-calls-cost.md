@@ -3,7 +3,7 @@
 ## Problem
 
 Solvers repeat a call thousands of times, with a changed model. On one node of 8 workers a call of 8 numbers took 29 ms, where Ray takes 13 and a pool 1.3. With a changed 20 MB model it took 91, for MPI's 7.
-The aims were 6 and 15. **Both are missed.** The calls now take about half as long as they did.
+The aims were 6 and 15. **Both are missed.** On one node, those calls now take a little over half as long as they did.
 
 An earlier trace of one call of 23.4 ms found no wait and no hot spot:
 
@@ -65,9 +65,12 @@ Each change below is measured on top of the earlier ones. The last column has it
 | Small blocks ride with the job | 8 numbers | 18.9 (18-20) | 19.3 (15-22) | |
 | The caller reads the result itself | A 20 MB model and result | 463 (405-550) | 333 (291-348) | 0.77 |
 | Light items | 8 numbers | 163 (127-202) | 80 (78-84) | |
-| Patches are looked for in C | `fn` names scipy, pandas, torch and Devito | Not timed alone | | 0.83 |
+| Patches are looked for in C | `fn` names scipy, pandas, torch and Devito | 243 | 230 | 0.83 |
 
-The first leaves of 20 MB, the Windows and the small blocks show no gain beyond the noise.
+The first leaves of 20 MB, the Windows and the small blocks show no gain beyond the noise. The last row is one run of each, side by side. In it the caller's processor time fell from 84 ms to 56.
+
+**Several nodes gain nothing** on a small call. With one worker and one item a node, and a changed tiny model, 4 local nodes took 174 ms (172-178) before and 185 (184-188) after.
+With 16 it was 379 (242-412) and 339 (293-378). We did not run 100.
 
 - **Shares.** A worker's first task used to end after one item, since the second might undo a change. In a worker that has served another call, the checks now look there without ending the task. With that, a node can size the first tasks by the last call of the same code and count.
   It does so only if those items were short, wrote nothing and had small values, and for at most 64 items.
