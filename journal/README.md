@@ -29,6 +29,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Trees that follow racks](racks.md)
 - [A lone job counts as lone, and a sound relay is acquitted](a-lone-job.md)
 - [Filling a fast link from Python](fast-links.md)
+- [Chunk sizes on fast links, and why there is no native pump](chunk-sizes-and-the-pump.md)
 - [Mapping while the model travels](streamed-inputs.md)
 - [Moving large leaves inside a node](moving-leaves.md)
 - [Getting results out of the workers](storing-results.md)
