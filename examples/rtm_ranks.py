@@ -122,7 +122,7 @@ def main():
 
     smooth = np.full((options.cells,) * 3, 2.0, np.float32)  # km/s
     true = smooth.copy()
-    true[..., options.cells // 2 :] = 2.5
+    true[..., options.cells // 3 :] = 2.5
     random = np.random.default_rng(0)
     places = random.random((options.shots, 2))
     lengths = options.samples * 0.1 ** (random.random(options.shots) * options.uneven)
