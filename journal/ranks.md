@@ -60,7 +60,22 @@ Three items that each ran Open MPI's `mpiexec -n 2` all bound to cores 0 and 1: 
 A busy group claims cores by binding abstract sockets. A table in the node would put two nodes of one machine on the same cores. Containers with a quota see neither, so a node binds only if it has a worker for each core that it may use.
 What binding gains was not measured, since the machine had one NUMA domain and no quiet. For that reason workers that only have several threads are still unbound.
 
+## Beside `comm.Split` by hand
+
+The aim is at most 3% longer with even shots, and less with uneven ones. **Neither has been shown on a quiet machine.** Other processes and the host took 35-70% of the four cores, and workers run at a lower priority than plain ranks do.
+These are warm calls of `examples/rtm_ranks.py` under MPICH, in seconds.
+
+| Run | By hand | treefold |
+|---|---|---|
+| Two ranks, 72³ cells, both at once on two cores each: five calls | 20.09 | 20.13 |
+| Four ranks, 96³ cells, in turn | 2.76; 10.99 | 13.90; 16.19 |
+| Two groups of two, eight uneven shots, in turn | 2.05; 4.04 | 8.65; 3.87 |
+
+In further runs of the last two, the report gave 88-96% to `fn` itself. The uneven shots happened to split 536 to 491 by hand, so they left little to gain. Run `python -m benchmarks.ranks` on idle cores before trusting any of this.
+
 ## Not built
+
+**A wait for the other votes.** If one rank can never keep a value that the others do, and it misses last, its group restarts in every call. The leader could hold its first verdict for a moment.
 
 **`on_error`.** A rank that caught its error would leave the others in a collective. The group could fail as now, and the driver's verdict then replace the item on all ranks, as after a crash. That needs a failure that is final at once.
 

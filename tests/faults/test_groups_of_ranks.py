@@ -1,22 +1,25 @@
 """A node that has a group of ranks in mid-item is killed or paused."""
 
+import contextlib
 import functools
 import time
+from pathlib import Path
 
 import numpy as np
-import psutil
 import pytest
 
 import treefold
 from testbed.cluster import BedCluster
-from tests.ranks.items import write_and_sum
+from tests.ranks.items import await_the_end_of, birth_of, write_and_sum
 from tests.ranks.mpis import variables_for
 
 SHOTS, SURVIVOR, VICTIM = 4, 1, 2
 
 
-def is_a_rank(process):
-    return any("mpi4py" in each.path for each in process.memory_maps())
+def is_a_rank(pid):
+    with contextlib.suppress(OSError):
+        return "mpi4py" in Path(f"/proc/{pid}/maps").read_text()
+    return False
 
 
 @pytest.mark.parametrize(("mpi", "fault"), [("mpich", "pause"), ("openmpi", "kill")])
@@ -37,8 +40,8 @@ def test_the_other_node_finishes_with_the_same_bits_and_files(mpi, fault, testbe
     assert job.result().tobytes() == expected.tobytes()
     if fault == "pause":
         (tmp_path / "go on").touch()
-        ranks = [each for each in map(psutil.Process, bed.pids(VICTIM)) if is_a_rank(each)]
+        ranks = [*map(birth_of, filter(is_a_rank, bed.pids(VICTIM)))]
         assert len(ranks) >= 2
         bed.resume(VICTIM)
-        psutil.wait_procs(ranks)
+        await_the_end_of(ranks)
     assert [(tmp_path / f"{shot}.out").read_text() for shot in range(SHOTS)] == [bed.hostname(SURVIVOR)] * SHOTS

@@ -1,5 +1,6 @@
 """What the tests' ranks run. A function in a test module would make each rank import pytest."""
 
+import contextlib
 import functools
 import os
 import signal
@@ -53,13 +54,26 @@ def rounded_sums(shot):
     return on_rank_0({everywhere.tobytes() + here.tobytes()})
 
 
+def birth_of(pid):
+    """Its id and the time of its start, or nothing once it has ended. An id may soon be another's."""
+    with contextlib.suppress(OSError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return f"{pid}:{fields[19]}" * (fields[0] != "Z")
+    return ""
+
+
+def await_the_end_of(births):
+    while any(each and birth_of(each.partition(":")[0]) == each for each in births):
+        time.sleep(0.01)
+
+
 def fail_once(how, folder, shot):
     """Rank 1 does, while rank 0 waits for it."""
     if shot == 1 and world().rank == 1 and not (marker := Path(folder, "failed")).exists():
         import psutil
 
         family = psutil.Process().parent().children(recursive=True)
-        marker.write_text(" ".join(str(each.pid) for each in family))
+        marker.write_text(" ".join(birth_of(each.pid) for each in family))
         fail(how, shot)
     return world().reduce(shot)
 

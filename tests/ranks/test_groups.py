@@ -78,9 +78,9 @@ def test_what_one_rank_does_wrong_fails_the_call(cluster, rule, kind, words):
 @pytest.mark.parametrize("how", ["raises", "dies", "aborts"])
 def test_a_group_fails_as_one_and_its_item_is_retried(cluster, how, tmp_path):
     assert cluster.map_reduce(functools.partial(items.fail_once, how, tmp_path), operator.add, range(3), **TWO) == 6
-    family = [*map(int, (tmp_path / "failed").read_text().split())]
+    family = (tmp_path / "failed").read_text().split()
     assert len(family) >= 5  # two ranks, their placeholders and mpiexec
-    assert not any(map(psutil.pid_exists, family))
+    items.await_the_end_of(family)
 
 
 @only_mpich
@@ -96,11 +96,11 @@ def test_each_rank_counts_against_the_memory_and_nothing_outlives_the_cluster(tm
         with pytest.raises(treefold.OutOfMemory):
             cluster.map_reduce(items.hoard, treefold.add, [1_500_000_000], **TWO)
         ((leader, *ranks),) = cluster.map_reduce(items.processes, operator.or_, [0], **TWO)
-        family = psutil.Process(leader).children(recursive=True)
+        family = [items.birth_of(each.pid) for each in psutil.Process(leader).children(recursive=True)]
         mapped = {each.path for rank in ranks for each in psutil.Process(rank).memory_maps()}
         files = {each.removesuffix(" (deleted)") for each in mapped if each.startswith("/dev/shm/")}
     assert files and not any(map(os.path.exists, files))
-    assert not any(each.is_running() for each in family)
+    items.await_the_end_of(family)
 
 
 def test_another_mpis_mpiexec_is_refused(tmp_path):

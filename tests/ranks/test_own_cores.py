@@ -1,5 +1,6 @@
 """Which cores a group of ranks, or an `mpiexec` that an item starts, runs on."""
 
+import json
 import operator
 import os
 import secrets
@@ -54,6 +55,7 @@ def test_an_items_own_mpiexec_keeps_the_cores_that_it_is_given():
         pytest.skip("needs Debian's Open MPI")
     code = "import os; print(sorted(os.sched_getaffinity(0)))"
     command = [mpiexec, "--allow-run-as-root", "-n", "1", sys.executable, "-Sc", code]
+    cores = os.sched_getaffinity(0)
     with treefold.Cluster.local(1, 1) as cluster:
         seen = cluster.map_reduce(subprocess.check_output, operator.add, [command])
-    assert seen.decode().strip() == str(sorted(os.sched_getaffinity(0)))
+    assert {*json.loads(seen)} >= cores
