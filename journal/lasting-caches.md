@@ -48,6 +48,20 @@ So a save may depend on a file that only an earlier round read. To tell which re
 
 Workers time their cached calls, Devito's and numba's compilers, and the check of `fn`. They send the totals with their fills whenever those have grown by a twentieth. JAX's and torch's compiling still counts as math.
 
+## Figures
+
+`python -m benchmarks.devito_iterations --workers 2 --shots 2`, on three cores of a machine with a load of 45 and a quarter of its time stolen. Two runs met their time limits, so these are single calls, in seconds:
+
+| | Loop | Dask | Cached solver | Captured solver | That with `checkpoint=` |
+|---|---|---|---|---|---|
+| First call | 13.1 | 16.5 | 26.1 | 25.7 | 60.7 |
+| Second call | 2.9 | 1.4 | 2.0 | 2.2 | 3.4 |
+
+The third calls took 3.6 s in the loop, 3.7 with the cached solver and 4.7 with the captured one. So the solver is no longer built again, with or without a checkpoint. But these do not meet the aims, which are half of Dask's overhead and 5% for a checkpoint.
+They are too noisy to show where the rest goes. A checkpoint's worker stops at every `close` and every call that names a file, which is the first thing to measure. The old code was not timed beside the new.
+
+In a separate run of one shot on one worker, four calls with changing models took 65, 1.8, 1.7 and 2.3 s. Of the last three, 0.06 to 0.15 s went to checking that the solver was still right.
+
 ## Not built
 
 - **A program that a cached call or `setup` has started** still ends or starts anew with each call. One that is fed by a pipe may write its output only when that closes, and nothing shows this beforehand.

@@ -147,6 +147,12 @@ def test_devito_fwi():
     assert "loop" in run("benchmarks/devito_fwi.py --cells 41 --shots 4 --iterations 1 --workers 2")
 
 
+def test_devito_iterations():
+    pytest.importorskip("devito")
+    pytest.importorskip("segyio")
+    assert "ideal" in run("-m benchmarks.devito_iterations prebuilt --workers 1 --shots 1 --iterations 1")
+
+
 def test_plot(tmp_path):
     pytest.importorskip("matplotlib")
     run(f"-m benchmarks.plot --out {tmp_path}/plot.png")
