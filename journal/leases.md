@@ -62,6 +62,9 @@ If such a file is the item's own, the repeat has yet to remove it, and the late 
 A repeat begins at least 1.5 s after the renewal, which is the room for a file server's clock. Where no birth time is told, the ctime stands in, which can only hold more.
 Under a lease the rule costs one reading of the clock for each open. An item that makes a file by appending now waits for a paused caller. Without a tracer only `open` is held, and not `os.open`.
 
+One of 43 runs of its test with a compiled writer failed. Reading the tracer showed a hole that fits: one that was up before a job's first lease already counted as stopping at every call, so it did not interrupt the threads that it then seized.
+They ran unseen if no lease ever came. They are now interrupted. The failed run left no record that proves this cause, and a tracer that is starved of processor time would look the same.
+
 ## `treefold.output`
 
 Hadoop's commit as the default was rejected: an item's own programs would read the old file, and locks would split. So it is explicit.

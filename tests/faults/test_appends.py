@@ -1,6 +1,7 @@
 """An item that removes its file and then appends to it gets no rows from an attempt that has been replaced."""
 
 import ctypes
+import mmap
 import operator
 import os
 
@@ -8,6 +9,9 @@ import pytest
 
 from tests.faults.test_leases import cluster, is_at_the_fence, is_traced, mark, node_of, until  # noqa: F401
 from tests.usercode.test_upgrades import start_node  # noqa: F401
+from treefold._engine.core.position import POSITION_BYTES, TASK, TRACE_FROM
+from treefold._engine.supervision.lease import now_ns
+from treefold._guards.tracing.fence import Fence
 
 
 def by_python(path, row):
@@ -57,3 +61,16 @@ def test_a_cut_off_attempt_adds_no_rows_to_the_file_that_its_repeat_has_begun(
     cluster.map_reduce(migrate, operator.add, range(1))
     let_the_first_go_on()
     assert shot.read_text() == "abc"
+
+
+def test_threads_that_are_seized_before_the_first_lease_are_stopped_at_their_calls(tmp_path):
+    with open(tmp_path / "position", "w+b") as file:
+        file.truncate(POSITION_BYTES)
+        position = memoryview(mmap.mmap(file.fileno(), POSITION_BYTES)).cast("q")
+        fence = Fence(os.getpid(), file.fileno(), str(tmp_path / "worker"))
+    position[TASK], position[TRACE_FROM] = 1, now_ns() + 10**15
+    fence.review([], lambda worker: True)
+    assert fence.sees_every_call and not fence.follows_the_worker
+    position[TRACE_FROM] = 1
+    assert fence.review([], lambda worker: True)
+    assert not fence.review([], lambda worker: True)

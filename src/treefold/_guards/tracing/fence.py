@@ -75,6 +75,7 @@ class Fence:
             self._as_left = {*self._open_files(threads)} if is_on_time else set()
         is_fenced = self._has_lapsed and self._needs_a_lease
         self.sees_every_call = bool(position[TASK] and (is_fenced or position[IS_A_REPEAT]))
+        had_seen_all &= had_followed or not self.follows_the_worker  # Those that it has just seized are running.
         return self.sees_every_call > had_seen_all or self.follows_the_worker < had_followed
 
     def rest_s(self) -> float:
