@@ -36,7 +36,9 @@ def site(shared):  # noqa: F811
 def test_the_one_slow_item_is_named_with_its_node_and_its_age(site, tmp_path, has_checkpoint):
     cluster, gates = site.connect(), Gates(tmp_path)
     gates.open({*range(40)} - {17})
-    job = submit(cluster, gates, 40, name="line 7", checkpoint=tmp_path / "saved" if has_checkpoint else None)
+    folder = tmp_path / "saved" if has_checkpoint else None
+    # Where a look for writes is slow, as on a busy machine, a node hides it by tasks of several items.
+    job = submit(cluster, gates, 40, name="line 7", checkpoint=folder, scratch=True)
     shown = site.shows(r"39 of 40 items after .* s\n.*\nTime left  unknown, since item 17 has run", "--job", "line 7")
     assert re.search(rf"\nitem 17 +{cluster.address} +[\d.]+ s", shown)
     assert "Waits for  the items that are running" in shown
