@@ -12,6 +12,7 @@ from treefold._ops.bad_items import BadItems, OnError, warning_for
 from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL, empty_result
 from treefold._ops.thread_pools import in_one_thread
+from treefold._python.iterators import rest_of
 from treefold._python.notes import show_place
 from treefold._values.float_state import default_float_state
 
@@ -45,7 +46,7 @@ def run_serially(fn: Any, op: Any, items: Iterable[Any], given: Mapping[str, Any
         raise TypeError("a call inside fn or op takes no ranks_per_worker=, since it runs in that worker's process")
     initial, setup, check_op, on_error = (given[name] for name in ("initial", "setup", "check_op", "on_error"))
     check_arguments(fn, op, setup, on_error)
-    rest = iter(items)
+    rest = rest_of(iter(items))
     first = list(itertools.islice(rest, 1))
     if not first:
         return empty_result(initial)

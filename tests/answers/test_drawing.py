@@ -1,5 +1,7 @@
 """An item is what it was when it was drawn, and drawing may change nothing else that the job reads."""
 
+import operator
+
 from program_tables import table
 
 import treefold
@@ -385,3 +387,22 @@ def test_an_array_that_is_filled_before_the_first_item_is_not_read_for_each():
             yield i
 
     assert overwritten_in(read.__code__) == {"gains"}
+
+
+class Rewinding:
+    def __iter__(self):
+        self.drawn = 0
+        return self
+
+    def __next__(self):
+        self.drawn += 1
+        if self.drawn > 3:
+            raise StopIteration
+        return self.drawn
+
+
+def test_an_iterable_that_rewinds_gives_each_item_once():
+    assert treefold.serial_map_reduce(str, operator.add, Rewinding()) == "123"
+    with treefold.Cluster.local(workers=1) as cluster:
+        assert cluster.map_reduce(str, operator.add, Rewinding()) == "123"
+        assert [*cluster.imap(str, Rewinding(), timeout=300)] == ["1", "2", "3"]

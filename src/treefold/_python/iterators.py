@@ -27,6 +27,11 @@ _PACKING_STEPS = re.compile(
 )
 
 
+def rest_of(iterator: Iterator[Any]) -> Iterator[Any]:
+    """A loop calls `__iter__` once. Some iterators begin again at each call, as astropy's groups do."""
+    return map(next, itertools.repeat(iterator))
+
+
 def runs_no_code(iterator: Any) -> bool:
     if type(iterator) in (zip, enumerate, itertools.islice):
         parts = [part for each in gc.get_referents(iterator) for part in (each if type(each) is tuple else [each])]

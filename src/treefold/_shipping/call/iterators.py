@@ -15,7 +15,7 @@ import numpy as np
 
 from treefold._errors import InputChanged, JobTimeout
 from treefold._python.collector import no_collections
-from treefold._python.iterators import STORED, code_of, names_in, runs_no_code
+from treefold._python.iterators import STORED, code_of, names_in, rest_of, runs_no_code
 from treefold._python.objects import ATOMS, CODE, CONSTANTS, is_immutable, is_larger, referents, walk
 from treefold._python.references import other_references
 from treefold._shipping.call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_parts
@@ -45,13 +45,14 @@ def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | No
         return stored  # type: ignore[no-any-return]
     iterator = iter(items)
     is_stored = type(items) in STORED or runs_no_code(iterator)
+    rest = iterator if is_stored else rest_of(iterator)
     if deadline is not None and type(items) not in STORED:
         drawn = itertools.count(1)
-        iterator = itertools.takewhile(lambda _: _is_in_time(deadline, next(drawn)), iterator)
+        rest = itertools.takewhile(lambda _: _is_in_time(deadline, next(drawn)), rest)
     if is_stored:
         with no_collections():
-            return list(iterator)
-    return _Drawing(Spool()).draw(iterator, code)
+            return list(rest)
+    return _Drawing(Spool()).draw(iterator, rest, code)
 
 
 def in_blocks(items: Sequence[Any], length: int) -> Sequence[Any]:
@@ -129,13 +130,14 @@ class _Drawing:
         self._trees = TreeProver(allows_code=False)
         """It leaves out the classes and modules that have been noted."""
 
-    def draw(self, iterator: Iterator[Any], code: dict[str, Any]) -> Sequence[Any]:
-        at_first, items = code_of(iterator), list(itertools.islice(iterator, 1))
+    def draw(self, iterator: Iterator[Any], rest: Iterator[Any], code: dict[str, Any]) -> Sequence[Any]:
+        """`rest` yields the iterator's items."""
+        at_first, items = code_of(iterator), list(itertools.islice(rest, 1))
         if not items:
             return items
         surroundings = Surroundings(code, at_first | code_of(iterator))
         surroundings.note_code(self._save(items))
-        for item in iterator:
+        for item in rest:
             items.append(item)
             is_flat = (kind := type(item)) in ATOMS or (kind in (tuple, list) and ATOMS.issuperset(map(type, item)))
             del item
