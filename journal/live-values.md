@@ -20,7 +20,7 @@ LSQR over 24 operators, in seconds an iteration at `e7ff702b`, on six cores:
 The recipe's blocks are saved and named once. They ride as the job's last buffers, so nodes have them cached and a new node gets them down the trees. The price is that they are pinned in each call, even if no value points into them.
 The first build takes the same path as a rebuild: `persist` runs a job that only reads the values. A recipe stays loaded in the worker for as long as it has values, so handles and captured arrays stay valid. Its items come as answers and are copied, which is slow for items of many gigabytes.
 
-A function in a value sees the globals of the call that reads it, as in a loop. The builder walks each value once, and names the user's code in it, so later calls send only those globals and not all that `build` used.
+A function in a value gets its globals from the call that reads it. The builder walks each value once, and names the user's code in it, so later calls send only those globals and not all that `build` used.
 
 ## The files that a build reads
 
@@ -31,7 +31,27 @@ Python's audit hook misses HDF5 and segyio, so the tracer notes the opens.
 | The seccomp filter, for good | 50 s, of which the import took 47. Later tasks' `stat` calls took 1.4 ms each. |
 | **Stop at every call, but only inside `setup` and items, and not in a library's import** | 26 s, of which the import took 23 |
 
-A file is the same if its digest is, so a node's own copy passes. Over 256 MiB only its times are compared. Listings, `stat` calls and servers are not noted. A file that only a rebuild opens must be older than the `persist` call.
+A file is the same if its digest is, so a node's own copy passes. Over 256 MiB only its times are compared. A file that only a rebuild opens must be older than the `persist` call.
+
+At first only opens outside `/dev` were noted. Values were then silently rebuilt from a changed file in `/dev/shm`, a changed listing or another file size. Now the tracer also notes what each `stat`, `access`, `readlink`, failed open and listing showed.
+Imports list the script's folder, so any new output there would have refused a rebuild. Their caches are filled before the watch begins. A folder that changes during a build, before an import, can still cause that refusal.
+Servers are not noted, nor the times of a file that was opened, nor files that a value reads after its build.
+
+## Two wrong answers that became refusals
+
+**A copy of the caller's object.** `op.station in muted` gave 1111 for the loop's 111, since the recipe and the reading job each load their own copy.
+
+| Option | Verdict |
+|---|---|
+| Give the reading job the recipe's copy | Not built. A worker may have several builders, each with a copy, and the caller's object may have changed since. |
+| Refuse only a call that brings the same object | Not built. A copy could still return in a result, or meet another series' copy in a `zip`. |
+| **Refuse a value that holds any object with a token** | Chosen. It is checked after the build, and after each task, since a cached property can keep one. Classes, enums, modules, loggers and libraries' named objects exist once in a worker, so they pass. |
+
+The price is that `partial(forward, shot)` and a captured operator are refused too, and that each task walks its values once more.
+
+**Two models in one sum.** A cached property, a cache or a compiled kernel kept a global's old value, while a value that was rebuilt after a kill took the new one.
+To refuse only values with such parts would be a guess, since any library may keep what a callback gave. So the caller digests all that the values' code reaches, as a checkpoint does, and refuses a call if that has changed.
+This overturned the first rule, by which methods followed the globals as in a loop. A global that only `__init__` reads counts too. One with a computed name does not.
 
 ## Writes
 

@@ -64,7 +64,7 @@ def test_values_stay_serve_every_call_and_come_back_as_they_were(run):
                 cluster.persist(build, range(6))
             solvers, loop = cluster.persist(build, range(6), live=True), [Solver(k, velocity.copy()) for k in range(6)]
             first, gains = births(cluster, solvers), cluster.persist(float, range(6))
-            velocity[:], GAIN = 7, 3  # The recipe has the old array, and methods see the call's globals.
+            velocity[:] = 7  # The recipe has the old array.
 
             def weighted(row):
                 assert isinstance(row[0], Solver)
@@ -151,6 +151,130 @@ def test_a_value_is_built_again_only_from_the_same_files(run):
             os.remove("b")
             with raises(treefold.InputChanged, os.path.abspath("b")):
                 read()
+    """)
+
+
+def test_a_value_holds_no_copy_that_would_differ_from_the_callers_object(run):
+    run("""
+        import argparse, dataclasses, enum, logging
+
+        class Station:
+            def __init__(self, gain):
+                self.gain = gain
+
+        @dataclasses.dataclass(frozen=True)
+        class Place:
+            x: int
+
+        class Holder:
+            def __init__(self, part):
+                self.part, self.bound = part, self.is_muted
+            def is_muted(self, muted):
+                return self.part in muted
+
+        class Lazy(int):
+            @functools.cached_property
+            def part(self):
+                return copied["Station"]
+
+        Mode, count = enum.Enum("Mode", "P S"), 5000
+        copied = {"Station": Station(1), "build": build, "object": object(), "Formatter": logging.Formatter()}
+        sound = [Place(1), Mode.P, Station, np.sum, np.add, np, logging.getLogger("survey"), argparse.Namespace(x=1)]
+        with treefold.Cluster.local(1, 1) as cluster:
+            for name, part in copied.items():
+                with raises(treefold.ImpureFunction, name):
+                    cluster.persist(lambda shot: Holder({"deep": [part]}), range(2), live=True)
+            for items in ([Station(1)], [(k, np.full(400, k), Station(k)) for k in range(count)]):
+                with raises(treefold.ImpureFunction, "Station"):
+                    cluster.persist(Holder, items, live=True)
+            lazy = cluster.persist(lambda shot: functools.cache(lambda: copied["Station"]), [0], live=True)
+            for values, read in [(cluster.persist(Lazy, [0], live=True), lambda it: it.part), (lazy, operator.call)]:
+                with raises(treefold.ImpureFunction, "Station"):
+                    cluster.map_reduce(lambda value: read(value) is copied["Station"], max, values)
+            holders = cluster.persist(lambda k: Holder(sound[k]), range(len(sound)), live=True)
+            loop = [Holder(each).bound(sound) for each in sound]
+            assert list(cluster.imap(lambda holder: holder.bound(sound), holders)) == loop
+    """)
+
+
+def test_what_a_values_code_reads_must_not_change(run):
+    run("""
+        class Source:
+            SCALE = 1
+            def __init__(self, shot):
+                self.shot = shot
+            @functools.cached_property
+            def wavelet(self):
+                return self.shot * self.SCALE * taper() * int(os.environ["WAVELET_GAIN"])
+
+        @functools.cache
+        def unit():
+            return 1
+
+        def taper():
+            return weights[0] * unit()
+
+        def check():
+            loop = [Source(k).wavelet for k in range(3)]
+            assert list(cluster.imap(lambda source: source.wavelet, sources)) == loop
+            assert list(cluster.imap(lambda kernel: kernel(), kernels)) == [k * GAIN for k in range(3)]
+
+        weights, os.environ["WAVELET_GAIN"] = np.ones(3), "1"
+        with treefold.Cluster.local(1, 1) as cluster:
+            sources = cluster.persist(Source, range(3), live=True)
+            kernels = cluster.persist(lambda k: functools.cache(lambda: k * GAIN), range(3), live=True)
+            check()
+            for name, change, first, other in [
+                ("`GAIN`", functools.partial(operator.setitem, globals(), "GAIN"), GAIN, 5),
+                ("`taper`", functools.partial(operator.setitem, globals(), "taper"), taper, lambda: 5),
+                ("`weights`", weights.fill, 1, 5),
+                ("Source", functools.partial(setattr, Source, "SCALE"), 1, 5),
+                ("WAVELET_GAIN", functools.partial(operator.setitem, os.environ, "WAVELET_GAIN"), "1", "5"),
+            ]:
+                change(other)
+                with raises(treefold.InputChanged, name):
+                    check()
+                change(first)
+            kill_workers(cluster, sources)
+            check()
+    """)
+
+
+def test_a_value_is_built_again_only_if_all_that_it_looked_at_is_the_same(run):
+    run("""
+        import pathlib, tempfile
+
+        def with_an_output(_):
+            import colorsys  # An import lists the script's folder, which may change.
+            with contextlib.suppress(ImportError):
+                import no_such_module
+            if not os.path.exists("made/table"):
+                os.makedirs("made", exist_ok=True), pathlib.Path("made/table").write_text("7")
+            return pathlib.Path("made/table").read_text(), os.listdir("fixed"), os.path.getsize("fixed/size")
+
+        def relink():
+            os.remove("latest"), os.symlink("shots", "latest")
+
+        with treefold.Cluster.local(1, 1) as cluster, tempfile.NamedTemporaryFile(dir="/dev/shm") as in_memory:
+            os.mkdir("shots"), os.mkdir("fixed"), os.symlink("fixed", "latest")
+            shared, traces, patch, size = map(pathlib.Path, (in_memory.name, "traces", "patch", "fixed/size"))
+            traces.touch(), size.touch()
+            cases = [
+                (in_memory.name, lambda _: shared.read_text(), lambda: shared.write_text("new")),
+                ("shots", lambda _: os.listdir("shots"), pathlib.Path("shots/new").touch),
+                ("traces", lambda _: os.path.getsize("traces"), lambda: traces.write_text("new")),
+                ("patch", lambda _: patch.exists(), patch.touch),
+                ("latest", lambda _: os.path.realpath("latest"), relink),
+            ]
+            kept = cluster.persist(with_an_output, [0], live=True)
+            values = [cluster.persist(look, [0], live=True) for _, look, _ in cases]
+            for _, _, change in cases:
+                change()
+            kill_workers(cluster, kept)
+            assert list(cluster.imap(repr, kept)) == [repr(with_an_output(0))]
+            for (path, _, _), each in zip(cases, values):
+                with raises(treefold.InputChanged, os.path.abspath(path)):
+                    list(cluster.imap(repr, each))
     """)
 
 

@@ -19,6 +19,7 @@ from treefold._engine.core.position import NO_ITEM, new_position
 from treefold._engine.core.tree import Span, first_span
 from treefold._engine.supervision.protocol import Compute
 from treefold._errors import ImpureFunction
+from treefold._guards.checks.live_copies import refuse_copies
 from treefold._guards.checks.live_items import LiveItem
 from treefold._guards.checks.loaded_values import LoadedValues
 from treefold._guards.checks.recipes_files import RecipesFiles
@@ -50,7 +51,9 @@ class _Builder:
         """It builds no more once a job has ended or failed, since that may have written to what it has loaded."""
         self._name, self._ask, self._position = name, ask_the_recipe, new_position()
         self._new: dict[int, LiveItem] = {}
-        self._codecs: list[ValueCodec] = []
+        self._loaded: list[tuple[LoadedJob, ValueCodec]] = []
+        self._of_items: dict[int, dict[int, Any]] = {}
+        """The tables of objects with tokens that the items have brought, by id."""
         self._workers_position, self._shows_items = new_position(), False
         variables = ask_the_recipe(RecipesVariables())
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
@@ -79,28 +82,30 @@ class _Builder:
             checking, fills = self.runner.take_notes()
             if fills:
                 self._ask(Findings(fills))
-            for codec in self._codecs[:1]:
-                codec.note_code_in(values)
+            for job, codec in self._loaded:
+                of_items = (each for table in self._of_items.values() for each in table.values())
+                refuse_copies(self._name, codec.note_code_in(values), job, of_items)
                 self._ask(NamedByValues(codec.names()))
             self.values |= self._new
         finally:
-            self._new = {}
+            self._new, self._of_items = {}, {}
         return checking
 
     def _keeping(self, job: LoadedJob, build: Callable[..., Any]) -> Callable[..., int]:
-        self._codecs = [ValueCodec(job)]
+        self._loaded = [(job, ValueCodec(job))]
 
         def keep(item: Any) -> int:
             index, position = self._position[0] - 1, self._workers_position
             position[0] = index + 1 if self._shows_items else NO_ITEM
             self._new[index] = LiveItem(build(item), job.inputs)
+            self._of_items[id(job.local)] = job.local
             position[0], self._position[1] = NO_ITEM, position[1]
             return 0
 
         return keep
 
     def close(self) -> bool:
-        self.values, self._codecs = {}, []
+        self.values, self._loaded = {}, []
         return self.runner.close()
 
 

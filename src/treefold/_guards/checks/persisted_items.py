@@ -16,6 +16,7 @@ from treefold._engine.partials.parcels import tiling, unpack
 from treefold._engine.partials.value_digests import is_plain_array
 from treefold._engine.supervision.protocol import INLINE_BYTES
 from treefold._errors import ImpureFunction
+from treefold._guards.checks.live_copies import refuse_copies
 from treefold._guards.checks.live_items import LiveItem, refusing_writes
 from treefold._guards.checks.loaded_values import LoadedValues
 from treefold._guards.checks.task import CheckedTask
@@ -83,6 +84,10 @@ class PersistedItems:
                     is_watched = is_checked and series not in columns.scratch
                     stack.enter_context(refusing_writes(columns.names[series], its, is_checked=is_watched))
                 yield
+            for series, its in live.items():
+                if is_checked and series not in columns.scratch:  # A value may have kept one on its first use.
+                    parts = ValueCodec(job).note_code_in([each.value for each in its.values()])
+                    refuse_copies(columns.names[series], parts, job, job.local.values())
         finally:
             task.items = plain
         if is_checked:

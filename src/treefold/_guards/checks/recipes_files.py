@@ -1,5 +1,7 @@
 """A live value has no digest. So it may be built again only from the files that its first build has read."""
 
+import importlib.machinery
+import importlib.metadata
 import os
 import sys
 import tempfile
@@ -9,7 +11,15 @@ from collections.abc import Iterator
 from treefold._engine.core.tree import Span
 from treefold._errors import InputChanged, JobError
 from treefold._guards.tracing import tracing, write_guard
-from treefold._guards.tracing.opened_files import UNSEEN, WRITTEN, OpenedFiles
+from treefold._guards.tracing.opened_files import (
+    LISTED,
+    LOOKED_AT,
+    UNSEEN,
+    WRITTEN,
+    OpenedFiles,
+    path_of_key,
+    what_shows,
+)
 from treefold._libraries.cache_folders import cache_starts
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.guard import Check, Guard
@@ -17,12 +27,13 @@ from treefold._shipping.loading.other_files import unnoticed
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.recipe_questions import FilesOfBuilds, FileState
-from treefold._system.file_stamps import digest_at, times_at, times_of
+from treefold._system.file_stamps import digest_at, is_in_memory, times_at, times_of
 from treefold._system.lifetimes import Lifetime
+from treefold._system.machine import installs
 
 MOST_DIGESTED_BYTES = 256 << 20
 """A larger file has to keep its times."""
-_SYSTEM = ("/dev/", "/proc/", "/sys/", "/run/", "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/")
+_SYSTEM = ("/proc/", "/sys/", "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/")
 _CODE = (".py", ".pyc")
 """A job has its own copy of the user's modules."""
 
@@ -68,11 +79,18 @@ class RecipesFiles(Guard):
         if why := opened.get(UNSEEN):
             raise self._unseen(why)
         with unnoticed():
-            self._compare(span, {path: how for path, how in opened.items() if self._counts(path)})
+            # A file that it has opened is judged by its content, so that a node's own copy passes.
+            covered = {LOOKED_AT + path for path in opened}
+            keys = (key for key in opened.keys() - covered if self._counts(path_of_key(key)))
+            self._compare(span, {key: opened[key] for key in keys})
 
     def _begin(self) -> None:
         workers_own = os.path.dirname(tempfile.gettempdir())
         own = (f"{each}/" for each in (sys.prefix, sys.base_prefix, workers_own))
+        with unnoticed():  # Imports list the script's folder, which is no input. These fill their caches first.
+            importlib.machinery.PathFinder.find_spec("-")
+            next(iter(importlib.metadata.distributions(name="-")), None)
+            installs(entry or "." for entry in sys.path)
         try:
             tracing.ask("note_reads", OpenedFiles((*_SYSTEM, *own, *cache_starts(*write_guard.cache_places()))))
         except OSError as error:
@@ -85,20 +103,24 @@ class RecipesFiles(Guard):
             self._opened = dict(batch) | self._opened
 
     def _counts(self, path: str) -> bool:
-        is_code = path.endswith(_CODE) or "/__pycache__/" in path or "/site-packages/" in path
+        is_code = path.endswith(_CODE) or "/__pycache__/" in f"{path}/" or "/site-packages/" in f"{path}/"
         return not (is_code or self._ignored.matches(path))
 
     def _compare(self, span: Span, opened: dict[str, str]) -> None:
-        found = {path: self._state(path, times_at(path) if how == WRITTEN else how) for path, how in opened.items()}
+        found = {key: self._state(key, how) for key, how in opened.items() if how != WRITTEN}
+        found |= {path: self._now(path)._replace(is_written=True) for path in opened.keys() - found.keys()}
         if not (answer := self._ask(FilesOfBuilds(span, tuple(sorted(found.items()))))):
             return  # This is their first build.
         began_ns, first = answer
-        for path in sorted(each for each in first.keys() | found.keys() if opened.get(each) != WRITTEN):
-            times, digest = found.get(path) or self._state(path, times_at(path))
-            if then := first.get(path):
+        inputs = {key for key, state in first.items() if not state.is_written} | found.keys()
+        for key in sorted(each for each in inputs if opened.get(each) != WRITTEN):
+            (times, digest, _), path = found.get(key) or self._now(key), path_of_key(key)
+            if then := first.get(key):
                 is_same = digest == then.digest if digest and then.digest else times == then.times
+            elif key.startswith(LOOKED_AT) and not os.path.isfile(path):
+                continue
             else:  # A cache may have spared the first build this read.
-                is_same = int(times.split()[-1]) < began_ns
+                is_same = bool(times := times if key == path else times_at(path)) and int(times.split()[-1]) < began_ns
             if not is_same:
                 raise InputChanged(
                     f"values of {self._name} have to be built again, and {path} is not as it was when they were first "
@@ -106,12 +128,25 @@ class RecipesFiles(Guard):
                     "affect them, list it in ignore_files=."
                 )
 
+    def _now(self, key: str) -> FileState:
+        return self._state(key, what_shows(key) if key.startswith((LOOKED_AT, LISTED)) else times_at(key))
+
     def _state(self, path: str, times: str) -> FileState:
+        if path.startswith((LOOKED_AT, LISTED)):
+            return FileState(times, "")
         if (path, times) not in self._states:
-            is_small = times and int(times.split()[0]) <= MOST_DIGESTED_BYTES
+            is_small = times and (int(times.split()[0]) <= MOST_DIGESTED_BYTES or _is_in_memory(path))
             digest = digest_at(path, lambda status: times_of(status) == times) if is_small else ""
             self._states[path, times] = FileState(times, digest)
         return self._states[path, times]
 
     def _unseen(self, why: str) -> JobError:
         return JobError(f"{self._name} cannot be live here, since the files that it reads cannot be seen: {why}")
+
+
+def _is_in_memory(path: str) -> bool:
+    """Then its times may not show a write."""
+    try:
+        return is_in_memory(os.stat(path))
+    except OSError:
+        return False

@@ -1,13 +1,39 @@
-"""In a tracer: notes the files that a worker opens while it builds live values, also in compiled code and programs."""
+"""In a tracer: notes what a worker learns of files while it builds live values, also in compiled code and programs."""
 
 import contextlib
+import hashlib
 import os
 import stat
 from collections.abc import Sequence
 
-from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, width_of_a_path
+from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
 
 WRITTEN, UNSEEN = "written", "unseen"
+LOOKED_AT, LISTED = "stat ", "list "
+"""Either comes before a path that was not opened for its content."""
+_OPENS, _MAKES = ("open", "creat", "exec"), ("mkdir", "rename")
+_LOOKS = ("stat", "lstat", "newfstatat", "access", "faccessat", "readlink")
+
+
+def what_shows(key: str) -> str:
+    """What that look or listing would find now."""
+    found, path = "", path_of_key(key)
+    with contextlib.suppress(OSError):
+        if key.startswith(LISTED):
+            return hashlib.sha256(ascii(sorted({*os.listdir(path)} - {"__pycache__"})).encode()).hexdigest()
+        found = f"{os.readlink(path)} -> " if os.path.islink(path) else ""
+        status = os.stat(path)
+        found += _times_of(status) if stat.S_ISREG(status.st_mode) else f"kind {stat.S_IFMT(status.st_mode)}"
+    return found
+
+
+def _times_of(status: os.stat_result) -> str:
+    """As in `file_stamps`, which a tracer cannot import."""
+    return f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+
+
+def path_of_key(key: str) -> str:
+    return key[key.index("/") :]
 
 
 class OpenedFiles:
@@ -15,23 +41,44 @@ class OpenedFiles:
         """Paths that begin so hold no data of the user's."""
         self._passed_over = passed_over
         self.changes: dict[str, str] = {}
-        """By path: `WRITTEN`, or the file's size and times when it was first opened."""
+        """By path: `WRITTEN`, or the file's size and times when it was first opened. For a look, `what_shows`."""
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
-        if not call.startswith(("open", "creat", "exec")):
-            return
-        path = path_in(thread, arguments[: width_of_a_path(call)])
-        if not path or path in self.changes or os.path.normpath(path).startswith(self._passed_over):
-            return
-        flags = 0 if call.startswith("exec") else flags_of_an_open(thread, call, arguments)
-        if flags & (os.O_WRONLY | os.O_TRUNC) or (flags & os.O_CREAT and not os.path.exists(path)):
+        if call.startswith("getdents"):
+            return self._note(LISTED, path_of(thread, arguments[0]))
+        if not call.startswith((*_OPENS, *_MAKES, *_LOOKS)):
+            return None
+        width = width_of_a_path(call)
+        path = path_in(thread, arguments[width * call.startswith("rename") :][:width])
+        if call.startswith(_LOOKS):
+            return self._note(LOOKED_AT, path)
+        if path in self.changes or not self._counts(path):
+            return None
+        flags = flags_of_an_open(thread, call, arguments) if call.startswith(("open", "creat")) else 0
+        is_new = flags & os.O_CREAT and not os.path.exists(path)
+        if is_new or flags & (os.O_WRONLY | os.O_TRUNC) or call.startswith(_MAKES):
             self.changes[path] = WRITTEN
-            return
+            return None
         with contextlib.suppress(OSError):
             if stat.S_ISREG((status := os.stat(path)).st_mode):
-                self.changes[path] = f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+                self.changes[path] = _times_of(status)
+                return None
+        return self._note(LOOKED_AT, path)
 
     def executed(self, thread: int) -> None: ...
 
     def lose_sight(self, why: str) -> None:
         self.changes[UNSEEN] = why
+
+    def _note(self, how: str, path: str) -> None:
+        if how + path in self.changes or not self._counts(path):
+            return
+        # The folders on the way to a worker's own differ between nodes.
+        is_above = how == LOOKED_AT and any(each.startswith(f"{path.rstrip('/')}/") for each in self._passed_over)
+        if not is_above:
+            self.changes[how + path] = what_shows(how + path)
+
+    def _counts(self, path: str) -> bool:
+        plain = f"{os.path.normpath(path)}/"
+        is_a_device = plain.startswith("/dev/") and not plain.startswith("/dev/shm/")
+        return path.startswith("/") and not (is_a_device or plain.startswith(self._passed_over))

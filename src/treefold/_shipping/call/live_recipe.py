@@ -6,6 +6,8 @@ from collections.abc import Callable
 from typing import Any
 
 from treefold._engine.core.tree import Span
+from treefold._errors import InputChanged
+from treefold._shipping.call.live_globals import state_read_by
 from treefold._shipping.call.recipes import Recipe, RecordedJob
 from treefold._shipping.call.repeated_job import RepeatedJob
 from treefold._shipping.pack.question import Question
@@ -25,6 +27,7 @@ class LiveRecipe:
         self.digests = b"".join(block.name for block in self._blocks)
         self._lock, self._files = threading.Lock(), dict[str, FileState]()
         self._paths: dict[Span, list[str]] = {}
+        self._state: dict[str, object] = {}
 
     def blocks(self) -> list[memoryview]:
         """They are valid while this object lasts."""
@@ -35,6 +38,16 @@ class LiveRecipe:
         (job := self._first[0]).check()
         self._recipe.append(Recipe(job, b""))
         self.requirements = job.requirements
+        self._state = state_read_by([*self.named.code.values()])
+
+    def check_globals(self, name: str) -> None:
+        """Before a call over the values."""
+        now = state_read_by([*self.named.code.values()])
+        if changed := [each for each in self._state | now if self._state.get(each) != now.get(each)]:
+            raise InputChanged(
+                f"{', '.join(changed[:3])} changed after {name}, and code in its live values reads that. A value may "
+                "have kept what it computed from the old state. Pass what changes as an argument, or persist again."
+            )
 
     def let_go(self) -> None:
         """Of the caller's objects, however the first job has ended."""

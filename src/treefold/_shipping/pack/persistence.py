@@ -12,7 +12,7 @@ import numpy as np
 
 from treefold._engine.core.parcels import SeriesId
 from treefold._python.objects import ATOMS, CODE, CONSTANTS, HEAP_TYPE, referents, walk
-from treefold._shipping.pack.caches import recipe_of
+from treefold._shipping.pack.caches import CACHE, recipe_of, results_in
 from treefold._shipping.pack.identity import Originals, ResultPickler, Space, globals_of
 from treefold._shipping.pack.packages import is_importable, is_library_module, is_user_module, top_of
 from treefold._shipping.pack.pickling import by_name
@@ -125,8 +125,8 @@ class ValueCodec(Originals):
         """Of all that the values which it has dumped refer to."""
         return [*self._named, *((space, marshal.dumps(code, 2)) for space, code in self._code)]
 
-    def note_code_in(self, values: list[Any]) -> None:
-        """For values that are not pickled. `names` then has the user's functions, classes and modules in them."""
+    def note_code_in(self, values: list[Any]) -> list[Any]:
+        """For values that are not pickled. It gives their parts, and `names` then has the user's code among those."""
         spaces = {id(globals_of(each)) for each in [*sys.modules.values()] if issubclass(type(each), types.ModuleType)}
 
         def parts_of(obj: Any) -> Iterable[Any]:
@@ -138,12 +138,14 @@ class ValueCodec(Originals):
                 is_own = not (is_library_module(obj.__module__) or self.token_of(obj) or is_importable(obj))
                 return [*vars(obj).values(), *obj.__bases__] * is_own
             if callable(obj) and recipe_of(obj):  # A compiler's own objects are a great many.
-                return [getattr(obj, "__wrapped__", None)]
+                return [getattr(obj, "__wrapped__", None), *(results_in(obj) if type(obj) is CACHE else ())]
             return [kind, *referents(obj)]
 
-        for each in walk(values, parts_of, ends=()):
+        parts = [*walk(values, parts_of, ends=())]
+        for each in parts:
             if issubclass(type(each), CODE):
                 self._note_code(each)
+        return parts
 
     def pickler(self, views: Views | None = None) -> ResultPickler:
         return ResultPickler(self, self._note_code, views)
