@@ -39,6 +39,23 @@ A call that gives plain data in under 10 ms of processor time and 0.1 s in all i
 
 **Memory** needed no new rule. A node already counts an idle worker's private pages, ends it when a job needs the room or its caller goes, and gives it no other caller's task.
 
+## What a value reads later
+
+The first version followed only the build, and that was wrong. A kept reader with an inner `lru_cache` or a `jax.jit` read an HDF5 file when an item first used it, and kept the data after the file was rewritten: [4, 4, 4] for the loop's [4, 8, 12].
+A memo in scratch space did the same, and so did plain data that was built from such a reader.
+
+| Option | Verdict |
+|---|---|
+| Follow every read of the items that use a kept value | Not tried. It would stop every item at its opens, and rebuild a solver whenever a shot's file changed. |
+| Empty the inner caches that we know | Not tried. Any other kind would stay stale. |
+| **Keep only what has no way to read later** | Chosen |
+
+A value is kept only if it consists of plain data, the user's objects, and objects of a few listed libraries, with no cache or function of the user's at any depth. That the listed libraries read nothing later is a judgement, and is not checked.
+A value that fails this also keeps the functions that use its cache from lasting. Nor does a function last that uses JAX, since it may get a trace that an item made. In scratch space, containers and the user's objects must hold the same objects as before the job, or nothing of that job is kept.
+So closures, kernels, torch's networks and a subclass of a solver that makes its operators on first use are built in each call, as at e7ff702b. Devito's solvers still last, as does a user's object that holds an `Operator`.
+
+A cached numba kernel was refused from the second call on, since it reaches generators of numba's compiler once that has run. Those no longer count as cached generators.
+
 ## Checkpoints
 
 A worker that had read any data served no later call with a checkpoint. Now it does if all that it read is unchanged, and that counts for the later call too, since a kept entry never opens its file again.

@@ -191,6 +191,17 @@ def test_scratch_space_lasts_but_serves_no_call_that_only_reads_it(calls):
     assert call() != first
 
 
+def test_an_object_lasts_as_scratch_space_while_items_only_write_to_its_arrays(calls):
+    before = """
+        class Solver:
+            def __init__(self):
+                self.field = np.ones(3)
+    """
+    call = calls(before=before, value="Solver()", use="made.value.field.fill(shot)")
+    builds = [call(scratch=[call.names["table"]]) for _ in range(3)]
+    assert builds[1] == builds[2]
+
+
 def test_entries_that_share_an_object_still_do(calls):
     before = "grid = functools.cache(lambda: np.ones(3))"
     call = calls(before=before, value="grid()", use="made.value is grid()", parameters="_", arguments="grid().size")
@@ -309,3 +320,58 @@ def test_what_is_kept_gives_way_to_a_job_that_needs_the_memory(tmp_path):
         kept = [cluster.map_reduce(names["fn"], operator.add, [0], scratch=[names["table"]]) for _ in range(3)]
         assert kept[1] == kept[2]
         assert cluster.map_reduce(lambda size: np.ones(size, "u1").sum(dtype=int), max, [350_000_000]) == 350_000_000
+
+
+READS_LATER = """
+    # main
+    import contextlib, sqlite3, {library}
+    def gain():
+        with contextlib.closing(sqlite3.connect("gains.db")) as db:
+            return db.execute("pragma user_version").fetchone()[0]
+    def rewrite(value):
+        with contextlib.closing(sqlite3.connect("gains.db")) as db:
+            db.execute(f"pragma user_version = {{value}}")
+    traced = jax.jit(gain) if 'jax' == '{library}' else None
+    class Survey:
+        @functools.cache
+        def reader(self):
+            threading.Event().wait(0.11)
+            return {reader}
+        @functools.cache
+        def table(self):
+            threading.Event().wait(0.11)
+            return self.reader()()
+    def fn(survey, shot):
+        return {use}
+"""
+INNER_CACHE = "functools.cache(lambda: gain())"
+LATE_READERS = {
+    "an inner cache": (INNER_CACHE, "survey.reader()()", ""),
+    "a value made from one": (INNER_CACHE, "survey.reader()() + survey.table()", ""),
+    "a trace": ("jax.jit(lambda: gain())", "int(survey.reader()())", "jax"),
+    "a value made from a global's trace": (
+        "functools.partial(int, int(traced()))",
+        "int(traced()) + survey.table()",
+        "jax",
+    ),
+    "a memo in scratch space": ("{}", "survey.reader().setdefault('gain', gain())", ""),
+}
+
+
+@pytest.mark.parametrize(("reader", "use", "library"), LATE_READERS.values(), ids=LATE_READERS)
+def test_a_value_that_reads_a_file_on_first_use_follows_that_file(cluster, tmp_path, reader, use, library):
+    pytest.importorskip(library or "sqlite3")
+    text = textwrap.dedent(READS_LATER).format(reader=reader, use=use, library=library or "os")
+    with loaded(Program(text), tmp_path, "script", 2) as names:
+        scratch, found = [names["Survey"].reader] * (reader == "{}"), []
+        for value in (1, 2, 3):
+            names["rewrite"](value)
+            fn = functools.partial(names["fn"], names["Survey"]())
+            found.append(cluster.map_reduce(fn, operator.add, range(2), scratch=scratch))
+        assert found == [2 * value * (1 + ("table" in use)) for value in (1, 2, 3)]
+
+
+def test_a_cached_numba_kernel_serves_every_call(calls):
+    pytest.importorskip("numba")
+    call = calls(before="import numba", value="numba.njit(lambda x: 2 * x)", use="made.value(shot)")
+    call(), call(), call()

@@ -94,3 +94,8 @@ def code_of(iterator: Any) -> set[types.CodeType]:
         named = (names.get(name) for name in mentions(code).globals)
         pending += (part for part in named if type(part) is types.FunctionType)
     return found
+
+
+def home_of(generator: Any) -> object:
+    """The name of its module, until it has ended."""
+    return generator.gi_frame and generator.gi_frame.f_globals.get("__name__")
