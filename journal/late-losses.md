@@ -60,6 +60,23 @@ That may be at most four times the mean, since a burst may only have emptied the
 
 The first fix used that rate only where no broadcast had measured one. Two of four runs still failed, since a starved broadcast had measured 1.4 MB/s for 10. Now the higher rate counts.
 
+## Spans that outlast their nodes
+
+A job of 16 s on three nodes that each live 15 s once ran into its limit of 120 s on a busy machine. That run left no trace, and no later one stalled by itself.
+But broadcasts there measured the link of 2.5 MB/s at as little as 1.05, and forcing a rate of 0.4 brought the stall about.
+The least span became 64 items, or 8 s of a node's work, and few were finished. Copies seemed too dear to try, so none corrected the rate.
+The simulator stalls in the same way on 4e8524de, before the rules above, so none of them was reverted.
+
+Now a round's best stretch prices a copy too. Where losses recur, the least span and a piece take at most a quarter of a node's life. The job's seconds with a forced rate:
+
+| Rule | Real nodes, 0.4 MB/s | Simulated, 0.15 MB/s | Simulated, 0.03 MB/s and lives of 12 s |
+|---|---|---|---|
+| Before | Over 60 | Over 120 | |
+| The best stretch | | 30 | Over 120, since no round ever began |
+| **Both** | 33 | | 30 |
+
+Of four simulated jobs whose transfers really are dear, three took as long as on 4e8524de, and one took 138 s for 126.
+
 ## The broadcast
 
 After a loss the trees are planned again, which moved 360 to 1,140 connections on 300 nodes. One time-out of 1.5 s marked a living pair as cut for good, and the child climbed to its grandparent.

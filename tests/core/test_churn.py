@@ -10,6 +10,7 @@ from simulator.scale import healthy_job
 from simulator.scenario import FIRST_WITH_CHURN, MB, Churn, Fault
 from simulator.seeds import try_seed
 from simulator.world import World
+from treefold._engine.core.job.relays import Relays
 
 LIGHT = Trial(nodes=4, items=320, partial_mb=1, model_mb=1)
 
@@ -46,6 +47,13 @@ def test_a_job_ends_if_a_node_goes_in_every_three_transfers_of_its_result(losses
 
 def test_a_job_ends_on_nodes_that_outlive_neither_their_spans_nor_forty_transfers():
     trial = Trial(nodes=2, items=1024, item_s=0.27, model_mb=1, partial_mb=1, gbit=0.02, life=12, limit_s=250)
+    assert churn.play(trial)["outcome"] == "right"
+
+
+@pytest.mark.parametrize(("measured_mb_s", "life"), [(0.15, 15), (0.03, 12)])
+def test_a_job_ends_on_short_lived_nodes_though_its_broadcast_was_starved(monkeypatch, measured_mb_s, life):
+    monkeypatch.setattr(Relays, "link_rate", measured_mb_s * MB)  # of 2.5
+    trial = replace(LIGHT, nodes=3, items=384, item_s=0.25, shape="even", gbit=0.02, life=life, limit_s=60)
     assert churn.play(trial)["outcome"] == "right"
 
 

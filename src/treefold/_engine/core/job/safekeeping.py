@@ -21,6 +21,7 @@ from treefold._engine.core.tree import floor_power_of_two
 
 LEAST_LOOK_S, LOOK_S_PER_NODE = 0.25, 2e-3
 GRAIN_TRANSFERS = 4  # a span is not cut below so many transfers' worth of one node's work
+LIFE_SHARE = 1 / 4  # however dear a transfer seems, a span or a piece has to be finished well within a node's life
 SHORT_LIFE, SHORTEST_LIFE = 200, 40
 """In transfers of a partial. Below the first, subtrees go to the driver early. Below the second, none is copied."""
 MOST_PARTS, MOST_PARTS_OF_A_SECTION = 32, 4
@@ -51,7 +52,8 @@ class Safekeeping:
         self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
         item_s = busy_s / max(sum(member.heard.work.items for member in members), 1)
         nbytes = max(member.heard.work.partial_bytes for member in members)
-        transfer_s = self._pieces.copy_s() or nbytes / link_rate
+        # A broadcast's rate may be a busy moment's. No copy would then be tried, and so none would correct it.
+        transfer_s = self._pieces.copy_s() or nbytes / max(link_rate, reduction.peak_rate)
         period_s = losses.period_s(transfer_s)
         self.is_on |= bool(self._sections.cadence)  # its next save must not wait for a second loss
         if not self.is_on:  # after a lone loss, a short job has nothing to gain
@@ -59,12 +61,13 @@ class Safekeeping:
             self.is_on = losses.recur or worked_s > 2 * max(period_s, MOST_AT_RISK_S)
             return
         cores = min(member.cores for member in self._roster.live)
-        self._sections.least_items = floor_power_of_two(GRAIN_TRANSFERS * transfer_s * cores / item_s)
+        most_s = LIFE_SHARE * losses.life_s if losses.recur else inf
+        self._sections.least_items = floor_power_of_two(min(GRAIN_TRANSFERS * transfer_s, most_s) * cores / item_s)
         if not reduction.is_tiled:
             self._deliver_early(max(nbytes, *(m.heard.work.dense_bytes for m in members)), transfer_s)
         in_round = {*reduction.holders} if reduction.current else set()
         # Even where none is copied, since only pieces can be delivered early.
-        self._spares.keep_in_pieces(inf if self._sections.cadence else period_s, in_round)
+        self._spares.keep_in_pieces(inf if self._sections.cadence else min(period_s, most_s), in_round)
         is_dear = LEAST_TRANSFERS * transfer_s > MOST_AT_RISK_S
         if losses.life_s < (SHORT_LIFE if is_dear and losses.have_all_had_notice else SHORTEST_LIFE) * transfer_s:
             period_s = inf
