@@ -127,12 +127,13 @@ class ValueCodec(Originals):
 
     def note_code_in(self, values: list[Any]) -> list[Any]:
         """For values that are not pickled. It gives their parts, and `names` then has the user's code among those."""
-        spaces = {id(globals_of(each)) for each in [*sys.modules.values()] if issubclass(type(each), types.ModuleType)}
 
         def parts_of(obj: Any) -> Iterable[Any]:
             if (kind := type(obj)) is np.ndarray:
                 return obj.flat if obj.dtype.hasobject else ()
-            if id(obj) in spaces or issubclass(kind, types.ModuleType | types.FrameType | types.CodeType):
+            if (kind is dict and _is_a_modules(obj)) or issubclass(
+                kind, types.ModuleType | types.FrameType | types.CodeType
+            ):
                 return ()
             if issubclass(kind, type):
                 is_own = not (is_library_module(obj.__module__) or self.token_of(obj) or is_importable(obj))
@@ -175,6 +176,14 @@ class ValueCodec(Originals):
             self._named.add((obj.__name__, ""))
         if callable(obj) and is_user_module(getattr(obj, "__module__", None)) and is_importable(obj):
             self._named.add((obj.__module__, obj.__qualname__))
+
+
+def _is_a_modules(held: dict[Any, Any]) -> bool:
+    """A search of all modules takes milliseconds, so the one that it names comes first."""
+    if type(name := held.get("__name__")) is not str:
+        return False
+    modules = [sys.modules.get(name), *sys.modules.copy().values()]
+    return any(issubclass(type(each), types.ModuleType) and globals_of(each) is held for each in modules)
 
 
 def _pickles_alike(kind: type) -> bool:
