@@ -18,7 +18,7 @@ An earlier trace of one call of 23.4 ms found no wait and no hot spot:
 
 ## A call that stands on the loaded job
 
-The trial is commit e86a2426.
+Our own trial, which keeps the loaded job, is commit e86a2426.
 
 An earlier prototype kept the job, its tasks and its workers, and sent one message for each repeat. It took 5.5 ms, and 3.7 if workers did not load the job again.
 It had no faults and no changed model. Nor did it pack, and packing is what finds a changed global, default or variable. So a sound version has a floor of about 9 ms.
