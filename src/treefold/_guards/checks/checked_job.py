@@ -30,6 +30,7 @@ class CheckedJob:
         self.job, self._item_writes = job, ItemWrites(job)
         self._items, self.purity = Items(job, self._item_writes.turn_to), Purity(job, self._item_writes)
         self._mapped: ranges.Ranges = []
+        self._has_folded = False
         is_listed = any(each is os.environ for each in job.roots["scratch"])
         self._variables = LeftVariables(is_checked=job.manifest.check_fn and not is_listed)
         if job.manifest.check_fn:
@@ -42,10 +43,13 @@ class CheckedJob:
         return not (self.job.has_lost_its_setup or (span and ranges.intersect([span], self._mapped)))
 
     def fold(self, span: Span, page: memoryview | None, observers: Observers, hold: Hold) -> dict[Span, Any]:
-        """See `Folder.fold_until_stopped`."""
-        before = self._mapped
-        with self._mapping(task := CheckedTask(span, page)):
-            task.values = self.job.folder.fold_until_stopped(task.items, span[0], observers, hold)
+        """See `Folder.fold_until_stopped`. The checks look after the first item too: the second might undo a change."""
+        before, task = self._mapped, CheckedTask(span, page)
+        looks_early = self.job.manifest.check_fn and not self._has_folded and span[1] > span[0] + 1
+        self._has_folded = True
+        halts = (lambda: any(each() for each in task.suspicions)) if looks_early else None
+        with self._mapping(task):
+            task.values = self.job.folder.fold_until_stopped(task.items, span[0], observers, hold, halts)
         self._mapped = ranges.union(before, task.values)
         return task.values
 

@@ -43,12 +43,14 @@ class ItemWrites:
         if ends_the_page:
             self._page, self._recurring = None, {}
         items = task.items if job.manifest.check_fn and isinstance(task.items, list | tuple) else ()
+        task.suspicions.append(lambda: bool(self._writes or job.part_count > parts))
         if page and page.sent.is_unshared and parts <= max(page.sent.parts, len(job.manifest.parts)):
             yield
             changed = self._changes_since_loading(page, task) if items and job.part_count > parts else []
         else:
             containers = Containers(items, job.own_ids())
             contents, shared = Contents(containers), _SharedParts(containers, watched)
+            task.suspicions.append(lambda: bool(contents.changes() or shared.changes()))
             yield
             changed = contents.changes() + shared.changes()
         if changed:

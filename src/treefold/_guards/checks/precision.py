@@ -18,6 +18,7 @@ _MOST_SEARCHED = 1000
 def checking_precision(task: CheckedTask, settings: Settings, op: Any) -> Iterator[None]:
     """A change does no harm unless `op` is to calculate with such numbers."""
     before = precisions(settings)
+    task.suspicions.append(lambda: precisions(settings) != before)
     yield
     now = precisions(settings)
     for library in (name for name in now if now[name] != before[name]):

@@ -29,10 +29,16 @@ class Lightness:
         self._least_item_s = min(self._least_item_s, item_s)
 
     def begin(self, items: int, now: float) -> None:
-        """A map starts. On n workers the items take 1/n of their time, and n times what a worker costs the node."""
-        item_s, self.recalled_item_s = self.recalled_item_s, inf
-        if item_s < inf and (best := ceil(sqrt(max(items, 1) * item_s / LIGHT_ITEM_S))) < self._slots:
+        """A map starts."""
+        best, self.recalled_item_s = self.workers_for(items), inf
+        if best < self.workers:
             self.workers, self.held_until = best, now + HOLD_S
+
+    def workers_for(self, items: int) -> int:
+        """On n workers the items take 1/n of their time, and n times what a worker costs the node."""
+        if self.recalled_item_s == inf:
+            return self.workers
+        return min(ceil(sqrt(max(items, 1) * self.recalled_item_s / LIGHT_ITEM_S)), self._slots)
 
     def note_time(self, now: float) -> None:
         if now >= self.held_until:

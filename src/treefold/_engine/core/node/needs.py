@@ -1,10 +1,10 @@
 """The memory that a job's tasks need: what the caller declared, what the last such call showed, and what is seen."""
 
 from dataclasses import dataclass
-from math import inf
 
 from treefold._engine.core.messages import Admit, DriverId
 from treefold._engine.core.node.ledger import WORKER_BYTES
+from treefold._engine.core.node.sizing import Precedent, Sizing
 
 MOST_KINDS = 16  # of call, for each driver
 STALE_SHARE = 0.5
@@ -38,17 +38,19 @@ class MemoryNeed:
 
 class KnownNeeds:
     def __init__(self) -> None:
-        self._known: dict[DriverId, dict[int, tuple[int, float]]] = {}
+        self._known: dict[DriverId, dict[int, tuple[int, Precedent]]] = {}
 
-    def recall(self, driver: DriverId, admit: Admit) -> tuple[MemoryNeed, float]:
-        """And `Lightness.item_s`."""
-        nbytes, item_s = self._known.get(driver, {}).get(admit.kind, (0, inf))
-        return MemoryNeed(nbytes), item_s
+    def recall(self, driver: DriverId, admit: Admit, sizing: Sizing) -> MemoryNeed:
+        """`sizing` is told of the last such call."""
+        nbytes, precedent = self._known.get(driver, {}).get(admit.kind, (0, None))
+        if precedent:
+            sizing.follow(precedent)
+        return MemoryNeed(nbytes)
 
-    def remember(self, driver: DriverId, admit: Admit, need: MemoryNeed, item_s: float) -> None:
+    def remember(self, driver: DriverId, admit: Admit, need: MemoryNeed, sizing: Sizing) -> None:
         known = self._known.setdefault(driver, {})
         known.pop(admit.kind, None)
-        known[admit.kind] = max(need.grown_bytes, min(need.recalled_bytes, need.largest_bytes)), item_s
+        known[admit.kind] = max(need.grown_bytes, min(need.recalled_bytes, need.largest_bytes)), sizing.precedent()
         if len(known) > MOST_KINDS:
             del known[next(iter(known))]
 

@@ -1,13 +1,14 @@
 """How many items go into one task, and how much memory its worker may hold, from what earlier ones took."""
 
 from math import ceil, inf, log2, sqrt
+from typing import NamedTuple
 
 from treefold._engine.core.form import Checking, Form
 from treefold._engine.core.messages import Admit, Work
 from treefold._engine.core.node.commands import Task
-from treefold._engine.core.node.ledger import DAEMON_BYTES, WORKER_BYTES
+from treefold._engine.core.node.ledger import DAEMON_BYTES, WORKER_BYTES, least_bytes
 from treefold._engine.core.node.light_jobs import Lightness
-from treefold._engine.core.tree import Span, floor_power_of_two, length
+from treefold._engine.core.tree import Span, ceil_power_of_two, floor_power_of_two, length
 
 TASK_S = 0.25  # long enough to hide most of the cost of a task and of its merge, short enough to move work
 LONG_TASK_S = 2.0  # hides the rest of that cost, and is still little to lose in a crash
@@ -27,6 +28,20 @@ MOST_HELD_LEAVES = 64
 COSTLY_RATE = 250e6  # bytes a second; storing leaves that come faster takes a tenth of a worker's time or more
 HELD_COSTLY_LEAVES = 8
 ADD_RATE = 1e9  # bytes a second; a thread adds ten times as many, so an add takes a tenth of an item's time
+MOST_GROWTH = 64  # of a task's items, over the most that have been timed in this job
+SMALL_VALUE_BYTES = 256 << 10
+SAME_INPUTS = 1.01
+
+
+class Precedent(NamedTuple):
+    """What a call's tasks took. A repeat of it begins with tasks that suit these, and soon has its own figures."""
+
+    count: int
+    least_bytes: int
+    item_s: float
+    """Or 0, unless its items were short, wrote nothing and had small values."""
+    light_item_s: float
+    """See `Lightness.item_s`."""
 
 
 class Sizing:
@@ -41,6 +56,19 @@ class Sizing:
         self._stored_leaf_bytes = 0
         self._copied_leaves = 0
         """How many of those in a row `fn` has not made in their place."""
+        self._guessed_item_s = 0.0
+        self._dealt = 0
+        """The most items that have waited here at once."""
+
+    def precedent(self) -> Precedent:
+        is_short = self.item_s < TURN_S and self._work.partial_bytes <= SMALL_VALUE_BYTES and not self._work.written
+        return Precedent(self._admit.count, least_bytes(self._admit), self.item_s * is_short, self.lightness.item_s)
+
+    def follow(self, last: Precedent) -> None:
+        admit, self.lightness.recalled_item_s = self._admit, last.light_item_s
+        if admit.count == last.count and least_bytes(admit) <= SAME_INPUTS * last.least_bytes:
+            is_plain = not (admit.in_order or admit.keeps or admit.reads or admit.streamed or admit.has_on_error)
+            self._guessed_item_s = last.item_s * is_plain
 
     def measure(self, span: Span, form: Form, seconds: float, checking: Checking) -> None:
         item_s, self._look_s = max((seconds - checking.seconds) / length(span), 1e-9), checking.look_s
@@ -65,11 +93,14 @@ class Sizing:
 
     def longest_s(self, task: Task) -> float:
         """Spans are sized by what earlier items cost, and the next ones may cost far more."""
-        return max(OVERRUN * length(task.span) * self.item_s, TURN_S) if task.is_divisible else inf
+        item_s = self.item_s or self._guessed_item_s
+        return max(OVERRUN * length(task.span) * item_s, TURN_S) if task.is_divisible else inf
 
     def most_items(self, task_s: float, unstarted: int) -> int:
         if self.output_bytes((0, 1)) >= SMALL_PARTIAL_BYTES:
             return 1
+        if self._guessed_item_s and not self.item_s:
+            return self._first_items(task_s, unstarted)
         items = max(self._items_in(task_s, unstarted), self._items_for_a_look(unstarted))
         if self.leaf_bytes:
             if self.leaf_bytes > COSTLY_RATE * self.item_s:
@@ -77,7 +108,7 @@ class Sizing:
             most = min(self.most_held_bytes() // self.leaf_bytes, MOST_HELD_LEAVES)
         else:  # folding 2**k items holds k + 1 partials, and one more while the result is stored
             most = 1 << min(max(self.most_held_bytes() // max(self.mapped_bytes, 1) - 3, 0), 40)
-        return floor_power_of_two(min(items, most, 64 * self._longest_span))
+        return floor_power_of_two(min(items, most, MOST_GROWTH * self._longest_span))
 
     def most_held_bytes(self) -> int:
         share, dense_bytes = self._spare_bytes // self._slots, self._work.dense_bytes
@@ -116,6 +147,13 @@ class Sizing:
 
     def _own_bytes(self) -> int:
         return DAEMON_BYTES + self._slots * WORKER_BYTES
+
+    def _first_items(self, task_s: float, unstarted: int) -> int:
+        """A worker's whole share, if that is short. Each further task costs it a look and a trip to the node."""
+        self._dealt = max(self._dealt, unstarted)
+        workers = self.lightness.workers_for(self._dealt)
+        share = ceil_power_of_two(self._dealt) if workers == 1 else self._dealt / workers
+        return floor_power_of_two(min(share, task_s / self._guessed_item_s, MOST_GROWTH))
 
     def _items_for_a_look(self, unstarted: int) -> float:
         """Every task ends with one. So tasks are long enough to hide it, but for the last, which even out the end."""
