@@ -42,6 +42,8 @@ class Precedent(NamedTuple):
     """Or 0, unless its items were short, wrote nothing and had small values."""
     light_item_s: float
     """See `Lightness.item_s`."""
+    leaf_bytes: int
+    """Or 0, unless `fn` may make its leaves in their place."""
 
 
 class Sizing:
@@ -62,13 +64,15 @@ class Sizing:
 
     def precedent(self) -> Precedent:
         is_short = self.item_s < TURN_S and self._work.partial_bytes <= SMALL_VALUE_BYTES and not self._work.written
-        return Precedent(self._admit.count, least_bytes(self._admit), self.item_s * is_short, self.lightness.item_s)
+        item_s, leaf_bytes = self.item_s * is_short, self.output_bytes((0, 1))
+        return Precedent(self._admit.count, least_bytes(self._admit), item_s, self.lightness.item_s, leaf_bytes)
 
     def follow(self, last: Precedent) -> None:
         admit, self.lightness.recalled_item_s = self._admit, last.light_item_s
         if admit.count == last.count and least_bytes(admit) <= SAME_INPUTS * last.least_bytes:
             is_plain = not (admit.in_order or admit.keeps or admit.reads or admit.streamed or admit.has_on_error)
             self._guessed_item_s = last.item_s * is_plain
+            self._stored_leaf_bytes = self.mapped_bytes = last.leaf_bytes * is_plain
 
     def measure(self, span: Span, form: Form, seconds: float, checking: Checking) -> None:
         item_s, self._look_s = max((seconds - checking.seconds) / length(span), 1e-9), checking.look_s
@@ -84,7 +88,7 @@ class Sizing:
         self._work.longest_item_s = max(self._work.longest_item_s, seconds / length(span))
 
     def output_bytes(self, span: Span) -> int:
-        """What a map gets beforehand, so that `fn` can make a large leaf in its place. A worker's first is copied."""
+        """What a map gets beforehand, so that `fn` can make a large leaf in its place. A new worker's is copied."""
         return self._stored_leaf_bytes if length(span) == 1 and self._copied_leaves <= 3 * self._slots else 0
 
     def add_threads(self, nbytes: int) -> int:
