@@ -46,6 +46,16 @@ def test_a_patch_that_fn_is_done_with_is_not_copied(fn, copies):
     assert not copies
 
 
+def passed_on(*arguments, **keywords):
+    return named(*arguments, **keywords)
+
+
+@pytest.mark.parametrize("fn", [lambda i: named(i), lambda i: (i, passed_on(i))])
+def test_nor_is_it_behind_wrappers_that_only_return_it(fn, copies):
+    assert total(fn)[-1].min() == 10
+    assert not copies
+
+
 def test_nor_is_it_in_a_worker_whose_checks_wrap_fn():
     with treefold.Cluster.local(1, 1) as cluster:
         image = cluster.map_reduce(named, treefold.add, range(1, 5), setup=lambda: setattr(window, "normalize", None))
@@ -110,6 +120,7 @@ def twice(i):
 )
 def test_a_patch_that_is_still_in_use_is(fn):
     assert (np.asarray(total(fn)) == 10).all()
+    assert (np.asarray(total(lambda i: fn(i))) == 10).all()
 
 
 def test_negative_zero_is_changed_in_the_window_alone():

@@ -1,4 +1,4 @@
-"""Recognises `return Window(patch, ...)` as the last act of `fn`, where nothing else has the patch.
+"""Recognises `return Window(patch, ...)` as the last act of `fn` and its wrappers, where nothing else has the patch.
 
 A copy of the patch would then protect it from nobody, and costs as much as adding it. The fold still proves the
 Window private once `fn` has returned, and copies it if it is not.
@@ -26,7 +26,10 @@ def is_last_use(data: Any, references: int) -> bool:
     if not _IS_TESTED or weakref.getweakrefcount(data):
         return False
     caller = sys._getframe(2)
-    if not (caller.f_back and caller.f_back.f_code in FOLDS):
+    above = caller.f_back
+    while above and above.f_code not in FOLDS and _returns_next(above.f_code, above.f_lasti):
+        above = above.f_back
+    if not (above and above.f_code in FOLDS):
         return False
     unnamed, named = _most_references(caller.f_code, caller.f_lasti)
     if references <= unnamed or references > named:
@@ -42,15 +45,27 @@ def _most_references(code: CodeType, offset: int) -> tuple[int, int]:
 
     They differ between Pythons, so they are tried out. Both are 0 unless the function returns straight after.
     """
-    steps = list(dis.get_instructions(code))
-    at = max(number for number, step in enumerate(steps) if step.offset <= offset)
-    after = next((step.opname for step in steps[at + 1 :] if not step.opname.startswith(_ONLY_PACKING)), "")
-    if steps[at].opname not in ("CALL", "CALL_KW") or steps[at].arg != 3 or after != "RETURN_VALUE":
+    steps, at = _steps(code, offset)
+    if steps[at].opname not in ("CALL", "CALL_KW") or steps[at].arg != 3 or not _returns_next(code, offset):
         return 0, 0
     named = object()
     if steps[at].opname == "CALL_KW" or any(step.opname == "KW_NAMES" for step in steps[at - 2 : at]):
         return _Sample(object(), other=0).references, _Sample(named, other=0).references
     return _Sample(object(), 0).references, _Sample(named, 0).references
+
+
+@lru_cache(maxsize=64)
+def _returns_next(code: CodeType, offset: int) -> bool:
+    """Whether the step at `offset` is a call, after which no other code runs before the function returns."""
+    steps, at = _steps(code, offset)
+    after = next((step.opname for step in steps[at + 1 :] if not step.opname.startswith(_ONLY_PACKING)), "")
+    return steps[at].opname in ("CALL", "CALL_KW", "CALL_FUNCTION_EX") and after == "RETURN_VALUE"
+
+
+def _steps(code: CodeType, offset: int) -> tuple[list[dis.Instruction], int]:
+    """All of them, and which is at `offset`."""
+    steps = list(dis.get_instructions(code))
+    return steps, max(number for number, step in enumerate(steps) if step.offset <= offset)
 
 
 class _Sample:
