@@ -34,6 +34,7 @@ SLAB_BYTES = 32 << 20  # the ranges inside one share a mapping, because a proces
 LARGEST_FILE_BYTES = 1 << 43
 SPARE_ADDRESS_BYTES = 128 << 20  # for the node's own heap and threads
 POOL_S = 30.0
+POOLED_BLOCK_BYTES = 256 << 10  # all but the last block of a large array are multiples of this
 MOST_OVERSIZE = 64  # results differ in size, and making new pages takes several times as long as filling old ones
 _serials = itertools.count(1)
 
@@ -121,8 +122,9 @@ class Gaps:
 class _FreeRanges:
     """Ranges that keep their pages for the next value. There may be many thousands, so nothing here scans them."""
 
-    def __init__(self) -> None:
-        self.nbytes = 0
+    def __init__(self, is_in_order: bool) -> None:
+        """Blocks are taken in their file's order, so that a worker maps a model as a few runs of huge pages."""
+        self.nbytes, self._is_in_order = 0, is_in_order
         self._freed_at: OrderedDict[_Range, float] = OrderedDict()
         self._by_size: list[_Range] = []
 
@@ -135,7 +137,7 @@ class _FreeRanges:
         return next(iter(self._freed_at.items()))
 
     def smallest(self, least_bytes: int = 0) -> _Range | None:
-        """Of several, it is the one that was used last."""
+        """Of several, it is the first in order, or else the one that was used last."""
         index = bisect.bisect_left(self._by_size, least_bytes, key=lambda place: place.nbytes)
         return self._by_size[index] if index < len(self._by_size) else None
 
@@ -146,7 +148,7 @@ class _FreeRanges:
         return place
 
     def _key(self, place: _Range) -> tuple[float, ...]:
-        return place.nbytes, -self._freed_at[place], place.start
+        return place.nbytes, 0 if self._is_in_order else -self._freed_at[place], place.start
 
 
 @functools.cache
@@ -186,7 +188,7 @@ class Arena:
     ) -> None:
         """A worker knows its `count` files by the numbers from `first` on.
 
-        An `exact` pool has only whole huge pages, and gives a range only for its own size. So the next owner, who
+        An `exact` pool has only whole pages, and gives a range only for its own size. So the next owner, who
         may be another caller, overwrites every byte.
         """
         self.first, self._chores, self._on_disk, self._pooled, self._exact = first, chores, on_disk, pooled, exact
@@ -203,7 +205,7 @@ class Arena:
         self._slabs: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
         self._freed: deque[tuple[_Range, float]] = deque()  # a finalizer may run anywhere, so it takes no lock
         self._unwanted: deque[_Range] = deque()
-        self._pool = _FreeRanges()
+        self._pool = _FreeRanges(exact)
         self.is_budgeted = False
         """Whether `trim` keeps the pool within what the jobs could fill. If not, a new range replaces pooled ones."""
         self._oversized: dict[_Range, int] = {}
@@ -263,7 +265,7 @@ class Arena:
         self.trim(0)
 
     def _may_pool(self, nbytes: int) -> bool:
-        return self._pooled and not (self._exact and nbytes % HUGE_PAGE_BYTES)
+        return self._pooled and not (self._exact and nbytes % POOLED_BLOCK_BYTES)
 
     def _release(self, place: _Range) -> None:
         if self._may_pool(place.nbytes):

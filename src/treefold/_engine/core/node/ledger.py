@@ -119,6 +119,10 @@ class Ledger:
                 nbytes -= key[1]
         self._drop(evicted)
 
+    def drop_if_cached(self, keys: set[BlockKey]) -> None:
+        if cached := keys & self._cached.keys():
+            self._drop(sorted(cached - self._mapped()))
+
     def _drop(self, keys: list[BlockKey]) -> None:
         for key in keys:
             del self._cached[key], self._blocks[key]
