@@ -9,6 +9,11 @@ LOCAL_NODE = "TREEFOLD_LOCAL_NODE"
 """It is set for a node that has its caller's machine and variables, as have all others of its cluster."""
 
 
+def private_to(pid: int) -> str:
+    """Its value for a node whose key only that process has."""
+    return f"for {pid} alone"
+
+
 def _read() -> dict[bytes, bytes]:
     """`setproctitle` writes over the kernel's copy. Then the environment at treefold's import has to stand for it."""
     with contextlib.suppress(OSError):

@@ -108,6 +108,10 @@ class Admit(Message):
     """Its items are known to have some in workers, so statuses list every map in `mapped`."""
     ranks: int = 0
     """If not 0, a worker is an MPI job. `threads`, `private_bytes` and `item_bytes` are then those of all its ranks."""
+    small_blocks: dict[int, bytes] = field(default_factory=dict)
+    """By number: those that the last call of its kind did not have. They spare each node a request."""
+    addresses: list[int] = field(default_factory=list)
+    """For a caller's private node, which can read its memory: each block's, or 0."""
 
     @property
     def stores(self) -> bool:
@@ -410,6 +414,8 @@ class Traffic(Struct, array_like=True):
     trees: tuple[TreeTraffic, TreeTraffic] = field(default_factory=lambda: (TreeTraffic(), TreeTraffic()))
     model_cached: int = 0
     model_sent: int = 0
+    model_at_hand: int = 0
+    """The part of what it has received that came with `Admit`, or from its caller's memory."""
     partials_received: int = 0
     partials_sent: int = 0
     arrivals: Arrivals = field(default_factory=dict)

@@ -1,0 +1,51 @@
+"""Quicker ways than a broadcast for what has changed since the last call of the same code. Digests still decide."""
+
+import functools
+
+import numpy as np
+
+from treefold._engine.core.blocks import digest
+from treefold._engine.core.messages import Admit
+from treefold._shipping.pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
+
+MOST_KINDS = 16
+SMALL_BYTES = 128 << 10  # of all that rides with a job; a heartbeat may wait behind it
+MOST_SENT_BYTES = 2 << 20  # to all nodes together
+JOINED_SHARE = 1 / 16  # of the inputs, for blocks that have to be copied before they have an address
+
+
+class Shortcuts:
+    def __init__(self) -> None:
+        self.has_a_private_node = False
+        """Whether the cluster is one node that this process has started, and nobody else has its key."""
+        self._earlier = functools.lru_cache(MOST_KINDS)(lambda kind: list[set[bytes]]())
+        """The digests of the small blocks of a kind's last call."""
+
+    def offer(self, admit: Admit, blocks: list[Buffer]) -> None:
+        """It may replace blocks by their memory, which has to last as long as the job."""
+        sizes = {number: len(block) for number, block in enumerate(blocks)}
+        small = {number: memory_of(blocks[number]) for number in _first_within(sizes, SMALL_BYTES)}
+        names = {number: digest(memory) for number, memory in small.items()}
+        last = (earlier := self._earlier(admit.kind))[:]
+        earlier[:] = [{*names.values()}]
+        admit.small_blocks, admit.addresses = {}, []
+        if not last or admit.streamed:
+            return
+        changed = {number: sizes[number] for number in small if names[number] not in last[0]}
+        sent = _first_within(changed, MOST_SENT_BYTES / admit.cluster_nodes)
+        admit.small_blocks = {number: bytes(small[number]) for number in sent}
+        if self.has_a_private_node:
+            scattered = {number: sizes[number] for number in sizes if not isinstance(blocks[number], memoryview)}
+            for number in _first_within(scattered, max(JOINED_SHARE * sum(sizes.values()), AT_ONCE_BYTES)):
+                blocks[number] = memory_of(blocks[number])
+            admit.addresses = [np.asarray(it).ctypes.data if isinstance(it, memoryview) else 0 for it in blocks]
+
+
+def _first_within(sizes: dict[int, int], most_bytes: float) -> list[int]:
+    """Each that still fits."""
+    chosen = []
+    for number, nbytes in sizes.items():
+        if nbytes <= most_bytes:
+            chosen.append(number)
+            most_bytes -= nbytes
+    return chosen
