@@ -61,7 +61,7 @@ class Reduction:
     def __init__(self, admit: Admit, roster: Roster, pieces: Pieces) -> None:
         self._goals, self._roster, self._members = roster.goals, roster, roster.members
         self._pieces, self._is_in_order = pieces, admit.in_order
-        self._reads_persisted = bool(admit.reads)
+        self._reads_persisted, self._is_local = bool(admit.reads), bool(admit.addresses)
         self.stores, self._box_bytes = admit.stores, admit.box_bytes
         self.goal: Span | None = None
         """That of the last round, until it is delivered."""
@@ -250,7 +250,8 @@ class Reduction:
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
         stores = self.stores and not (self.why_whole or self._goals.has_sections)
         chunk_bytes, period, kept = 0, 1, [] if stores else self._still_right(made_of)
-        if not (self.why_whole or stores):
+        is_one_piece = len(holders) == 1 and self._goals.is_plain and not (form.sparse or form.side_bytes)
+        if not (self.why_whole or stores or (self._is_local and is_one_piece)):  # The driver reads that for itself.
             least_memory = min(self._members[node].memory for node in set(holders.values()))
             nbytes = int(form.dense_bytes * scale(forms))
             chunk_bytes = stripe_bytes(nbytes, len(holders), least_memory, self.link_rate or self.root_rate)
