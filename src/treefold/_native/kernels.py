@@ -28,3 +28,7 @@ def normalize(out, source, /):
 
 def is_a_tree(*arguments):
     return False  # The caller then looks at each part.
+
+
+def have_values(*arguments):
+    return False  # The caller then searches them again.

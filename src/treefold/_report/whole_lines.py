@@ -210,7 +210,8 @@ def take_turns() -> None:
     """As a job starts. A loop's rows would follow a line that the script has left open, too."""
     handlers = [each() for each in vars(logging)["_handlerList"].copy()]
     logs = [getattr(each, "stream", None) for each in handlers if type(each) is logging.StreamHandler]
-    for stream in (sys.stdout, sys.stderr, *(each for each in logs if type(each) is io.TextIOWrapper)):
+    streams = (sys.stdout, sys.stderr, *(each for each in logs if type(each) is io.TextIOWrapper))
+    for stream in {id(each): each for each in streams}.values():  # torch alone has dozens of handlers.
         make_safe_in_threads(stream)
         write = inspect.getattr_static(stream, "write", None)
         if type(write) in (types.FunctionType, types.MethodDescriptorType) and not is_watched(stream):

@@ -2,15 +2,16 @@
 
 import contextlib
 import functools
+import gc
 import itertools
-import operator
 import sys
 import types
-from collections.abc import Iterable, Iterator, Mapping, ValuesView
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from treefold._native.kernels import have_values
 from treefold._python.frames import running_code
 from treefold._python.mentions import attributes_set_in, mentions, owners_of
 from treefold._python.objects import HEAP_TYPE
@@ -94,22 +95,22 @@ class _Package:
     def __init__(self) -> None:
         self.modules: list[str] = []
         self._searched: list[str] = []
-        self._views: list[ValuesView[Any]] = []
+        self._spaces: list[dict[str, Any]] = []
         self._values: list[Any] = []
-        self._patches: list[tuple[Patch, Any]] = []
+        self._users: list[Patch] = []
+        self._aliases: dict[str, list[tuple[Patch, Any]]] = {}
+        """By module."""
 
     def patches(self, named: set[str], stored: set[str]) -> list[Patch]:
         """Libraries keep thousands of functions under other names. Those count only in the modules that are `named`.
 
         One that is not public must also have a name that the program has `stored` to.
         """
-        now = itertools.chain.from_iterable(self._views)
-        is_same = sum(map(len, self._views)) == len(self._values) and all(map(operator.is_, now, self._values))
-        if not (is_same and self.modules == self._searched):
+        if not (have_values(self._spaces, self._values) and self.modules == self._searched):
             modules = self.modules
             owners = dict(each for module in modules for each in _namespaces_of(module))
-            views = [each.values() for each in owners.values()]
-            values = list(itertools.chain.from_iterable(views))
+            spaces = [each if isinstance(each, dict) else gc.get_referents(each)[0] for each in owners.values()]
+            values = list(itertools.chain.from_iterable(map(dict.values, spaces)))
             patches = [
                 (Patch(*owner, name, description), value)
                 for owner, held in owners.items()
@@ -117,15 +118,21 @@ class _Package:
                 if type(name) is str and ((type(value) in _ROUTINES and not owner[1]) or _users_code_in(value))
                 if (description := describe(value, owner[0])) != name
             ]
-            self._patches, self._views, self._values, self._searched = patches, views, values, modules
+            users, aliases = list[Patch](), dict[str, list[tuple[Patch, Any]]]()
+            for each, value in patches:
+                if each.description.startswith(USERS):
+                    users.append(each)
+                else:
+                    aliases.setdefault(each.module, []).append((each, value))
+            self._users, self._aliases = users, aliases
+            self._spaces, self._values, self._searched = spaces, values, modules
 
         def is_the_programs(alias: Patch, value: Any) -> bool:
             is_stored = alias.name in stored and alias.module.rpartition(".")[2] in named
             return is_stored or (alias.module in named and _is_public(value))
 
-        return [
-            each for each, value in self._patches if each.description.startswith(USERS) or is_the_programs(each, value)
-        ]
+        near = (its for module, its in self._aliases.items() if module in named or module.rpartition(".")[2] in named)
+        return [*self._users, *(each for its in near for each, value in its if is_the_programs(each, value))]
 
 
 def _namespaces_of(name: str) -> Iterator[tuple[tuple[str, str], Mapping[str, Any]]]:
