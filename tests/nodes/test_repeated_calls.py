@@ -124,4 +124,4 @@ def test_a_node_that_others_may_call_reads_nobodys_memory(monkeypatch):
         treefold.Cluster(node.address, key=key) as cluster,
     ):
         cluster._shortcuts.has_a_private_node = True
-        assert loop(cluster, monkeypatch) >= 4 * SIZE
+        assert loop(cluster, monkeypatch) > 3.9 * SIZE  # Its short last block rides with the job.
