@@ -69,10 +69,11 @@ class Sizing:
 
     def follow(self, last: Precedent) -> None:
         admit, self.lightness.recalled_item_s = self._admit, last.light_item_s
-        if admit.count == last.count and least_bytes(admit) <= SAME_INPUTS * last.least_bytes:
-            is_plain = not (admit.in_order or admit.keeps or admit.reads or admit.streamed or admit.has_on_error)
-            self._guessed_item_s = last.item_s * is_plain
-            self._stored_leaf_bytes = self.mapped_bytes = last.leaf_bytes * is_plain
+        has_places = admit.in_order or admit.keeps or admit.reads or admit.has_state  # Those decide its tasks.
+        is_alike = admit.count == last.count and least_bytes(admit) <= SAME_INPUTS * last.least_bytes
+        if is_alike and not (has_places or admit.streamed or admit.has_on_error or admit.ranks):
+            self._guessed_item_s = last.item_s
+            self._stored_leaf_bytes = self.mapped_bytes = last.leaf_bytes
 
     def measure(self, span: Span, form: Form, seconds: float, checking: Checking) -> None:
         item_s, self._look_s = max((seconds - checking.seconds) / length(span), 1e-9), checking.look_s
