@@ -1,4 +1,4 @@
-"""Quicker ways than a broadcast for what has changed since the last call of the same code. Digests still decide."""
+"""Quicker ways than a broadcast to give a lone node what has changed since the last call of the same code."""
 
 import functools
 
@@ -10,7 +10,6 @@ from treefold._shipping.pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
 
 MOST_KINDS = 16
 SMALL_BYTES = 128 << 10  # of all that rides with a job; a heartbeat may wait behind it
-MOST_SENT_BYTES = 2 << 20  # to all nodes together
 JOINED_SHARE = 1 / 16  # of the inputs, for blocks that have to be copied before they have an address
 
 
@@ -23,17 +22,17 @@ class Shortcuts:
 
     def offer(self, admit: Admit, blocks: list[Buffer]) -> None:
         """It may replace blocks by their memory, which has to last as long as the job."""
+        admit.small_blocks, admit.addresses = {}, []
+        if admit.cluster_nodes > 1 or admit.streamed:  # Each byte is to leave the driver once.
+            return
         sizes = {number: len(block) for number, block in enumerate(blocks)}
         small = {number: memory_of(blocks[number]) for number in _first_within(sizes, SMALL_BYTES)}
         names = {number: digest(memory) for number, memory in small.items()}
         last = (earlier := self._earlier(admit.kind))[:]
         earlier[:] = [{*names.values()}]
-        admit.small_blocks, admit.addresses = {}, []
-        if not last or admit.streamed:
+        if not last:
             return
-        changed = {number: sizes[number] for number in small if names[number] not in last[0]}
-        sent = _first_within(changed, MOST_SENT_BYTES / admit.cluster_nodes)
-        admit.small_blocks = {number: bytes(small[number]) for number in sent}
+        admit.small_blocks = {number: bytes(small[number]) for number in small if names[number] not in last[0]}
         if self.has_a_private_node:
             scattered = {number: sizes[number] for number in sizes if not isinstance(blocks[number], memoryview)}
             for number in _first_within(scattered, max(JOINED_SHARE * sum(sizes.values()), AT_ONCE_BYTES)):

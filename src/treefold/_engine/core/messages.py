@@ -109,7 +109,7 @@ class Admit(Message):
     ranks: int = 0
     """If not 0, a worker is an MPI job. `threads`, `private_bytes` and `item_bytes` are then those of all its ranks."""
     small_blocks: dict[int, bytes] = field(default_factory=dict)
-    """By number: those that the last call of its kind did not have. They spare each node a request."""
+    """By number: those that the last call of its kind did not have. They spare a lone node a request."""
     addresses: list[int] = field(default_factory=list)
     """For a caller's private node, which can read its memory: each block's, or 0."""
 
