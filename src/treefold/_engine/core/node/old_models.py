@@ -28,7 +28,7 @@ class OldModels:
             return set()
         old = alike[-KEPT_CALLS - 1]
         own = old.difference(*(used for _, used in self._calls[driver] if used is not old))
-        others = (calls[-1][1] for other, calls in self._calls.items() if other != driver)
+        others = (used for other, calls in self._calls.items() if other != driver for _, used in [*calls][-KEPT_CALLS:])
         return own.difference(*others) if own else own
 
     def forget(self, driver: DriverId) -> None:
