@@ -38,6 +38,9 @@ class CheckedJob:
             checks.end, checks.end_if = self._variables.refuse_writes, () if is_listed else reads.replaced
             job.folder.check_items(checks)
 
+    def begin_another_call(self) -> None:
+        self._mapped, self._has_folded, self._items.unused = [], False, []
+
     def may_run(self, span: Span | None) -> bool:
         """An item is never mapped twice on one copy of the state."""
         return not (self.job.has_lost_its_setup or (span and ranges.intersect([span], self._mapped)))

@@ -94,6 +94,14 @@ class Mapping:
     def view(self) -> memoryview:
         return self._region.data
 
+    def replace(self, extents: list[FileRange]) -> None:
+        """Others of the same sizes, at the same addresses."""
+        self._runs = _runs(extents)
+        self._starts = [0, *itertools.accumulate(nbytes for _, _, nbytes in self._runs)]
+        for start, run in zip(self._starts, self._runs, strict=False):
+            if run[0] != _GAP:
+                map_over(self.address + start, *run, shared=False)
+
     def guard(self, gate: Gate) -> None:
         gates.add(gate)
         weakref.finalize(self._region, gates.discard, gate)
@@ -163,6 +171,12 @@ class Inputs:
     def view(self, number: int) -> memoryview:
         self.mappings = self.mappings or [self._map_all()]
         return self.mappings[0].view()[self._starts[number] :][: self._sizes[number]]
+
+    def replace(self, buffers: list[list[FileRange]]) -> None:
+        new = itertools.chain.from_iterable(self._buffers[:0] + buffers)
+        self._buffers, self._extents = buffers, [each if each[0] == _GAP else next(new) for each in self._extents]
+        for mapping in self.mappings:
+            mapping.replace(self._extents)
 
     def _map_all(self) -> Mapping:
         if not self._flags:
