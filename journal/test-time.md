@@ -140,3 +140,8 @@ From `import treefold` to the first result, the aim was 0.8 s. **It is missed.**
 
 The noise is as large as the gain, and the early zygote was not timed by itself. It needs a second free core.
 What is left is the caller's 0.5 s of imports before it starts its node. To overlap those, `map_reduce` would have to start the node and then import the driver inside the call: under its timeout, and perhaps after a fork or an upgrade. That was not tried.
+
+## Fewer lanes at once
+
+In two runs the host took 33 to 50% of every core during the first minutes, when the install, "oldest", "quiet" and "engine" all began. Six tests failed, all of them then: the short soak, a Slurm node that missed its
+time limit, two with short-lived nodes, a 20 s timeout and a status test. Two of those had causes that were mended. Now the install runs alone, and "oldest" and "launch" follow "quiet". That should cost about two minutes.

@@ -54,19 +54,19 @@ LANES = {
 _FAULTS = "quiet engine launch"
 STEPS = {
     "wheel": (0, 32, ""),
-    "libraries": (0, 5, "wheel"),
-    "oldest": (5, 10, "wheel"),
-    "quiet": (10, 17, "wheel"),
-    "engine": (17, 32, "wheel"),
-    "launch": (0, 10, "libraries oldest"),
+    "libraries": (0, 32, "wheel"),
+    "quiet": (10, 17, "libraries"),
+    "engine": (17, 32, "libraries"),
+    "oldest": (0, 10, "quiet"),
+    "launch": (0, 10, "oldest"),
     "lint": (0, 32, _FAULTS),
     "newest": (0, 4, _FAULTS),
     "rest": (0, 32, _FAULTS),
 }
 """Where each step's cores begin and end, in 32nds of the machine, and the steps that it follows.
 
-Tests of faults go first, and share no core. The others keep many tracers busy, which slows all cores through a lock of
-the kernel.
+Tests of faults go first, share no core, and keep under half the machine busy, since a virtual one's host may take
+the rest. The others keep many tracers busy, which slows all cores through a lock of the kernel.
 """
 
 
