@@ -144,4 +144,7 @@ What is left is the caller's 0.5 s of imports before it starts its node. To over
 ## Fewer lanes at once
 
 In two runs the host took 33 to 50% of every core during the first minutes, when the install, "oldest", "quiet" and "engine" all began. Six tests failed, all of them then: the short soak, a Slurm node that missed its
-time limit, two with short-lived nodes, a 20 s timeout and a status test. Two of those had causes that were mended. Now the install runs alone, and "oldest" and "launch" follow "quiet". That should cost about two minutes.
+time limit, two with short-lived nodes, a 20 s timeout and a status test. Two of those had causes that were mended. Now the install comes first, and "oldest" and "launch" follow "quiet". That should cost about three minutes.
+
+That was not enough for the short soak, with a third of the time taken. Its first fault begins with its first calls and lasts 11 s, and a job has to end within it. On cold workers those calls took 18 to 22 s, and later
+ones 1 to 4. So the soak now has 22 cores to itself, during the install. "engine" then runs its 15 tests at a time on those cores. The slow start under load is not mended.

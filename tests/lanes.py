@@ -44,19 +44,22 @@ LANES = {
         usercode/test_purity sharing/test_own_pythons
         """,
     ),
+    # Its first fault meets cold workers, and a job has to end within it.
+    "soak": Lane(0.1, "test_soak"),
     # These need processor time when they ask for it.
-    "quiet": Lane(0.43, "memory/ faults/test_no_false_suspicion test_soak"),
+    "quiet": Lane(0.43, "memory/ faults/test_no_false_suspicion"),
     # These mostly wait, but a node that is silent for 1.5 s is suspected.
-    "engine": Lane(1, "faults/ nodes/ sharing/ wire/ test_costs test_testbed"),
+    "engine": Lane(0.7, "faults/ nodes/ sharing/ wire/ test_costs test_testbed"),
     "launch": Lane(1, "launch/"),
     "rest": Lane(0.75, ""),
 }
-_FAULTS = "quiet engine launch"
+_FAULTS = "soak quiet engine launch"
 STEPS = {
     "wheel": (0, 32, ""),
-    "libraries": (0, 32, "wheel"),
-    "quiet": (10, 17, "libraries"),
-    "engine": (17, 32, "libraries"),
+    "libraries": (0, 10, "wheel"),
+    "soak": (10, 32, "wheel"),
+    "quiet": (0, 7, "libraries soak"),
+    "engine": (10, 32, "libraries soak"),
     "oldest": (0, 10, "quiet"),
     "launch": (0, 10, "oldest"),
     "lint": (0, 32, _FAULTS),
