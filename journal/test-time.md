@@ -148,3 +148,5 @@ time limit, two with short-lived nodes, a 20 s timeout and a status test. Two of
 
 That was not enough for the short soak, with a third of the time taken. Its first fault begins with its first calls and lasts 11 s, and a job has to end within it. On cold workers those calls took 18 to 22 s, and later
 ones 1 to 4. So the soak now has 22 cores to itself, during the install. "engine" then runs its 15 tests at a time on those cores. The slow start under load is not mended.
+
+Beside the install, which touches gigabytes of new memory, it still failed in one of two runs. It now follows the install, with the machine to itself. Its check, seed and limits are unchanged.

@@ -56,10 +56,10 @@ LANES = {
 _FAULTS = "soak quiet engine launch"
 STEPS = {
     "wheel": (0, 32, ""),
-    "libraries": (0, 10, "wheel"),
-    "soak": (10, 32, "wheel"),
-    "quiet": (0, 7, "libraries soak"),
-    "engine": (10, 32, "libraries soak"),
+    "libraries": (0, 32, "wheel"),
+    "soak": (0, 32, "libraries"),
+    "quiet": (0, 7, "soak"),
+    "engine": (10, 32, "soak"),
     "oldest": (0, 10, "quiet"),
     "launch": (0, 10, "oldest"),
     "lint": (0, 32, _FAULTS),
