@@ -16,6 +16,7 @@ from treefold._sizes import parse_size
 
 MOST_NAME_LENGTH = 200
 _URL = re.compile(r"(\w+::)*[A-Za-z][A-Za-z0-9+.-]*:/")
+_STORES_URL = re.compile(r"(s3a?|gs|az|azure|abfss?)://[^/:?#]+(/[^?#]*)?$")
 """With one slash too, as `Path` leaves it, and with fsspec's chains."""
 ProgressOption = bool | Callable[[Progress], None] | None
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -169,6 +170,16 @@ def with_defaults(options: CallOptions, without: Container[str] = ()) -> CallOpt
     if type(given["priority"]) is not int or abs(given["priority"]) >= 2**63:
         raise ValueError(f"priority must be a whole number of at most 18 digits, not {given['priority']!r}")
     return cast(CallOptions, given)
+
+
+def is_a_stores_url(place: str) -> bool:
+    """False for a path. It refuses any other URL, rather than make a folder of it."""
+    if _URL.match(place) and not _STORES_URL.match(place):
+        raise ValueError(
+            f"{place!r} is neither a folder nor the URL of an object store, such as s3://bucket/path, "
+            "gs://bucket/path or az://container/path. Give a URL as text, since a Path drops one of its slashes"
+        )
+    return bool(_URL.match(place))
 
 
 def _check_ranks(given: dict[str, Any]) -> None:

@@ -23,6 +23,7 @@ from treefold._shipping.call.packed_job import PackedJob
 from treefold._stores.checkpoint.call import CheckpointedJob
 from treefold._stores.checkpoint.folder import CheckpointFolder
 from treefold._stores.checkpoint.warm_workers import WarmWorkers
+from treefold._stores.places.attempts import check_attempt
 
 
 class Checkpointing(Purpose):
@@ -32,6 +33,7 @@ class Checkpointing(Purpose):
         self, cluster: Connection, call: Call, path: str | os.PathLike[str], preflight: Preflight, warm: WarmWorkers
     ) -> None:
         with preflight.waiting_for("the checkpoint's folder", 0, 0):  # before a generator is drawn or an item verified
+            preflight.aside(check_attempt)
             folder = preflight.aside(lambda: CheckpointFolder(path))
             preflight.aside(lambda: folder.first_entry().remove())
         self._session, self._loop, self._call = cluster._session, cluster._loop, call

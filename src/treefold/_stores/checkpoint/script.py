@@ -15,6 +15,7 @@ from blake3 import blake3
 from treefold._guards.evidence.signatures import is_running_here, this_machine
 from treefold._python.main_frame import MainFrame
 from treefold._stores.checkpoint.folder import ENDED, EXITED, GIVEN_UP_S, NEEDED_BY, RETURNED, CheckpointFolder, Entry
+from treefold._stores.places.attempts import Superseded, check_attempt
 
 _ARRAY_TASKS = dict.fromkeys(("SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "JOB_COMPLETION_INDEX"), "")
 _ARRAY_TASKS |= {"SGE_TASK_ID": "undefined", "LSB_JOBINDEX": "0"}
@@ -85,7 +86,8 @@ class _Script:
             return
         has_exited = self._main and not self._main.has_returned()
         for path in {path.parent for path in self.finished}:
-            with contextlib.suppress(ValueError, OSError):
+            with contextlib.suppress(ValueError, OSError, Superseded):
+                check_attempt()
                 for entry in (folder := CheckpointFolder(path)).entries():
                     if entry.path in self.finished:
                         self._mark(entry, EXITED if has_exited else ENDED)

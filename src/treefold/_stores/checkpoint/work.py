@@ -32,6 +32,7 @@ from treefold._stores.checkpoint.folder import (
 from treefold._stores.checkpoint.kept_output import KeptOutput
 from treefold._stores.checkpoint.script import script
 from treefold._stores.checkpoint.stored import Stored
+from treefold._stores.places.attempts import check_attempt
 from treefold._system.durable_files import exists
 
 KEPT_BYTES = 4 << 20
@@ -389,6 +390,7 @@ class FinishedWork(Parts[Stored]):
         if self._saved_spans == self._spans or not self._parts:
             return
         try:
+            check_attempt()
             if not self._entry.is_in_place():  # It has been closed, or somebody has removed it or its lock.
                 self._release()
                 self._entry, self._has_entry, self._inherited = (
@@ -398,7 +400,10 @@ class FinishedWork(Parts[Stored]):
                 )
             self._written.add(self.path)
             self._set_flags()
-            self._entry.commit(self._store())
+            index = self._store()
+            check_attempt()
+            self._entry.commit(index)
+            check_attempt()  # After a pause just before the commit, its successor has not seen this save.
         except (OSError, NewerFormat) as error:
             self._entry.make_room()
             self.failure = getattr(error, "strerror", "") or str(error)
