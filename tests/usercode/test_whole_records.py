@@ -1,6 +1,10 @@
 """A record that an item appends stays whole, or the job raises."""
 
+import argparse
 import contextlib
+import functools
+import importlib
+import os
 import subprocess
 
 import numpy as np
@@ -109,3 +113,50 @@ def test_its_own_program_may(cluster, tmp_path):
 
     cluster.map_reduce(append, max, range(2))
     assert (tmp_path / "traces1").read_text() == "abc"
+
+
+def beside_a_rival(path, mode):
+    """Another writer appends a line after each write that reaches the file."""
+    file = open(path, mode)  # noqa: SIM115
+    descriptor = file.fileno()
+
+    def write(data):
+        written = os.write(descriptor, data)
+        os.write(descriptor, b"rival\n")
+        return written
+
+    getattr(file, "buffer", file).raw.write = write
+    return file
+
+
+def test_the_flush_after_a_task_cuts_no_row(one_worker, tmp_path):
+    """Of many files, since the order in which a worker finds their layers depends on their addresses."""
+    table, rows = functools.cache(lambda number: beside_a_rival(tmp_path / str(number), "a")), range(1000)
+
+    def append(shot):
+        for number in range(24):
+            for row in rows:
+                print(shot, "row", row, file=table(number))
+        return shot
+
+    one_worker.map_reduce(append, max, range(2), scratch=[table])
+    for number in range(24):
+        lines = {*(tmp_path / str(number)).read_text().splitlines()}
+        assert lines == {"rival"} | {f"{shot} row {row}" for shot in range(2) for row in rows}
+
+
+@pytest.mark.parametrize("mode", ["a", "ab"])
+@pytest.mark.parametrize("what", ["an import", "a repeat of your cached call"])
+def test_nor_does_a_guard_in_the_middle_of_a_record(one_worker, tmp_path, write_module, mode, what):
+    def append(shot):
+        with beside_a_rival(tmp_path / "records", mode) as file:
+            file.write(head)
+            importlib.import_module("late") if what == "an import" else settings()
+            file.write(rest)
+        return shot
+
+    write_module("late.py")
+    (settings := functools.cache(lambda: argparse.Namespace(gain=2)))()
+    head, rest = (b"head ", b"rest\n") if "b" in mode else ("head ", "rest\n")
+    one_worker.map_reduce(append, max, [7])
+    assert (tmp_path / "records").read_text() == "head rest\nrival\n"

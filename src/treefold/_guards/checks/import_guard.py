@@ -128,6 +128,7 @@ class ImportGuard:
         )
         self._made: set[str] = set()
         self._key = os.urandom(8)
+        self.halves = flush_open_files()
 
     def is_precious(self, path: str) -> bool:
         was_there = path not in self._made and is_precious(path, self._free_starts)
@@ -273,7 +274,7 @@ def _end(guard: ImportGuard, outer: ImportGuard | None, orders: Orders | None) -
     for each in list(imports.serving if guard.is_callers else imports.of_threads):
         if imports.of_threads.get(each) is guard:
             del imports.of_threads[each]
-    flush_open_files()
+    flush_open_files(guard.halves)
     guard.stop_tracing(orders)
     guard.afterwards.close()
 

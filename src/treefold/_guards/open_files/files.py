@@ -124,7 +124,9 @@ def is_from_mkstemp(fd: int, status: os.stat_result) -> bool:
 
 def flush_all() -> None:
     """A worker may be killed at any time after its task, and then nothing flushes them."""
-    for file in filter(None, (*_buffered_logs(), sys.__stdout__, sys.__stderr__, *guard.written)):
+    # Text hands its buffer pieces that end in mid-line. To flush that buffer first would make two writes of the line.
+    text_first = sorted(guard.written, key=lambda each: type(each) is not io.TextIOWrapper)
+    for file in filter(None, (*_buffered_logs(), sys.__stdout__, sys.__stderr__, *text_first)):
         try:
             with contextlib.suppress(BrokenPipeError, ValueError):  # Its program has ended, or it is closed.
                 file.flush()

@@ -10,6 +10,7 @@ from typing import Any
 
 from treefold._errors import Unguarded
 from treefold._libraries.cache_folders import VARIABLES
+from treefold._python.appended_files import Halves, sparing_halves
 from treefold._python.contexts import around_users_code
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.lifetimes import Lifetime, State
@@ -48,7 +49,7 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
     Prints and log records go through. `what` and `remedy` are for the message of `Unguarded`.
     """
     key, outer = os.urandom(8), None
-    flush_open_files()
+    halves = flush_open_files()
     try:
         if not IS_SUPPORTED:
             raise OSError("that takes Linux's ptrace")
@@ -61,7 +62,7 @@ def without_writes(what: str, refusal: Callable[[str], Exception], remedy: str =
     try:
         yield
     finally:
-        flush_open_files()
+        flush_open_files(halves)
         for path, _ in tracing.ask("end_guard", key, [], *outer):
             raise refusal(path) from None
 
@@ -79,9 +80,15 @@ def lift() -> None:
         tracing.tell_if_traced("lift")
 
 
-def flush_open_files() -> None:
-    for flush in buffers.flushers:
-        flush()
+def flush_open_files(earlier: Halves | None = None) -> Halves:
+    """Before guarded code, and after it with what the first call gave.
+
+    An item may be in the middle of a record. That stays in its buffer, unless the guarded code has added to it.
+    """
+    with sparing_halves(only=earlier) as halves:
+        for flush in buffers.flushers:
+            flush()
+    return halves
 
 
 def logs() -> set[str]:
