@@ -1,5 +1,6 @@
 """Turns the root's bytes into the call's result, and a worker's exception into the caller's."""
 
+import contextlib
 import warnings
 from collections.abc import Callable, Iterator
 from math import inf
@@ -19,6 +20,7 @@ from treefold._shipping.call.findings import holds_a_generator
 from treefold._shipping.call.globals_at_submit import GlobalsAtSubmit
 from treefold._shipping.call.inputs import PackedInputs
 from treefold._shipping.call.last_step import LastStep
+from treefold._shipping.call.rerun import offer_rerun
 from treefold._shipping.pack.exceptions import call_here, rebuild
 from treefold._shipping.pack.packet import copy_memory
 from treefold._shipping.pack.snapshot import freeze
@@ -61,12 +63,19 @@ class Delivery:
         self._bad_items.update(errors)
 
     def reraise(self, data: bytes, node: str) -> NoReturn:
-        raise rebuild(data, node, self._inputs.originals())
+        raise self._with_an_offer(rebuild(data, node, self._inputs.originals()))
 
     def fail(self, error: JobError) -> NoReturn:
         if isinstance(error, WorkerCrashed) and error.item_index is not None:
             show_item(error, self._inputs.items[error.item_index])
-        raise error
+        raise self._with_an_offer(error)
+
+    def _with_an_offer(self, error: Exception) -> Exception:
+        inputs, index = self._inputs, vars(error).get("item_index")
+        if index is not None and inputs.can_map_here:
+            with contextlib.suppress(Exception):  # Nothing may hide the item's own error.
+                offer_rerun(error, inputs.fn, inputs.setup, inputs.items[index], is_submitted=bool(self._at_submit))
+        return error
 
     def load(self, root: memoryview, span: Span, op: Op, copied_below_bytes: float = inf) -> Any:
         """A large value keeps using the memory of `root` if that is writable, since a copy might not fit beside it."""
