@@ -126,6 +126,17 @@ WRITES = {
         "kernel`.*sum_duplicates",
         False,
     ),
+    "look-up in a defaultdict": (
+        "import collections\nstatics = collections.defaultdict(float, {3: 0.5})\nfn = lambda i: statics[i]",
+        r"statics`.*`\.get\(key, default\)`",
+        True,
+    ),
+    "array that a library shifts and shifts back": (
+        "# needs: sklearn\nimport sklearn.cluster\nx = np.random.default_rng(0).random((99, 2)) ** 9\n"
+        "fn = lambda i: sklearn.cluster.KMeans(2, copy_x=False, random_state=i).fit(x).inertia_",
+        r"x`.*shifts it back.*`\.copy\(\)`",
+        None,
+    ),
     "model that is fitted": (
         "# needs: sklearn\nimport sklearn.linear_model\nmodel = sklearn.linear_model.LinearRegression()\n"
         "fn = lambda i: model.fit([[0], [1]], [0, i]).coef_",

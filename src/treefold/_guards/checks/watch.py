@@ -5,6 +5,7 @@ import functools
 import io
 import time
 import weakref
+from collections import defaultdict
 from typing import Any
 
 import numpy as np
@@ -49,6 +50,8 @@ class Write(enum.Enum):
     DRAW = enum.auto()
     SPARSE = enum.auto()
     POSITION = enum.auto()
+    LOOK_UP = enum.auto()
+    FLOATS = enum.auto()
 
 
 class Watch:
@@ -119,6 +122,10 @@ class Watch:
                 issubclass(type(part), io.IOBase) for part in walk([cached.get(name, value)], most=_MOST_SEARCHED)
             ):
                 writes[name] = Write.POSITION
+            elif issubclass(type(value), defaultdict):
+                writes[name] = Write.LOOK_UP
+            elif type(value) is np.ndarray and value.dtype.kind in "fc":
+                writes[name] = Write.FLOATS
             else:
                 is_sparse = any(hasattr(type(part), "sum_duplicates") for part in walk([value], most=_MOST_SEARCHED))
                 writes[name] = Write.SPARSE if is_sparse else Write.PLAIN
