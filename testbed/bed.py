@@ -60,14 +60,17 @@ def _mac(i: int) -> str:
     return "02:00:00:00:{:02x}:{:02x}".format(*divmod(i, 256))
 
 
-def _throttle(device: str, mbit: int | None) -> str:
-    """A line for `tc` that limits what `device` sends."""
+def _throttle(device: str, mbit: int | None, brake: tuple[int, int] | None = None) -> str:
+    """A line for `tc` that limits what `device` sends. `brake`: after how many bytes it falls to what rate."""
     if mbit is None:
         return f"qdisc replace dev {device} root noqueue"
     rate = mbit * 125_000
     burst = max(int(rate * BURST_SECONDS), MIN_BURST_BYTES)
     limit = max(int(rate * QUEUE_SECONDS), MIN_QUEUE_BYTES)
-    return f"qdisc replace dev {device} root tbf rate {mbit}mbit burst {burst} limit {limit}"
+    tbf = f"qdisc replace dev {device} root tbf limit {limit}"
+    if brake:
+        return f"{tbf} peakrate {mbit}mbit minburst {burst} burst {brake[0]} rate {brake[1]}mbit"
+    return f"{tbf} rate {mbit}mbit burst {burst}"
 
 
 class Testbed:
@@ -85,6 +88,7 @@ class Testbed:
         self.mbit = mbit
         self.rack_size, self.uplink_mbit = rack_size, uplink_mbit
         self._cores: dict[int, Sequence[int]] = {}
+        self._rates: dict[int, int | None] = {}
         self._as_root = os.geteuid() == 0
         self._tools = {name: _tool(name) for name in ("ip", "tc", "nft", "nsenter", "unshare")}
         self._keeper: subprocess.Popen[str] | None = None
@@ -247,8 +251,21 @@ class Testbed:
 
     def set_rate(self, i: int, mbit: int | None) -> None:
         """Throttle host i's link to `mbit` Mbit/s each way (None: not throttled)."""
+        self._rates[i] = mbit
         self._run(self._holder(i), "tc", "-batch", "-", lines=[_throttle("eth0", mbit)])
         self._in_router("tc", "-batch", "-", lines=[_throttle(f"port{i}", mbit)])
+
+    def brake(self, hosts: Sequence[int], after_bytes: int, mbit: int) -> Undo:
+        """Each of these throttled hosts receives at only `mbit`, once it is `after_bytes` ahead of that rate.
+
+        The kernel does it, so a transfer still lasts when a test is late to strike. set_rate() also ends it.
+        """
+
+        def throttle(brake: tuple[int, int] | None = None) -> None:
+            self._in_router("tc", "-batch", "-", lines=[_throttle(f"port{i}", self._rates[i], brake) for i in hosts])
+
+        throttle((after_bytes, mbit))
+        return throttle
 
     def delay(self, near: Iterable[int], far: Iterable[int], round_trip_ms: float) -> None:
         """Set two groups of hosts this far apart for good. It needs /dev/net/tun, and carries a few Gbit/s in all."""

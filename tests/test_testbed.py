@@ -78,6 +78,15 @@ def test_a_link_is_throttled_both_ways(bed, hosts, slow):
         hosts[0].run(send_zeros, bed.address(1), 10**7, timeout=0.5)
 
 
+def test_a_brake_lets_only_the_first_bytes_pass_quickly_until_it_is_released(bed, hosts):
+    release = bed.brake([1], after_bytes=10**7, mbit=1)
+    assert hosts[0].run(send_zeros, bed.address(1), 9 * 10**6) == 0
+    with pytest.raises(TimeoutError):
+        hosts[0].run(send_zeros, bed.address(1), 2 * 10**7, timeout=0.5)
+    release()
+    assert hosts[0].run(send_zeros, bed.address(1), 2 * 10**7) == 0
+
+
 def test_cut_and_isolate_silence_only_their_links_until_healed(bed, hosts):
     bed.cut(0, 1)
     assert hosts[0].run(send_zeros, bed.address(2)) == 0

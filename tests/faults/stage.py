@@ -122,6 +122,14 @@ class Phase:
         return contextlib.contextmanager(self.catch)(stage, lambda: stage.start(self.job, **options))
 
 
+@contextlib.contextmanager
+def _braking(stage, receivers, size=BULK):
+    """The last quarter of their transfers takes ten seconds, so that the phase waits for a test that is late."""
+    release = stage.bed.brake(receivers, int(0.7 * size), mbit=4 * size // BULK)
+    yield
+    release()
+
+
 def _busiest(stage, counts):
     return max(stage.hosts, key=counts.__getitem__)
 
@@ -140,12 +148,13 @@ def _admission(stage, start):
 
 
 def _broadcast(stage, start):
-    start()
-    stage.wait_for(lambda: stage.received()[stage.hosts].min() > 0.15 * BULK)
-    victim = _busiest(stage, stage.sent())
-    assert stage.sent()[victim] > 0.05 * BULK  # it is a relay
-    yield victim
-    assert stage.received()[victim] < BULK
+    with _braking(stage, stage.hosts):
+        start()
+        stage.wait_for(lambda: stage.received()[stage.hosts].min() > 0.15 * BULK)
+        victim = _busiest(stage, stage.sent())
+        assert stage.sent()[victim] > 0.05 * BULK  # it is a relay
+        yield victim
+        assert stage.received()[victim] < BULK
 
 
 def _map(stage, start):
@@ -156,43 +165,47 @@ def _map(stage, start):
 
 
 def _item_stream(stage, start):
-    start()
-    stage.wait_for(lambda: stage.sent()[DRIVER] > 0.2 * BULK)
-    victim = _busiest(stage, -stage.received())
-    yield victim
-    assert stage.received()[victim] < BULK / len(stage.hosts)
+    with _braking(stage, stage.hosts, BULK // len(stage.hosts)):
+        start()
+        stage.wait_for(lambda: stage.sent()[DRIVER] > 0.2 * BULK)
+        victim = _busiest(stage, -stage.received())
+        yield victim
+        assert stage.received()[victim] < BULK / len(stage.hosts)
 
 
 def _striped_round(stage, start):
     """Stripes reach the driver as they are combined, so this is also their last hop."""
-    start()
-    stage.wait_for(lambda: stage.received()[DRIVER] > 0.15 * BULK)
-    victim = _busiest(stage, stage.sent())
-    yield victim
-    assert stage.received()[DRIVER] < BULK
+    with _braking(stage, [DRIVER]):
+        start()
+        stage.wait_for(lambda: stage.received()[DRIVER] > 0.15 * BULK)
+        victim = _busiest(stage, stage.sent())
+        yield victim
+        assert stage.received()[DRIVER] < BULK
 
 
 def _whole_round(stage, start):
-    start()
-    stage.wait_for(lambda: stage.trace.has("reduce") and stage.sent()[stage.hosts].max() > 0.15 * BULK)
-    victim = _busiest(stage, stage.sent())
-    assert stage.received()[DRIVER] < 0.05 * BULK  # it is sending to a node, so this is not the last hop
-    yield victim
-    assert stage.sent()[victim] < BULK
-    if stage.call.done() and isinstance(stage.call.exception(), treefold.JobTimeout):
-        # In its many seconds the driver also gets the padded answers of nodes that it has suspected.
-        assert stage.received()[stage.hosts].max() < BULK  # No node has another's partial yet, so none has the root.
-    else:
-        assert stage.received()[DRIVER] < 0.05 * BULK
+    with _braking(stage, stage.hosts):
+        start()
+        stage.wait_for(lambda: stage.trace.has("reduce") and stage.sent()[stage.hosts].max() > 0.15 * BULK)
+        victim = _busiest(stage, stage.sent())
+        assert stage.received()[DRIVER] < 0.05 * BULK  # it is sending to a node, so this is not the last hop
+        yield victim
+        assert stage.sent()[victim] < BULK
+        if stage.call.done() and isinstance(stage.call.exception(), treefold.JobTimeout):
+            # In its many seconds the driver also gets the padded answers of nodes that it has suspected.
+            assert stage.received()[stage.hosts].max() < BULK  # None has another's partial yet, so none has the root.
+        else:
+            assert stage.received()[DRIVER] < 0.05 * BULK
 
 
 def _last_hop(stage, start):
-    start()
-    stage.wait_for(lambda: stage.received()[DRIVER] > 0.05 * BULK)
-    before = stage.sent()
-    stage.wait_for(lambda: stage.received()[DRIVER] > 0.15 * BULK)
-    yield _busiest(stage, stage.sent() - before)
-    assert stage.received()[DRIVER] < BULK
+    with _braking(stage, [DRIVER]):
+        start()
+        stage.wait_for(lambda: stage.received()[DRIVER] > 0.05 * BULK)
+        before, so_far = stage.sent(), stage.received()[DRIVER]
+        stage.wait_for(lambda: stage.received()[DRIVER] > so_far + 0.1 * BULK)
+        yield _busiest(stage, stage.sent() - before)
+        assert stage.received()[DRIVER] < BULK
 
 
 PHASES = {

@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from dataclasses import replace
 
 import pytest
 from stage import DRIVER, ITEM_STREAM, MBIT, PHASES, SEED
@@ -173,6 +174,9 @@ def driver_cut_off_and_healed(stage, _victim):
 
 
 def suffer(stage, strike, phase):
+    if phase is PHASES["admission"] and strike in (paused_and_resumed, partitioned_and_healed):
+        # The job needs no node that has not answered, and could end while lag still excuses its silence.
+        phase = replace(phase, job=replace(phase.job, gated=True))
     with phase(stage, rebalance=False) as victim:
         follow_up = strike(stage, victim)
     if follow_up:
