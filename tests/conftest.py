@@ -6,7 +6,8 @@ import pytest
 
 from testbed import Testbed, Unavailable
 from tests import lane_plugin, lanes
-from tests.patience import LONGEST_S, is_free_of_faults, long_patience, may_take_long
+from tests.patience import LONGEST_S, is_patient, long_patience, may_take_long
+from treefold._engine.wire.lag import PRETENDED_LAG
 from treefold._launch.resources import available_cores, available_memory
 
 LANE, RECORD, IS_FULL = os.getenv("CI_LANE"), os.getenv("CI_RECORD"), bool(os.getenv("CI_FULL"))
@@ -88,5 +89,11 @@ def testbed():
 
 @pytest.fixture(scope="module", autouse=True)
 def _patience_without_faults(request):
-    with long_patience() if is_free_of_faults(request.path) else contextlib.nullcontext():
+    with long_patience() if is_patient(request.path) else contextlib.nullcontext():
         yield
+
+
+@pytest.fixture
+def usual_patience(monkeypatch):
+    """For the clusters, nodes and scripts that the test itself starts."""
+    monkeypatch.delenv(PRETENDED_LAG, raising=False)

@@ -9,6 +9,8 @@ import pytest
 from treefold._engine.wire.lag import PRETENDED_LAG
 
 FOLDERS = {"answers", "checkpoints", "memory", "report", "sharing", "storage", "usercode"}
+ALWAYS_PATIENT = {"launch", "memory", "nodes", "sharing"}
+"""A death shows without any silence. The few tests there that are about silence use the fixture `usual_patience`."""
 INJECTS_FAULTS = re.compile(r"SIGSTOP|SIGKILL|(kill|killpg|suspend|terminate)\(|\.pids\b|[Tt]estbed|LocalNodes|Altered")
 LONGEST_S = 900
 
@@ -23,6 +25,10 @@ def long_patience():
 
 def is_free_of_faults(test_file):
     return test_file.parent.name in FOLDERS and not INJECTS_FAULTS.search(test_file.read_text())
+
+
+def is_patient(test_file):
+    return test_file.parent.name in ALWAYS_PATIENT or is_free_of_faults(test_file)
 
 
 @functools.cache

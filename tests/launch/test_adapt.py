@@ -28,6 +28,17 @@ adapter.IDLE_NODE_S, adapter.SQUEUE_S = float(sys.argv.pop(1)), 2.0
 sys.exit(treefold.__main__.main())
 """
 
+# Slurm's limits are whole minutes, and the notice of a 1-minute job is too short for a busy machine to start a node in.
+FIVE_MINUTES_NOTICE = "adapter.BatchJob.notices_left = lambda job, now: (job.ends_at - now) / 300"
+# After each look, it leaves a file for each job whose node it has seen.
+NOTES_WHO_JOINED = """
+def look(self, real=adapter.Adapter._look):
+    real(self)
+    for job in self._adapting._joined:
+        (self._queue._folder / f"joined {job}").touch()
+adapter.Adapter._look = look
+"""
+
 # It prints whether each call's sum has the tree's bits.
 CALLER = """
 import operator, pathlib, sys, time
@@ -58,7 +69,8 @@ class Site:
         self.bed, self.folder = bed, folder
         self.slurm = [*start_slurm(bed, [1] * machines, folder), f"XDG_STATE_HOME={folder}/state"]
 
-    def up(self, adapt, sbatch, *options, idle_s=4, program=IMPATIENT):
+    def up(self, adapt, sbatch, *options, idle_s=4, change=""):
+        program = IMPATIENT.replace("sys.exit", f"{change}\nsys.exit")
         # These variables would hide its jobs from squeue, and give its nodes no memory.
         shell = [*self.slurm, "SQUEUE_PARTITION=other", "SLURM_MEM_PER_NODE=1", "env", "--default-signal"]
         words = ["up", "--adapt", adapt, "--sbatch", sbatch, "--ports=7420", *options]
@@ -105,7 +117,7 @@ def test_a_day_of_several_users_from_no_nodes_to_many_and_back(site):
     site, machines, laptop = site(4, others=1), [1, 2, 3, 4], 5
     for machine in machines:
         site.bed.cut(laptop, machine)
-    up = site.up("0:4", "--time=4:00:00 --mem=2000", "--workers=2")
+    up = site.up("0:4", "--time=4:00:00 --mem=2000", "--workers=2", change=NOTES_WHO_JOINED)
     assert [row["workers"] for row in site.status()] == [0] and not site.queue()
 
     callers = {
@@ -121,6 +133,7 @@ def test_a_day_of_several_users_from_no_nodes_to_many_and_back(site):
     wait_until(lambda: len(site.status()) == 5 and all(each.gates.arrived() for each in callers.values()))
 
     at_the_peak = site.queue("%i")
+    wait_until(lambda: all((site.folder / f"state/treefold/joined {job}").exists() for job in at_the_peak))
     for pid in site.bed.pids(2):
         with contextlib.suppress(psutil.NoSuchProcess):
             if "--join=host0:7420" in psutil.Process(pid).cmdline():
@@ -177,8 +190,7 @@ def test_a_head_of_another_protocol_leaves_the_earlier_nodes_to_finish_their_job
     wait_until(caller.gates.arrived)
     up.terminate()
     assert up.wait() == 0
-    newer = IMPATIENT.replace("sys.exit", "adapter.VERSION = 1000\nsys.exit")
-    up = site.up("0:1", "--exclusive", "--memory=1GB", program=newer)
+    up = site.up("0:1", "--exclusive", "--memory=1GB", change="adapter.VERSION = 1000")
     up.send_signal(signal.SIGINT)  # It cancels every job that it takes for its own.
     assert up.wait() == 0 and "2" in site.queue("%i")
     finish(caller)
@@ -186,14 +198,22 @@ def test_a_head_of_another_protocol_leaves_the_earlier_nodes_to_finish_their_job
 
 def test_on_a_full_cluster_nodes_are_replaced_before_their_time_limit_and_no_work_is_lost(site):
     site = site(2)
-    up, caller = site.up("0:2", "--time=1 --mem=1000"), site.call("ann", 4000)
+    up, caller = site.up("0:2", "--time=60 --mem=1000", change=FIVE_MINUTES_NOTICE), site.call("ann", 4000)
     read_until(up, "asked Slurm")
 
-    def first_nodes_have_gone():
-        caller.gates.open(caller.gates.arrived())
-        return not {"2", "3"} & {*site.queue("%i")}
+    def work_until(condition):
+        wait_until(lambda: caller.gates.open(caller.gates.arrived()) or condition())
 
-    wait_until(first_nodes_have_gone)
+    def limit_the_first_to(minutes):
+        for job in (2, 3):
+            output(site.bed, 0, [*site.slurm, "scontrol", "update", f"JobId={job}", f"TimeLimit={minutes}"])
+
+    work_until(lambda: sum(job["items_done"] > 5 for row in site.status() for job in row["jobs"]) == 2)
+    limit_the_first_to(10)
+    work_until(lambda: site.queue("%i %T") == ["2 RUNNING", "3 RUNNING", "4 PENDING", "5 PENDING"])
+    assert not any(row["leaving"] for row in site.status())
+    limit_the_first_to(5)
+    work_until(lambda: not {"2", "3"} & {*site.queue("%i")})
     ended = output(site.bed, 0, [*site.slurm, "squeue", "-h", "-tall", "-j2,3", "--format=%T"]).split()
     assert {*ended} <= {"COMPLETED", "COMPLETING"} and len(ended) == 2
     caller.kill()

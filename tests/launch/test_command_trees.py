@@ -77,6 +77,19 @@ def test_sigterm_reaches_a_step_once_whatever_its_shell_does(script, kill):
         assert run.stdout.read() == ""
 
 
+def test_a_signal_to_the_group_comes_once_although_run_is_late():
+    with running_a_step("calls", script="exec {}") as (run, _):
+        run.send_signal(signal.SIGSTOP)
+        os.killpg(run.pid, signal.SIGUSR1)
+        time.sleep(0.6)
+        run.send_signal(signal.SIGCONT)
+        assert run.stdout.readline() == f"{signal.SIGUSR1:d}\n"
+        run.send_signal(signal.SIGUSR2)  # This one comes after any second copy.
+        assert run.stdout.readline() == f"{signal.SIGUSR2:d}\n"
+        run.send_signal(signal.SIGUSR1)
+        assert run.stdout.readline() == f"{signal.SIGUSR1:d}\n"
+
+
 def test_sigterm_reaches_a_foreground_step_if_run_itself_is_in_the_background():
     ignore_quit = functools.partial(signal.signal, signal.SIGQUIT, signal.SIG_IGN)
     with running_a_step(script="trap : TERM; {}; exit 7", preexec_fn=ignore_quit) as (run, _):

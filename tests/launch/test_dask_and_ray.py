@@ -113,6 +113,7 @@ def leave_the_block():
 
 
 @pytest.mark.parametrize("system", [Dask(), Ray()], ids=["dask", "ray"])
+@pytest.mark.usefixtures("usual_patience")
 def test_nodes_hold_the_cores_until_the_block_ends_or_the_caller_dies(system, tmp_path):
     pytest.importorskip(system.module)
     with fresh_site(3) as site:
@@ -177,6 +178,7 @@ def take_a_turn(system):
         return cluster.map_reduce(abs, operator.add, range(10))
 
 
+@pytest.mark.usefixtures("usual_patience")
 def test_dask_gives_what_is_free_to_one_caller_at_a_time():
     pytest.importorskip("distributed")
     with fresh_site(3) as site:
@@ -388,6 +390,7 @@ def lose_the_only_node(fault, folder):
 @pytest.mark.parametrize(
     "fault", ["node killed", "node frozen", "worker killed", "worker restarted at its address", "client reconnected"]
 )
+@pytest.mark.usefixtures("usual_patience")
 def test_a_job_finishes_on_dask_after_losing_its_only_node(fault, tmp_path):
     pytest.importorskip("distributed")
     with fresh_site(1) as site:

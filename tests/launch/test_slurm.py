@@ -62,6 +62,7 @@ def test_each_machine_gets_one_node_of_its_allocated_size(site, tmp_path, reques
     wait_until(lambda: not treefold_runs_on(bed, MACHINES))
 
 
+@pytest.mark.usefixtures("usual_patience")
 def test_a_job_survives_the_first_machine(site, tmp_path):
     bed, slurm = site
     salloc = ["salloc", "--no-kill", "--nodes=3", "--exclusive", "--mem=1000"]
@@ -73,6 +74,7 @@ def test_a_job_survives_the_first_machine(site, tmp_path):
     wait_until(lambda: not treefold_runs_on(bed, MACHINES))
 
 
+@pytest.mark.usefixtures("usual_patience")
 def test_a_batch_job_survives_a_machine(site, tmp_path):
     bed, slurm = site
     log = tmp_path / "batch.log"
@@ -90,6 +92,7 @@ def salloc(bed, slurm, request, *command):
     return bed.popen(0, [*slurm, "salloc", "--quiet", *request.split(), *command], **PIPES)
 
 
+@pytest.mark.usefixtures("usual_patience")
 def test_one_step_serves_every_machine_and_outlives_two_of_them(testbed, tmp_path):
     """SITE_MACHINES=64 runs it at size. There are too few ports for an srun for each machine."""
     count = int(os.environ.get("SITE_MACHINES", "4"))

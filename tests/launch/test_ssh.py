@@ -54,6 +54,7 @@ def test_a_machine_with_several_names_gets_one_node(bed, tmp_path):
     assert "did not start" not in finish(launcher, tmp_path)
 
 
+@pytest.mark.usefixtures("usual_patience")
 def test_run_survives_the_first_host(bed, tmp_path):
     launcher = bed.popen(0, [*over_ssh("run", tmp_path, "host1:1\nhost2:1"), write_script(tmp_path)], **PIPES)
     first_report(launcher)

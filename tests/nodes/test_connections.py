@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
@@ -17,6 +18,7 @@ import treefold
 from tests.memory.gauge import AlteredNode, WatchedNode, wait_until
 from treefold._driver import links
 from treefold._engine.core.messages import Peer
+from treefold._engine.core.timings import QUESTION_S
 from treefold._engine.wire.handshake import credentials
 from treefold._engine.wire.pool import dial_node
 from treefold._engine.wire.protocol import Register
@@ -45,7 +47,9 @@ def joined_node(key, seed, listen="127.0.0.1:0"):
 
 
 def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
+    """A closed connection lingers on its port for a minute, so the kernel gives that to no other test."""
+    with socket.create_server(("127.0.0.1", 0)) as probe, socket.create_connection(probe.getsockname()):
+        probe.accept()[0].close()
         return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
@@ -64,6 +68,7 @@ def test_an_idle_caller_costs_a_node_one_connection_and_no_thread():
         add_images(callers[0])
 
 
+@pytest.mark.usefixtures("usual_patience")
 def test_a_node_whose_loop_is_held_up_by_a_burst_of_work_is_not_taken_for_silent():
     code = """
 import time
@@ -77,6 +82,7 @@ Runtime.heard = lambda self, driver, said: time.sleep(3 * isinstance(said, Admit
         assert [each.note for each in node.cluster.last_report.nodes] == [""]
 
 
+@pytest.mark.usefixtures("usual_patience")
 def test_a_node_whose_loop_is_stuck_for_good_holds_up_only_one_job():
     code = """
 from treefold._engine.node.runtime import Runtime
@@ -139,6 +145,7 @@ def test_a_connected_caller_needs_no_name_server(monkeypatch):
 
 
 @pytest.mark.parametrize("is_listed_first", [True, False])
+@pytest.mark.usefixtures("usual_patience")
 def test_a_listed_node_that_does_not_answer_is_named_once(caplog, is_listed_first):
     with WatchedNode(workers=1) as node, socket.create_server(("127.0.0.1", 0)) as mute:
         address = f"127.0.0.1:{mute.getsockname()[1]}"
@@ -152,6 +159,7 @@ def test_a_listed_node_that_does_not_answer_is_named_once(caplog, is_listed_firs
 
 
 @pytest.mark.parametrize("has_had_a_job", [True, False])
+@pytest.mark.usefixtures("usual_patience")
 def test_a_node_that_stays_silent_is_left_out_of_later_jobs_until_it_answers(monkeypatch, has_had_a_job):
     monkeypatch.setattr(links, "LEAVE_OUT_S", 2.0)
 
@@ -167,6 +175,17 @@ def test_a_node_that_stays_silent_is_left_out_of_later_jobs_until_it_answers(mon
         wait_until(lambda: nodes_of_a_job() == 1)
         other.send_signal(signal.SIGCONT)
         wait_until(lambda: nodes_of_a_job() == 2)
+
+
+def test_status_waits_for_a_node_while_lag_explains_its_silence():
+    with WatchedNode(workers=1) as node, ThreadPoolExecutor() as threads:
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            with pytest.raises(TimeoutError):
+                (status := threads.submit(node.status)).result(3 * QUESTION_S)
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        assert status.result()["workers"] == 1
 
 
 def test_a_node_says_when_it_cannot_reach_its_seed_and_when_it_can_again():

@@ -69,6 +69,7 @@ def test_its_job_outlives_a_node_and_a_restart_of_the_head(testbed, tmp_path):
 
 
 @pytest.mark.parametrize("packets", ["meta l4proto tcp", "tcp flags == syn"], ids=["all connections", "new ones"])
+@pytest.mark.usefixtures("usual_patience")
 def test_a_job_goes_on_through_the_head_once_a_firewall_refuses_the_direct_way(testbed, tmp_path, packets):
     bed, gates = testbed(3), Gates(tmp_path)
     job = BedCluster(bed, tmp_path, hosts=[1], head=2).submit(migrate, gates)

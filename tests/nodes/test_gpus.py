@@ -97,6 +97,8 @@ def test_each_worker_uploads_the_model_once_a_call_and_serves_the_next(start, tm
     @functools.cache
     def on_device():
         os.close(tempfile.mkstemp(f" {os.getpid()}", dir=log)[0])
+        while len(os.listdir(log)) % 2:  # or the first worker could map all before the second has started
+            time.sleep(0.01)
         return model.copy()
 
     def migrate(shot):

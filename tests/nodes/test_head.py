@@ -90,6 +90,7 @@ def test_a_waiting_job_times_out_or_is_cancelled(start, tmp_path):
         (signal.SIGSTOP, 0, treefold.JobTimeout),
     ],
 )
+@pytest.mark.usefixtures("usual_patience")
 def test_a_job_waits_for_its_head_until_that_has_long_refused(start, monkeypatch, number, restart_s, error):
     monkeypatch.setattr(hope, "NO_NODES_S", 0.1)
     monkeypatch.setattr(hope, "MOST_PATIENCE_S", 0.1)

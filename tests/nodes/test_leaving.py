@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+import types
 from collections import Counter
 
 import numpy as np
@@ -248,12 +249,18 @@ def test_an_item_that_fails_once_its_node_has_sigterm_is_mapped_elsewhere(site, 
 
 @pytest.mark.parametrize("options", [{}, {"on_error": lambda item, error: 0}], ids=["plain", "on_error"])
 def test_a_program_that_dies_of_sigterm_just_before_its_node_has_it_fails_no_item(site, options):
+    def pause(seconds):
+        """The node's signal comes within the worker's pause, however slow the machine is."""
+        (folder / "pause").write_text(str(seconds))
+        os.kill(node, signal.SIGTERM)
+        wait_until((folder / "signalled").exists)
+
     def fn(item):
         if item == 0 and not (folder / "begun").exists():
             (folder / "begun").touch()
             wait_until((folder / "joined").exists)
-            script = f"(sleep 0.02; kill {node}) >/dev/null 2>&1 & kill $$"
-            subprocess.run(["sh", "-c", script], check=True)
+            sys.modules["treefold._worker.programs"].time = types.SimpleNamespace(sleep=pause)
+            subprocess.run(["sh", "-c", "kill $$"], check=True)
         return 1
 
     first, folder = site.start(), site.folder
@@ -264,7 +271,10 @@ def test_a_program_that_dies_of_sigterm_just_before_its_node_has_it_fails_no_ite
         site.start()
         wait_until(lambda: len(cluster.status()) == 2)
         (folder / "joined").touch()
+        wait_until(lambda: is_leaving(cluster, first))
+        (folder / "signalled").touch()
         assert job.result() == 8
+    assert float((folder / "pause").read_text()) >= 0.1
 
 
 def test_a_worker_that_alone_gets_sigterm_is_named_if_busy_and_replaced_if_idle(site):

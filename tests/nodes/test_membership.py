@@ -99,6 +99,7 @@ def test_a_leaving_node_tells_an_idle_caller_of_the_others(start, monkeypatch):
 
 
 @pytest.mark.parametrize("fate", ["comes back", "has died"])
+@pytest.mark.usefixtures("usual_patience")
 def test_a_job_learns_the_fate_of_a_node_that_new_jobs_go_without(start, monkeypatch, tmp_path, fate):
     def fn(item):
         while not (tmp_path / "go").exists():
@@ -125,6 +126,7 @@ def test_a_job_learns_the_fate_of_a_node_that_new_jobs_go_without(start, monkeyp
         assert job.result() == 28
 
 
+@pytest.mark.usefixtures("usual_patience")
 def test_status_lists_a_node_that_has_yet_to_answer(start):
     first, second = start(), start()
     second.send_signal(signal.SIGSTOP)

@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.patience import long_patience
 from treefold._driver import run
 from treefold._driver.shortcuts import Shortcuts
 from treefold._launch.local import LocalNodes
@@ -20,7 +19,7 @@ SIZE = 2_500_000  # in many blocks, and so in instalments
 
 @pytest.fixture(scope="module")
 def cluster():
-    with long_patience(), treefold.Cluster.local(1, 2) as started:
+    with treefold.Cluster.local(1, 2) as started:
         yield started
 
 
@@ -119,7 +118,6 @@ def test_what_it_cannot_copy_comes_by_the_socket(cluster, monkeypatch, wrong):
 def test_a_node_that_others_may_call_reads_nobodys_memory(monkeypatch):
     key = secrets.token_hex(32)
     with (
-        long_patience(),
         contextlib.closing(LocalNodes(1, 1, "2GB", key)) as node,
         treefold.Cluster(node.address, key=key) as cluster,
     ):

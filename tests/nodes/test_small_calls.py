@@ -1,5 +1,6 @@
 """Crews, summaries and beats on real nodes."""
 
+import math
 import operator
 import os
 import signal
@@ -29,7 +30,9 @@ def fail(_):
 
 
 @pytest.mark.parametrize("harm", [fail, lambda node: os.kill(node, signal.SIGKILL)], ids=["sick", "killed"])
-def test_a_call_of_one_item_goes_to_one_node_and_to_the_others_if_that_fails(harm):
+def test_a_call_of_one_item_goes_to_one_node_and_to_the_others_if_that_fails(harm, monkeypatch):
+    for name in ("CREW_PATIENCE_S", "LAPSE_S", "BLIND_OVERDUE_S"):  # A slow node would bring in the others too.
+        monkeypatch.setattr(f"treefold._engine.core.job.crews.{name}", math.inf)
     with treefold.Cluster.local(nodes=3, workers=1) as cluster:
         cluster._session.crews = Crews(least_spared=1)
         _, crew, again = (cluster.map_reduce(node_of, max, [0]) for _ in range(3))

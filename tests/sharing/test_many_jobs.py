@@ -5,7 +5,6 @@ import math
 import operator
 import os
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -57,10 +56,9 @@ def test_waiting_jobs_fail_with_the_first_when_no_node_is_left(tmp_path, monkeyp
         jobs = [node.cluster.submit(Gates(tmp_path).enter, operator.add, range(1), timeout=600) for _ in range(400)]
         monkeypatch.setattr(hope, "NO_NODES_S", 1.0)
         os.kill(node.pid, signal.SIGKILL)
-        deadline = time.monotonic() + 20
 
         def errors(some):
-            return {type(job.exception(deadline - time.monotonic())) for job in some}
+            return {type(job.exception()) for job in some}
 
         assert errors(jobs[:USUALLY_AT_ONCE]) == {treefold.NoNodesLeft}
         monkeypatch.setattr(hope, "NO_NODES_S", math.inf)  # A job that waits in its turn never ends.

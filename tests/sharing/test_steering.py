@@ -67,7 +67,9 @@ def test_every_free_core_goes_to_the_higher_priority_although_the_node_has_its_s
     high.open(range(6))
     wait_until(lambda: len(high.arrived()) == 8)
     assert sum(len(gates.arrived()) for gates in low) == 2
-    rows = shared.command("status").stdout.splitlines()[-4:]
+    while "its caller is silent" in (shown := shared.command("status").stdout):  # This process had no core.
+        pass
+    rows = shown.splitlines()[-4:]
     assert rows[0].split()[:2] == [urgent.id, "urgent"] and rows[0].endswith("running on 1 node")
     assert all(row.split()[1] == "enter" and row.endswith("waiting on 1 node") for row in rows[1:])
     high.open_all()

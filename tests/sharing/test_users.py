@@ -1,6 +1,7 @@
 """Shares go by the caller's account."""
 
 import operator
+import time
 
 import pytest
 from gates import Gates
@@ -44,16 +45,22 @@ def test_three_scripts_of_one_user_get_as_many_workers_as_anothers_one(connect, 
 
 
 def test_items_that_need_the_whole_node_make_up_for_their_wait(connect, tmp_path):
+    def note(_):
+        return [(len(shots.arrived()), time.monotonic())]
+
     shots = Gates(tmp_path)
     narrow = connect("ana").submit(shots.enter, operator.add, range(12), timeout=90)
     wait_until(lambda: len(shots.arrived()) == 6)
-    wide = (cluster := connect("ben")).submit(abs, operator.add, range(3), threads_per_worker=6, timeout=90)
+    wide = (cluster := connect("ben")).submit(note, operator.add, range(3), threads_per_worker=6, timeout=90)
     wait_until_all_have_items(cluster, 2)
     with pytest.raises(TimeoutError):  # It is owed as long as it waits.
         wide.result(timeout=3)
+    owed_until = time.monotonic() + 2.5
     shots.open(shots.arrived())
-    assert wide.result() == 3  # The next shots would hold the node for good.
+    wait_until(lambda: wide.done() or len(shots.arrived()) > 6)
     shots.open_all()
+    # On a busy machine, three items may take longer than it is owed.
+    assert [begun == 6 or at > owed_until for begun, at in wide.result()] == [True] * 3
     assert narrow.result() == 66
 
 

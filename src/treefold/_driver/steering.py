@@ -6,7 +6,7 @@ from typing import Any
 
 from treefold._driver.links import SILENCE, Link, Links
 from treefold._driver.session import Session
-from treefold._engine.core.timings import BLOCKED_S, HANDSHAKE_S, PATIENCE_S, RECONNECT_S, REDIAL_S
+from treefold._engine.core.timings import BLOCKED_S, HANDSHAKE_S, PATIENCE_S, RECONNECT_S, REDIAL_S, patience_under
 from treefold._engine.wire.protocol import Cancel, Drain
 from treefold._errors import ClusterUnreachable
 
@@ -86,6 +86,6 @@ async def _drain(links: Links, link: Link) -> None:
             if link.control is not told_on:
                 link.send(Drain())
             told_on, connected_at = link.control, loop.time()
-        elif loop.time() > connected_at + RECONNECT_S + REDIAL_S:
+        elif loop.time() > connected_at + max(RECONNECT_S + REDIAL_S, patience_under(links.lag.seconds)):
             raise ClusterUnreachable(f"{link.facts.address} no longer answers, and may not have handed over its work")
         await asyncio.sleep(POLL_S)
