@@ -7,6 +7,7 @@ import io
 import json
 import logging
 import os
+import re
 import shlex
 import signal
 import sys
@@ -34,19 +35,29 @@ _STATUS_TIMEOUT_S = 5
 
 def main(argv: Sequence[str] | None = None) -> int:
     argv = sys.argv[1:] if argv is None else list(argv)
-    if argv[:1] == ["up"] and "--sbatch" in argv[:-1]:  # argparse would take a value such as --exclusive for its own
-        at = argv.index("--sbatch")
+    if at := _place_of_sbatch(argv):  # argparse would take a value such as --exclusive for its own
         argv = [*argv[:at], f"--sbatch={argv[at + 1]}", *argv[at + 2 :]]
     args = _parser(with_demo_options=argv[:1] == ["demo"]).parse_args(argv)
     if getattr(args, "no_guard", False):
         os.environ[NO_GUARD] = "1"
     try:
         return int(args.run(args))
-    except (JobError, OSError, ValueError) as error:
+    except (ImportError, JobError, OSError, ValueError) as error:
         print(f"treefold {args.command}: {error}", file=sys.stderr)
         return 1
     except KeyboardInterrupt:
         return 128 + signal.SIGINT
+
+
+def _place_of_sbatch(argv: list[str]) -> int:
+    """Or 0. What follows a submitted script's name is that script's own."""
+    if argv[:1] not in (["up"], ["submit"]) or "--sbatch" not in argv[:-1]:
+        return 0
+    before = argv[1 : (at := argv.index("--sbatch"))]
+    is_its_own = argv[0] == "up" or all(
+        it[:2] == "--" or last == "--store" for last, it in zip(argv, before, strict=False)
+    )
+    return at if is_its_own else 0
 
 
 def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
@@ -62,6 +73,22 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
     run.add_argument("-m", dest="module", nargs=argparse.REMAINDER, help="a module to run, and its own arguments")
     run.add_argument("script", nargs=argparse.REMAINDER, metavar="SCRIPT ...", help="or any command, and its arguments")
     run.set_defaults(run=_run)
+
+    submit = command("submit", "run a script on the cluster, where it outlives this terminal and any one machine")
+    submit.add_argument("--store", metavar="FOLDER_OR_URL", help="for its logs and saves; default: in your home")
+    submit.add_argument(
+        "--sbatch", type=shlex.split, metavar="OPTIONS", help='have Slurm run and requeue it, as in "-N 16 -t 240"'
+    )
+    submit.add_argument("script", nargs=argparse.REMAINDER, metavar="SCRIPT ...", help="and its arguments")
+    submit.set_defaults(run=_submit, address=None)
+
+    logs = command("logs", "print what a submitted script has printed")
+    logs.add_argument("--follow", "-f", action="store_true", help="go on until the run has ended")
+    wait = command("wait", "wait until a submitted script has ended, and exit with its status")
+    for parser_of_a_run in (logs, wait):
+        parser_of_a_run.add_argument("id", metavar="RUN", help="as `treefold submit` has printed it")
+        parser_of_a_run.add_argument("address", nargs="?", metavar="HOST:PORT,...", help="default: $TREEFOLD_CLUSTER")
+        parser_of_a_run.set_defaults(run=_logs_or_wait)
 
     up = command("up", "start a cluster and keep it until Ctrl-C")
     _add_cluster_options(up)
@@ -90,17 +117,21 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
     _add_node_options(node)
     node.set_defaults(run=_node)
 
-    status = command("status", "show a cluster's nodes and jobs")
+    status = command("status", "show a cluster's nodes, jobs and submitted runs")
     status.add_argument("address", nargs="?", metavar="HOST:PORT,...", help="default: $TREEFOLD_CLUSTER")
     status.add_argument("--json", action="store_true", help="print a JSON list with one object for each node")
-    status.add_argument("--job", metavar="NAME_OR_ID", help="show how far that job is, and what holds it up")
+    only = status.add_mutually_exclusive_group()
+    only.add_argument("--job", metavar="NAME_OR_ID", help="show how far that job is, and what holds it up")
+    only.add_argument("--run", dest="id", metavar="RUN", help="show that submitted run, as its store has it")
     status.add_argument("--watch", action="store_true", help="show it again every two seconds, until Ctrl-C")
     status.set_defaults(run=_status)
 
-    cancel = command("cancel", "end a job, which then raises JobCancelled in its caller")
+    cancel = command("cancel", "end a submitted run, or a job, which then raises JobCancelled in its caller")
     cancel.add_argument("job", metavar="JOB", help="its id or its name, as `treefold status` shows them")
     cancel.add_argument("address", nargs="?", metavar="HOST:PORT,...", help="default: $TREEFOLD_CLUSTER")
     cancel.set_defaults(run=_cancel)
+    for parser_of_a_run in (logs, wait, status, cancel):
+        parser_of_a_run.add_argument("--store", metavar="FOLDER_OR_URL", help="a run's, if no node knows it")
 
     drain = command("drain", "have nodes finish their running items, hand over their work and stop")
     drain.add_argument("address", metavar="HOST:PORT,...", help="the nodes that are to stop")
@@ -264,9 +295,29 @@ def _key(args: argparse.Namespace) -> int:
     return 0
 
 
+def _submit(args: argparse.Namespace) -> int:
+    from treefold._runs.submitting import submit
+
+    words = args.script[1:] if args.script[:1] == ["--"] else args.script
+    print(submit(words, args.store, args.sbatch, lambda: _connect(args)))
+    return 0
+
+
+def _logs_or_wait(args: argparse.Namespace) -> int:
+    from treefold._runs import commands
+
+    with commands.asking(args.id, args.store, lambda: _connect(args)) as ask:
+        return commands.wait(ask) if args.command == "wait" else commands.logs(ask, follow=args.follow)
+
+
 def _cancel(args: argparse.Namespace) -> int:
     from treefold._driver.steering import cancel
+    from treefold._engine.wire.run_messages import RUN_ID
+    from treefold._runs import commands
 
+    if args.store or re.fullmatch(RUN_ID, args.job):
+        with commands.asking(args.job, args.store, lambda: _connect(args)) as ask:
+            return commands.cancel(ask)
     with _connect(args) as cluster:
         job = cluster._await(cancel(cluster._session, args.job))
     print(f"cancelled job {job['id']} of {job['owner']!r}")
@@ -302,7 +353,22 @@ def _connect(args: argparse.Namespace) -> "Cluster":
     return Cluster(address, connect_timeout=_STATUS_TIMEOUT_S)
 
 
+def _status_of_a_run(args: argparse.Namespace) -> int:
+    from treefold._report.watch import watch
+    from treefold._runs import commands
+
+    with commands.asking(args.id, args.store, lambda: _connect(args)) as ask:
+        if args.watch:
+            watch(lambda: commands.look(ask, as_json=args.json), is_json=args.json)
+        print(commands.look(ask, as_json=args.json))
+    return 0
+
+
 def _status(args: argparse.Namespace) -> int:
+    if args.id is not None:
+        return _status_of_a_run(args)
+    if args.store:
+        raise ValueError("--store needs --run RUN")
     from treefold._report.job_status import format_job
     from treefold._report.status import format_status
     from treefold._report.watch import watch

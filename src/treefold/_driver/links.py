@@ -52,11 +52,13 @@ from treefold._engine.wire.protocol import (
     Supply,
     Welcome,
 )
+from treefold._engine.wire.run_messages import Driving, Outrun, RunSaid
 from treefold._errors import AuthenticationFailed, ClusterUnreachable, EnvironmentMismatch, ImpureFunction, JobError
 from treefold._launch.callers import note_caller
 from treefold._launch.key import key_source
 from treefold._libraries.arithmetic import for_a_job
 from treefold._system.hardware import Machine
+from treefold._system.under_run import own_attempt
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 SILENCE = "it does not answer"
@@ -194,6 +196,8 @@ class Links:
         self._turns = itertools.count()
         self._tried: set[str] = set()
         self.errors: dict[str, Exception] = {}
+        self.runs_said: dict[tuple[NodeId, int], RunSaid] = {}
+        self._attempt = own_attempt()
         for seed in seeds:
             self.start_dialling(seed)
 
@@ -504,6 +508,8 @@ class Links:
             link.wants_redial.clear()
             if earlier:
                 earlier.abort()
+            if self._attempt:
+                control.send(Driving(*self._attempt))
             if link.facts.workers:
                 self._listener.connected(link)
 
@@ -527,6 +533,10 @@ class Links:
                 link.open_files, has_told = message.calls, True
             elif isinstance(message, Supply):
                 link.supply, link.facts.address = message, message.address or link.facts.address
+            elif isinstance(message, RunSaid):
+                self.runs_said[link.facts.node, message.serial] = message
+            elif isinstance(message, Outrun):
+                os._exit(1)  # The script could catch an exception, and write on beside its successor.
             elif isinstance(message, Stopping):
                 link.bug = message.bug
                 self._forget_nodes_at(link.dialled, but=None)

@@ -5,7 +5,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from treefold._launch import keeper
@@ -29,18 +29,28 @@ def report_variables(file: Path | None) -> dict[str, str]:
     return {REPORT_FILE: str(file.absolute())}
 
 
-def run_script(argv: Sequence[str], environment: Mapping[str, str]) -> int:
+def run_script(
+    argv: Sequence[str],
+    environment: Mapping[str, str],
+    *,
+    output: int | None = None,
+    on_signal: Callable[[int], None] = lambda number: None,
+) -> int:
     """Returns the script's exit status, or 128 plus the signal that ended it. Call it from the main thread."""
     process = subprocess.Popen(
         [sys.executable, "-Pc", _START_KEEPER, str(os.getpid()), *argv],
         env={**os.environ, **environment, "_KEEPER": keeper.__name__},
+        stdout=output,
+        stderr=output,
         close_fds=False,
         preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, keeper.AWAITED),
     )
-    previous = {
-        number: signal.signal(number, lambda number, _: process.send_signal(keeper.RELAYS[signal.Signals(number)]))
-        for number in keeper.FORWARDED
-    }
+
+    def relay(number: int, _: object) -> None:
+        on_signal(number)
+        process.send_signal(keeper.RELAYS[signal.Signals(number)])
+
+    previous = {number: signal.signal(number, relay) for number in keeper.FORWARDED}
     try:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, keeper.FORWARDED)
         while process.poll() is None:

@@ -1,11 +1,13 @@
 """`Cluster.status()` as tables."""
 
+import time
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from treefold._engine.core.messages import LOST_ITS_CALLER
+from treefold._report.runs import Run, in_words, runs_in
 from treefold._report.words import count, duration, natural_order
 from treefold._sizes import format_size
 
@@ -53,10 +55,22 @@ def format_status(nodes: Sequence[Node]) -> str:
         table(["NODE", "WORKERS BUSY", "MEMORY USED", "CACHE", "PROCESSOR"], rows),
         "\n".join(as_text(f"{node['address']} does not answer: {node['error']}") for node in nodes if "error" in node),
         _persisted_table(live),
+        runs_table(runs_in(nodes)),
         _running_table(running_jobs(nodes)),
         ended_table(ended_jobs(nodes)),
     ]
     return "\n\n".join(filter(None, sections))
+
+
+def runs_table(runs: Sequence[Run]) -> str:
+    rows = [
+        [
+            *(run["id"], run["name"], run["owner"], time.strftime("%F %R", time.localtime(run["submitted_at"]))),
+            *(str(run["attempt"]), format_size(run["saved_bytes"]), in_words(run)),
+        ]
+        for run in runs
+    ]
+    return table(["RUN", "SCRIPT", "OWNER", "SUBMITTED", "ATTEMPT", "SAVED", "STATE"], rows) if rows else ""
 
 
 def _usage(nodes: Sequence[Node]) -> list[str]:

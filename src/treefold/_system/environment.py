@@ -14,6 +14,10 @@ def private_to(pid: int) -> str:
     return f"for {pid} alone"
 
 
+def state_folder() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")).absolute() / "treefold"
+
+
 def _read() -> dict[bytes, bytes]:
     """`setproctitle` writes over the kernel's copy. Then the environment at treefold's import has to stand for it."""
     with contextlib.suppress(OSError):

@@ -164,6 +164,17 @@ UNHEARD_S = 300.0
 FIRST_RESUBMIT_S, MOST_RESUBMIT_S = 5.0, 300.0
 """The pause after a batch job has failed. It doubles until a node joins."""
 
+# Submitted runs
+
+TAKEOVER_S = 6.0
+"""A run's driver is replaced once the nodes have had no news of it for so long."""
+STAGGER_S = 1.5
+"""Nodes wait so much longer for each doubling of their rank, so that few try at once."""
+MOST_TAKEOVER_S = 60.0
+"""Between a node's tries, if another should drive."""
+CLERK_S = 120.0
+"""For a program that reads a run's store."""
+
 # Leaving
 
 LAST_RESULTS_S = 2.0
@@ -197,4 +208,5 @@ assert PATIENCE_S < CRAWL_S < LEAST_AT_RISK_S
 assert PATIENCE_S < PROOF_OF_CUTS_S <= MOST_PATIENCE_S and 2 * PATIENCE_S < FLAP_S < PROBATION_S
 assert PATIENCE_S < LEAST_OVERDUE_S < BLIND_OVERDUE_S < IDLE_STALL_S
 assert LAST_RESULTS_S < LAST_ITEMS_S < MOST_PATIENCE_S < LINGER_S
+assert 4 * PING_S < TAKEOVER_S < MOST_TAKEOVER_S and START_PYTHON_S + 2 * TAKEOVER_S < CLERK_S
 assert STOP_S < IDLE_STALL_S < BUSY_STALL_S and RECALL_S < BLOCKED_S < BUSY_STALL_S

@@ -12,7 +12,7 @@ import msgspec
 
 from treefold._engine.core.node.allowances import Allowance, Use
 from treefold._engine.core.node.use import use_of
-from treefold._engine.node.account_protocol import CancelFor, Roll, RootSays, Terms
+from treefold._engine.node.account_protocol import CancelFor, HasRuns, Roll, RootSays, Terms
 from treefold._engine.node.daemon import Node
 from treefold._engine.node.inspector import Inspector
 from treefold._engine.node.presence import serve
@@ -49,6 +49,7 @@ class _AccountsNode(Node):
         super().__init__(listener, terms.key, terms.workers, terms.memory, terms.rack, stop, 0, None, inspector)
         self._stop, self._used_at = stop, self._loop.time()
         self._told: Use | None = None
+        self._had_runs: bool | None = None
         self._report: asyncio.TimerHandle | None = None
         gpus = frozenset(range(len(self._runtime.gpus)))
         self._runtime.allow(Allowance(0, admitted_bytes=0, may_try=False, closed_gpus=gpus))
@@ -87,10 +88,13 @@ class _AccountsNode(Node):
         if (use := use_of(self._runtime.scheduler, len(self._runtime.gpus))) != self._told:
             self._root.send(use)
             self._told = use
+        if (has_runs := self._runs.are_unfinished) not in (None, self._had_runs):
+            self._root.send(HasRuns(bool(has_runs)))
+            self._had_runs = has_runs
 
     def _sweep(self) -> None:
         super()._sweep()
-        if self._runtime.clients:
+        if self._runtime.clients or self._runs.are_unfinished:
             self._used_at = self._loop.time()
         elif self._loop.time() > self._used_at + IDLE_S:
             self._stop()

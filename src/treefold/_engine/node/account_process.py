@@ -19,7 +19,7 @@ import msgspec
 from treefold._engine.core.messages import Message
 from treefold._engine.core.node.allowances import Use
 from treefold._engine.core.timings import HANDSHAKE_S
-from treefold._engine.node.account_protocol import AccountSays, Terms
+from treefold._engine.node.account_protocol import AccountSays, HasRuns, Terms
 from treefold._engine.wire.control import Control
 from treefold._engine.wire.frames import Cipher
 from treefold._engine.wire.handshake import Connection
@@ -49,6 +49,7 @@ class AccountProcess:
         """`terms` takes those fields that are made here."""
         self.use: Use | None = None
         self.has_ended, self.last_words = False, ""
+        self.has_runs: bool | None = None
         self.has_answered = threading.Event()
         """Or has ended."""
         self._name, self._on_change, self._loop = account.pw_name, on_change, asyncio.get_running_loop()
@@ -107,6 +108,9 @@ class AccountProcess:
         if isinstance(message, Use):
             self.use = message
             self.has_answered.set()
+            self._on_change()
+        elif isinstance(message, HasRuns):
+            self.has_runs = message.is_so
             self._on_change()
         elif self._questions:
             self._questions.popleft().set_result(message.facts)

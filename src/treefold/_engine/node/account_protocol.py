@@ -33,5 +33,11 @@ class CancelFor(Message):
     by: str
 
 
+class HasRuns(Message):
+    """Whether any is unfinished. If so, the root node starts this one again when it starts itself."""
+
+    is_so: bool
+
+
 RootSays = Roll | Allowance | AskOverview | CancelFor | Drain
-AccountSays = Use | Overview
+AccountSays = Use | Overview | HasRuns

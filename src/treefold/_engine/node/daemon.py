@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from treefold._engine.core.adapting import has_work
-from treefold._engine.core.messages import Admit, JobId, Message, Peer
+from treefold._engine.core.messages import Admit, DriverId, Goodbye, JobId, Message, Peer
 from treefold._engine.core.timings import DRIVER_UNUSED_S, PEER_UNUSED_S
 from treefold._engine.node.client import Client
 from treefold._engine.node.gateway import forward
@@ -20,7 +20,9 @@ from treefold._engine.node.inspector import Inspector
 from treefold._engine.node.listener import Listener
 from treefold._engine.node.on_demand import OnDemand
 from treefold._engine.node.presence import Presence
+from treefold._engine.node.runs import Runs
 from treefold._engine.node.runtime import Runtime
+from treefold._engine.wire.addresses import join_address
 from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.control import Control
 from treefold._engine.wire.frames import BadFrame
@@ -56,6 +58,7 @@ from treefold._engine.wire.protocol import (
     WasCancelled,
     Welcome,
 )
+from treefold._engine.wire.run_messages import AskRun, Driving, Outrun, RunNews
 from treefold._libraries.arithmetic import dispatch, processor, this_machine
 from treefold._system.file_stamps import stamp_at
 from treefold._system.gpus import GPU, gpu_models, visible_gpus
@@ -97,6 +100,7 @@ class Node(Presence):
         self._head = None if workers else Head(self._runtime.clients, most_nodes)
         self._cancelled: dict[JobId, str] = {}
         """By whom. A job's caller may be out of reach just then, and bring it again later."""
+        self._runs = Runs(key, self._own_address, self._send_away)
         self._connections = Listener(
             listener,
             self._keys,
@@ -109,6 +113,7 @@ class Node(Presence):
 
     def start(self) -> None:
         self._connections.start()
+        self._runs.start()
         self._sweep()
         in_background(self._lag.watch, self._say_busy)
 
@@ -130,6 +135,16 @@ class Node(Presence):
         self._peers.close()
         self._lag.close()
         self._runtime.close()
+
+    def _own_address(self) -> str:
+        """For a program on this machine."""
+        host = self._listener.getsockname()[0]
+        return join_address("127.0.0.1" if host in ("0.0.0.0", "::") else host, self._port)
+
+    def _send_away(self, driver: DriverId) -> None:
+        if client := self._runtime.clients.get(driver):
+            client.send(Outrun())
+            self._runtime.heard(driver, Goodbye())
 
     def _dial(self, peer: Peer, timeout_s: float) -> Channel:
         return dial_node(peer, self._keys, timeout_s)
@@ -171,7 +186,8 @@ class Node(Presence):
         if self._on_demand:
             scheduler, clients = self._runtime.scheduler, self._runtime.clients
             users = [*(job.driver for job in scheduler.jobs.values()), *filter(scheduler.store.parcels, clients)]
-            if scheduler.workers.busy or not all(clients[driver].is_silent() for driver in users):
+            is_awaited = not all(clients[driver].is_silent() for driver in users)
+            if scheduler.workers.busy or is_awaited or self._runs.are_minded:
                 self._on_demand.note_use()
             if self._on_demand.should_leave(has_head=self._membership.reaches_a_given_seed):
                 self.leave()
@@ -225,7 +241,16 @@ class Node(Presence):
                 self._loop.call_soon_threadsafe(control.send, answer)
 
         def heard(message: DriverSays) -> None:
-            if isinstance(message, AskMembers):
+            if isinstance(message, Driving):
+                self._runs.note_driver(driver, message)
+            if self._runs.refuses(driver):
+                control.send(Outrun())
+                self._send_away(driver)
+            elif isinstance(message, RunNews):
+                self._runs.hear(message)
+            elif isinstance(message, AskRun):
+                self._runs.answer(message, control.send)
+            elif isinstance(message, AskMembers):
                 members = self._membership.everyone(message.known)
                 if self._head:
                     control.send(self._head.supply(self._membership.address))
@@ -241,7 +266,7 @@ class Node(Presence):
                     runtime.leave(is_terminated=False)
             elif isinstance(message, Cancel):
                 self._cancel(message.call, hello.owner)
-            elif client := runtime.clients.get(driver):
+            elif not isinstance(message, Driving) and (client := runtime.clients.get(driver)):
                 client.heard_at = self._loop.time()
                 if self._on_demand and isinstance(message, Admit):
                     self._on_demand.note_use()
@@ -277,5 +302,6 @@ class Node(Presence):
 
     def _overview(self, inspected: str | None) -> dict[str, Any]:
         facts = {"workers": self._workers, "memory_bytes": self._memory, "processor": self._processor}
+        facts |= {"runs": self._runs.overview()}
         facts |= self._on_demand.facts() if self._on_demand else {}
         return facts | self._runtime.overview(inspected) | ({"calls": self._head.calls()} if self._head else {})

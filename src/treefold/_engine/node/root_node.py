@@ -29,6 +29,7 @@ from treefold._engine.node.gateway import forward
 from treefold._engine.node.head import Head
 from treefold._engine.node.listener import Listener
 from treefold._engine.node.presence import Presence
+from treefold._engine.node.tickets import AccountsWithRuns
 from treefold._engine.wire.account_keys import Authority
 from treefold._engine.wire.addresses import own_host
 from treefold._engine.wire.channel import Channel
@@ -54,9 +55,10 @@ from treefold._engine.wire.protocol import (
     Welcome,
     WorkersPython,
 )
+from treefold._engine.wire.run_messages import AskRun, RunSaid
 from treefold._libraries.arithmetic import processor
 from treefold._system.gpus import visible_gpus
-from treefold._system.threads import unawaited
+from treefold._system.threads import Threads, unawaited
 
 ROLL_S, DIVIDE_S = 0.5, 0.005
 NO_JOBS = "the nodes' key runs no jobs, since none may run as root. Call with an account's, from `treefold key NAME`"
@@ -74,6 +76,7 @@ class _AccountsFacts(msgspec.Struct):
     progress: list[dict[str, Any]] = []
     ended: list[dict[str, Any]] = []
     calls: list[dict[str, Any]] = []
+    runs: list[dict[str, Any]] = []
 
 
 class RootNode(Presence):
@@ -90,6 +93,8 @@ class RootNode(Presence):
         self._accounts: dict[str, AccountProcess] = {}
         self._administrators: set[Control] = set()
         self._head = Head({}, 0)
+        self._with_runs, self._noted_runs = AccountsWithRuns(key), dict[str, bool]()
+        self._chores = Threads(1, "treefold-tickets")
         self._is_leaving = False
         self._update: asyncio.TimerHandle | None = None
         self._connections = Listener(
@@ -104,6 +109,7 @@ class RootNode(Presence):
 
     def start(self) -> None:
         self._connections.start()
+        unawaited(self._chores.submit(self._wake_accounts_with_runs))
         self._keep_rolls_fresh()
 
     def warn_drivers(self) -> None:
@@ -161,6 +167,12 @@ class RootNode(Presence):
             found[0].hand_over(plain)
         return None
 
+    def _wake_accounts_with_runs(self) -> None:
+        for name in self._with_runs.all():
+            with contextlib.suppress(KeyError):
+                if (entry := pwd.getpwnam(name)).pw_uid:
+                    unawaited(asyncio.run_coroutine_threadsafe(self._node_of(name, entry), self._loop))
+
     async def _node_of(self, name: str, entry: pwd.struct_passwd) -> AccountProcess:
         if name not in self._accounts or self._accounts[name].has_ended:
             if self._is_leaving:
@@ -189,6 +201,10 @@ class RootNode(Presence):
             account.keep_told(roll)
             if self._is_leaving:
                 account.keep_told(Drain())
+        for name, account in self._accounts.items():
+            if account.has_runs is not None and account.has_runs != self._noted_runs.get(name):
+                self._noted_runs[name] = account.has_runs
+                unawaited(self._chores.submit(self._with_runs.note, name, account.has_runs))
         uses = {name: account.use for name, account in self._accounts.items() if account.use}
         for name, allowance in self._allowances.divide(uses).items():
             self._accounts[name].keep_told(allowance)
@@ -234,6 +250,8 @@ class RootNode(Presence):
                 self._update_soon()
             elif isinstance(message, AskVersions):
                 control.send(Versions({}, WorkersPython(b"", unfit=NO_JOBS), self._processor, message.asked_at))
+            elif isinstance(message, AskRun):
+                control.send(RunSaid(message.serial, error="a run answers only to its account's key"))
             elif isinstance(message, Admit):
                 control.send(Undeliverable(message.job, NO_JOBS))
 
@@ -255,7 +273,7 @@ class RootNode(Presence):
         for name in (name for name, answer in answers.items() if answer.done()):
             with contextlib.suppress(msgspec.ValidationError):
                 facts = msgspec.convert(answers[name].result(), _AccountsFacts)
-                for row in (*facts.jobs, *facts.persisted, *facts.ended, *facts.calls):
+                for row in (*facts.jobs, *facts.persisted, *facts.ended, *facts.calls, *facts.runs):
                     row["owner"] = f"{name}@{str(row.get('owner')).rpartition('@')[2]}"
                 total = {key: value + getattr(facts, key) for key, value in total.items()}
         if self._workers:
