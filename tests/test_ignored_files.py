@@ -36,9 +36,9 @@ def test_anything_but_a_list_of_patterns_is_refused(patterns):
         treefold.map_reduce(abs, operator.add, range(4), ignore_files=patterns)
 
 
-@pytest.mark.parametrize("url", ["s3://bucket/run", Path("gs://bucket/run"), "file:///tmp/run", "simplecache::s3://b"])
+@pytest.mark.parametrize("url", ["https://host/run", Path("gs://bucket/run"), "file:///tmp/run", "simplecache::s3://b"])
 def test_a_url_is_no_checkpoint(url, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    with pytest.raises(ValueError, match="not a URL"):
+    with pytest.raises(ValueError, match="neither a folder nor the URL of an object store"):
         treefold.map_reduce(abs, operator.add, range(4), checkpoint=url)
     assert not [*tmp_path.glob("*:*")]

@@ -81,7 +81,7 @@ class CallOptions(TypedDict, total=False):
     checkpoint: Annotated[
         str | os.PathLike[str] | None,
         None,
-        "a folder to save the work in. The same call resumes from it after a death.",
+        "a folder, or a URL like `s3://bucket/path`, to save the work in. The same call resumes from it after a death.",
     ]
     same_inputs: Annotated[
         bool, False, "True vouches that what `fn` reads from files or servers has not changed since the last save."
@@ -145,9 +145,9 @@ def with_defaults(options: CallOptions, without: Container[str] = ()) -> CallOpt
         if type(given[name]) is not int or given[name] < least:
             raise ValueError(f"{name} must be a whole number of at least {least}, not {given[name]!r}")
     if (folder := given["checkpoint"]) is not None and not (isinstance(folder, str | os.PathLike) and folder):
-        raise TypeError(f"checkpoint must be the path of a folder, not {folder!r}")
-    if folder is not None and _URL.match(os.fsdecode(folder)):
-        raise ValueError(f"checkpoint must be a folder on a mounted file system, not a URL such as {folder!r}")
+        raise TypeError(f"checkpoint must be the path of a folder or a URL, not {folder!r}")
+    if folder is not None:
+        is_a_stores_url(os.fsdecode(folder))
     if not (isinstance(patterns := given["ignore_files"], list | tuple) and all(map(_is_a_pattern, patterns))):
         raise TypeError(f'ignore_files must be a list of patterns, as in ignore_files=["logs/*"], not {patterns!r}')
     if type(given["same_inputs"]) is not bool:

@@ -22,7 +22,9 @@ from blake3 import blake3
 import treefold
 from treefold._stores.checkpoint import files
 from treefold._stores.checkpoint.durable import Encoded, decode, loaded_class
-from treefold._stores.checkpoint.folder import CheckpointFolder, Index, Part
+from treefold._stores.checkpoint.entry import Index, Part
+from treefold._stores.checkpoint.folder import CheckpointFolder
+from treefold._stores.checkpoint.folder_entry import FolderEntry
 
 SAMPLE = pathlib.Path(__file__).parent / "format_1"
 Shot = collections.namedtuple("Shot", "x y")
@@ -120,7 +122,7 @@ def test_a_file_is_what_the_manual_says(tmp_path):
 def test_each_form_comes_back_as_it_was(tmp_path, name):
     encoded = Encoded(FORMS[name], loaded_class)
     files.Content(encoded.tree, encoded.arrays).write(tmp_path / "file")
-    loaded = files.load(tmp_path / "file")
+    loaded = FolderEntry(tmp_path)._read("file")
     value = decode(loaded.data, loaded.arrays, loaded_class, stand_ins=False)
     assert described(value) == described(FORMS[name])
     assert all(each.flags.writeable and each.flags.aligned for each in value if type(each) is np.ndarray)
@@ -200,7 +202,7 @@ def test_views_of_one_array_come_back_as_views(tmp_path):
     image = np.arange(12.0).reshape(3, 4)
     encoded = Encoded(expected := [image[::-1, 1], np.ones(2), image, image[1:].T], loaded_class)
     files.Content(encoded.tree, encoded.arrays, encoded.version).write(tmp_path / "a.value")
-    loaded = files.load(tmp_path / "a.value")
+    loaded = FolderEntry(tmp_path)._read("a.value")
     got = decode(loaded.data, loaded.arrays, loaded_class, stand_ins=False)
     got[2] += 1
     image += 1

@@ -314,7 +314,7 @@ def test_a_file_system_without_locks(tmp_path, monkeypatch):
 )
 def test_a_lock_that_other_machines_do_not_see_proves_nothing_there(tmp_path, monkeypatch, mount, is_local):
     def on(machine):
-        monkeypatch.setattr("treefold._stores.checkpoint.folder.boot_id", lambda: machine * 36)
+        monkeypatch.setattr("treefold._stores.checkpoint.folder_entry.boot_id", lambda: machine * 36)
         return Driver(tmp_path)
 
     device = f"{os.major(tmp_path.stat().st_dev)}:{os.minor(tmp_path.stat().st_dev)}"

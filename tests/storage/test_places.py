@@ -84,7 +84,9 @@ def test_a_refusal_is_not_repeated(s3):
     s3.fate = lambda *request: seen.append(request) or "403"
     with pytest.raises(PermissionError, match="AccessDenied"):
         open_store("s3://bucket/runs").put("a", b"")
-    assert len(seen) == 1
+    with pytest.raises(PermissionError, match="AccessDenied"):
+        open_store("s3://bucket/runs").list()
+    assert len(seen) == 2
 
 
 @pytest.mark.parametrize("place", ["s3:/bucket/a", "s3://", "http://host/a", "file:///a", "s3://key:secret@bucket/a"])

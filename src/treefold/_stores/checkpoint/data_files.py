@@ -5,7 +5,6 @@ import queue
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Collection, Container, Iterable
-from pathlib import Path
 from typing import NamedTuple
 
 from treefold._engine.core import ranges
@@ -64,6 +63,7 @@ from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._stores.checkpoint.callers_copies import CALLERS, CallersCopies, flush_maps, has_the_same_content
 from treefold._stores.checkpoint.contents import FileContents, StatesOnNodes, contents_among
 from treefold._stores.checkpoint.earlier_workers import EarlierWorkers
+from treefold._stores.checkpoint.files import Place
 from treefold._stores.checkpoint.left_files import LeftFiles
 from treefold._stores.checkpoint.skipped_writes import SkippedWrites
 from treefold._system.file_stamps import times_at, with_any_ctime
@@ -161,7 +161,7 @@ class DataFiles:
     def note_job(self, job_id: str) -> None:
         self._add([Use(JOB, job_id, SPECIAL)])
 
-    def check_outputs(self, entry: Path) -> None:
+    def check_outputs(self, entry: Place) -> None:
         """As the call ends, and before its last save."""
         for words, found in (_SPOILT, self.earlier_workers.spoilt()), (_EXPOSED, sorted(self.earlier_workers.exposed)):
             if paths := [path for path in found if not self._ignored.matches(path)]:
@@ -210,7 +210,7 @@ class DataFiles:
             raise error
         return [*self._sealed, {how: [*pairs] for how, pairs in self._open.items()}]
 
-    def adopt(self, lists: list[FileList], entry: Path) -> None:
+    def adopt(self, lists: list[FileList], entry: Place) -> None:
         self._want(self._add(_uses_in(lists)))
         if not self._is_vouched_for:
             self.added_to = self._left_files.added_to(_uses_in(lists))

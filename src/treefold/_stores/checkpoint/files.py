@@ -6,16 +6,18 @@ import json
 import os
 import re
 import stat
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from blake3 import blake3
 
+from treefold._stores.places.bucket import Bucket
 from treefold._system import durable_files
 from treefold._values.arrays import ALIGNMENT, Array, aligned
 
+Place = Path | Bucket
 VERSION = 1
 VALUES_VERSION = 2
 """Only a value that needs its forms has it."""
@@ -56,9 +58,13 @@ class Content:
             hasher.update(piece)
         self.checksum = hasher.hexdigest()
 
+    @property
+    def pieces(self) -> list[Any]:
+        return [self._first_line, f"{self.checksum}\n".encode(), *self._pieces]
+
     def write(self, path: Path, folder: int | None = None) -> None:
         """The name lasts through a power cut only once its folder is synced."""
-        write_whole(path, [self._first_line, f"{self.checksum}\n".encode(), *self._pieces], folder)
+        write_whole(path, self.pieces, folder)
 
 
 def _first_line(version: int) -> bytes:
@@ -87,6 +93,38 @@ def write_whole(path: Path, pieces: list[Any], folder: int | None = None) -> Non
     durable_files.write_whole(path if folder is None else path.name, pieces, folder, _MODE)
 
 
+class Distant(io.RawIOBase):
+    """A file of `nbytes` in an object store. `fetch(start, stop)` gives at least the first of those."""
+
+    def __init__(self, nbytes: int, fetch: Callable[[int, int], memoryview]) -> None:
+        self.nbytes, self._fetch, self._at = nbytes, fetch, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._at = offset + (0, self._at, self.nbytes)[whence]
+        return self._at
+
+    def readinto(self, buffer: Any) -> int:
+        stop = min(self._at + len(buffer), self.nbytes)
+        data = self._fetch(self._at, stop) if self._at < stop else b""
+        buffer[: len(data)] = data
+        self._at += len(data)
+        return len(data)
+
+
+def status_of(file: io.BufferedReader) -> tuple[int, bool]:
+    """Its size, and whether no other user could have written it. In an object store, the store's rules decide that."""
+    if isinstance(file.raw, Distant):
+        return file.raw.nbytes, True
+    status = os.fstat(file.fileno())
+    return status.st_size, status.st_uid == os.geteuid() and not status.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
+
+
 class Loaded(NamedTuple):
     data: Any
     arrays: memoryview
@@ -95,8 +133,8 @@ class Loaded(NamedTuple):
     """Whether no other user could have written it."""
 
 
-def check_version(line: bytes, path: Path) -> None:
-    newest = VALUES_VERSION if path.suffix == ".value" else VERSION
+def check_version(line: bytes, path: Place) -> None:
+    newest = VALUES_VERSION if path.name.endswith(".value") else VERSION
     if (found := re.fullmatch(rb"treefold checkpoint (\d+)\n", line)) and int(found[1]) > newest:
         raise NewerFormat(
             f"{path} is in checkpoint format {int(found[1])}, and this release of treefold knows only format "
@@ -104,30 +142,22 @@ def check_version(line: bytes, path: Path) -> None:
         )
 
 
-def failure(path: Path, error: OSError | MemoryError) -> Damaged:
+def failure(path: Place, error: OSError | MemoryError) -> Damaged:
     kind = Damaged if isinstance(error, FileNotFoundError) else Unreadable
     return kind(f"{path} cannot be read ({error.strerror if isinstance(error, OSError) else 'it is too large'})")
 
 
-def load(path: Path, folder: int | None = None) -> Loaded:
-    try:
-        with reader(path, folder) as file:
-            return read(file, path)
-    except OSError as error:
-        raise failure(path, error) from None
-
-
-def read(file: io.BufferedReader, path: Path) -> Loaded:
+def read(file: io.BufferedReader, path: Place) -> Loaded:
     try:
         file.seek(0)
         check_version(first := file.readline(2 * len(FIRST_LINE)), path)
-        checksum, status = file.read(_CHECKSUM_BYTES), os.fstat(file.fileno())
+        checksum, (nbytes, is_ours) = file.read(_CHECKSUM_BYTES), status_of(file)
         if first not in (FIRST_LINE, _first_line(VALUES_VERSION)) or not re.fullmatch(rb"[0-9a-f]+\n", checksum):
             raise Damaged(f"{path} is damaged")
-        if status.st_size > _LARGEST_INDEX_BYTES and path.suffix == ".index":
+        if nbytes > _LARGEST_INDEX_BYTES and path.name.endswith(".index"):
             raise MemoryError
         text = file.readline()
-        room = np.empty((rest := max(status.st_size - file.tell(), 0)) + 2 * ALIGNMENT, np.uint8)
+        room = np.empty((rest := max(nbytes - file.tell(), 0)) + 2 * ALIGNMENT, np.uint8)
         # The arrays are aligned in the file, and so must be in memory.
         start, padding = (file.tell() - room.ctypes.data) % ALIGNMENT, -file.tell() % ALIGNMENT
         body = room[start : start + rest].data
@@ -137,7 +167,6 @@ def read(file: io.BufferedReader, path: Path) -> Loaded:
     actual = blake3(text, max_threads=blake3.AUTO if rest > 1 << 24 else 1).update(body).hexdigest()
     if checksum != f"{actual}\n".encode():
         raise Damaged(f"{path} is damaged")
-    is_ours = status.st_uid == os.geteuid() and not status.st_mode & (stat.S_IWGRP | stat.S_IWOTH)
     try:
         return Loaded(json.loads(text), body[padding:], actual, is_ours)
     except (ValueError, RecursionError):

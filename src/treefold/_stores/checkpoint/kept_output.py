@@ -10,8 +10,8 @@ import numpy as np
 
 from treefold._engine.core import ranges
 from treefold._report.transcript import Line, Transcript
+from treefold._stores.checkpoint.entry import Entry
 from treefold._stores.checkpoint.files import Content, Damaged
-from treefold._stores.checkpoint.folder import Entry
 from treefold._stores.checkpoint.script import script
 
 _PIECE_BYTES, _HELD_BYTES = 4 << 20, 32 << 20

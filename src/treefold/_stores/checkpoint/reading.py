@@ -7,8 +7,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from treefold._stores.checkpoint.durable import loaded_class
+from treefold._stores.checkpoint.entry import Entry, Index
 from treefold._stores.checkpoint.files import Damaged, Foreign
-from treefold._stores.checkpoint.folder import CheckpointFolder, Entry, Index
+from treefold._stores.checkpoint.folder import CheckpointFolder
 from treefold._values.collect import with_lists
 from treefold._values.window import densify
 

@@ -7,14 +7,15 @@ import secrets
 import sys
 import time
 from collections import Counter, defaultdict
-from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
 
 from treefold._guards.evidence.signatures import is_running_here, this_machine
 from treefold._python.main_frame import MainFrame
-from treefold._stores.checkpoint.folder import ENDED, EXITED, GIVEN_UP_S, NEEDED_BY, RETURNED, CheckpointFolder, Entry
+from treefold._stores.checkpoint.entry import ENDED, EXITED, GIVEN_UP_S, NEEDED_BY, RETURNED, Entry
+from treefold._stores.checkpoint.files import Place
+from treefold._stores.checkpoint.folder import CheckpointFolder, entry_at
 from treefold._stores.places.attempts import Superseded, check_attempt
 
 _ARRAY_TASKS = dict.fromkeys(("SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "JOB_COMPLETION_INDEX"), "")
@@ -28,7 +29,7 @@ class SkippedWrite(NamedTuple):
     left: tuple[str, ...]
     found: str
     """Once it has another state, this run has written it."""
-    entry: Path
+    entry: Place
 
 
 class _Script:
@@ -36,17 +37,17 @@ class _Script:
         self.forget()
 
     def forget(self) -> None:
-        self.finished: set[Path] = set()
+        self.finished: set[Place] = set()
         """The entries whose results it has been given."""
-        self.returned: list[Path] = []
+        self.returned: list[Place] = []
         """Those of them that no other call has followed yet."""
-        self.passed: set[Path] = set()
+        self.passed: set[Place] = set()
         """Further entries of those very calls, as one that was locked and so resumed into a copy."""
-        self.found_to_differ: set[Path] = set()
+        self.found_to_differ: set[Place] = set()
         """Other runs' entries, of which a call has said that it cannot resume them."""
-        self.facts: dict[Path, tuple[float, dict[str, str]]] = {}
+        self.facts: dict[Place, tuple[float, dict[str, str]]] = {}
         """Of the finished entries that it has read, with their times. An entry's facts never change."""
-        self.compacted: set[Path] = set()
+        self.compacted: set[Place] = set()
         """The entries that pruning can do no more to until a script ends."""
         self.skipped_writes: dict[str, SkippedWrite] = {}
         """By real path."""
@@ -72,7 +73,7 @@ class _Script:
         returned, self.returned = self.returned, []
         for path in returned:
             with contextlib.suppress(OSError):
-                Entry(path).set_flag(RETURNED)
+                entry_at(path).set_flag(RETURNED)
 
     def begin_call(self) -> None:
         self.is_cut_short, self._main = True, MainFrame()
@@ -100,7 +101,7 @@ class _Script:
 
     def _end_claims(self, folder: CheckpointFolder, *, is_over: bool) -> None:
         """Its own, and those of the runs that will not ask again."""
-        claims = defaultdict[str, dict[Path, float]](dict)
+        claims = defaultdict[str, dict[Place, float]](dict)
         for entry in folder.entries():
             with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
                 for run, at in entry.needed_by().items():
@@ -108,9 +109,9 @@ class _Script:
         for run, its in claims.items():
             if is_over if run == self.run else self._succeeds(run, its):
                 for path in its:
-                    Entry(path).clear_flags(NEEDED_BY + run)
+                    entry_at(path).clear_flags(NEEDED_BY + run)
 
-    def _succeeds(self, run: str, claims: dict[Path, float]) -> bool:
+    def _succeeds(self, run: str, claims: dict[Place, float]) -> bool:
         """Whether that was given up, or this is its restart. With other arguments, a restart must also get further."""
         if max(claims.values()) > self._began or is_running_here(run.split("-", 2)[-1]):
             return False

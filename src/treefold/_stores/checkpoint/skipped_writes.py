@@ -4,12 +4,12 @@ A later call's save is compared with what the resumed one had left. If that call
 """
 
 from collections.abc import Iterable
-from pathlib import Path
 
 from treefold._errors import InputChanged
 from treefold._guards.evidence.states import ADDED, LEFT, LOGGED, Use, is_of_a_file, real_path_of, size_in
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._stores.checkpoint.contents import StatesOnNodes
+from treefold._stores.checkpoint.files import Place
 from treefold._stores.checkpoint.left_files import left_files
 from treefold._stores.checkpoint.script import SkippedWrite, script
 from treefold._system.file_stamps import with_any_ctime
@@ -30,7 +30,7 @@ class SkippedWrites:
         filled = {it.name for it in uses if it.how in (LEFT, ADDED) and is_of_a_file(it.state) and size_in(it.state)}
         return {*filter(self._ignored.matches, filled)}
 
-    def adopt(self, uses: list[Use], entry: Path) -> None:
+    def adopt(self, uses: list[Use], entry: Place) -> None:
         self._superseded |= {use.name for use in uses if use.how in _WRITES} & script.skipped_writes.keys()
         ignored = self.ignored_among(uses)
         files = [*left_files(use for use in uses if use.name in ignored)]

@@ -3,12 +3,10 @@
 import contextlib
 import functools
 import io
-import os
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, Protocol
 
 from treefold._engine.core import ranges
@@ -18,22 +16,13 @@ from treefold._report.words import first_few
 from treefold._shipping.call.parts import Parts
 from treefold._stores.checkpoint.data_files import FileList, Obstacle
 from treefold._stores.checkpoint.durable import Encoded, FindClass
-from treefold._stores.checkpoint.files import Content, Damaged, Foreign, NewerFormat, Unreadable
-from treefold._stores.checkpoint.folder import (
-    NEEDED_BY,
-    RETURNED,
-    VOID,
-    CheckpointFolder,
-    Entry,
-    Index,
-    Part,
-    this_build,
-)
+from treefold._stores.checkpoint.entry import NEEDED_BY, RETURNED, VOID, Entry, Index, Part, this_build
+from treefold._stores.checkpoint.files import Content, Damaged, Foreign, NewerFormat, Place, Unreadable, status_of
+from treefold._stores.checkpoint.folder import CheckpointFolder, entry_at
 from treefold._stores.checkpoint.kept_output import KeptOutput
 from treefold._stores.checkpoint.script import script
 from treefold._stores.checkpoint.stored import Stored
 from treefold._stores.places.attempts import check_attempt
-from treefold._system.durable_files import exists
 
 KEPT_BYTES = 4 << 20
 """A larger value is kept only on disk, once it is saved."""
@@ -54,7 +43,7 @@ class CallHooks(Protocol):
     def first_changed(self, facts: dict[str, str], files: list[FileList], processor: str) -> str: ...
     def obstacle(self, files: list[FileList], *, is_finished: bool) -> Obstacle | None: ...
     def bad_items(self) -> dict[int, str]: ...
-    def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Path) -> None: ...
+    def adopt(self, facts: dict[str, str], files: list[FileList], bad_items: dict[int, str], entry: Place) -> None: ...
     def untried(self, span: Span) -> dict[int, Any]: ...
     def adopt_untried(self, values: dict[int, Any]) -> None: ...
     def forget_values(self, span: Span) -> None: ...
@@ -131,13 +120,13 @@ class FinishedWork(Parts[Stored]):
         """Those of the parts and of the total in this entry's last save."""
         self._inherited: Index | None = None
         """The earlier run's save, if this one goes on in its entry."""
-        self._nearest: list[tuple[int, float, list[str], Path]] = []
+        self._nearest: list[tuple[int, float, list[str], Place]] = []
         self._blocked: list[tuple[Index, Entry, Obstacle]] = []
         """Saves of this job of which no item can be used."""
         self._damage: list[Damaged] = []
-        self._written: set[Path] = set()
+        self._written: set[Place] = set()
         """The entries that this call has saved to."""
-        self._adopted: set[Path] = set()
+        self._adopted: set[Place] = set()
         """Those of this very job that it has resumed from."""
         self._job_id = ""
         self.saved: ranges.Ranges = []
@@ -170,7 +159,7 @@ class FinishedWork(Parts[Stored]):
     def doubtful_jobs(self) -> set[str]:
         """Earlier runs of this one whose entries are still held, which does not show that their callers live."""
         jobs = set[str]()
-        for entry in map(Entry, self._adopted - {self.path}):
+        for entry in map(entry_at, self._adopted):
             with contextlib.suppress(FileNotFoundError):
                 jobs.update(entry.jobs() if entry.may_be_held_by_the_dead() else ())
         return jobs
@@ -292,7 +281,7 @@ class FinishedWork(Parts[Stored]):
     def _take_up(self, found: _Match, processors: set[str]) -> None:
         """Another job keeps its entry, and so does one that is still running. What they have is saved again."""
         entry, match = found.entry, found
-        is_mine = found.is_the_same_job and entry.claim()
+        is_mine = found.is_the_same_job and entry.take_over()
         try:
             for readings_left in reversed(range(_MOST_READINGS)):
                 if match.is_outdated():  # It was read before it was locked, or its writer goes on.
@@ -357,7 +346,7 @@ class FinishedWork(Parts[Stored]):
             return
         with contextlib.suppress(OSError), contextlib.ExitStack() as unless_kept:
             file = unless_kept.enter_context(entry.open(held.file))
-            if os.fstat(file.fileno()).st_size > KEPT_BYTES:
+            if status_of(file)[0] > KEPT_BYTES:
                 held.leave_in(file, functools.partial(_read_back, entry, Part(span, held.file), self._job.import_class))
                 unless_kept.pop_all()
 
@@ -457,16 +446,16 @@ class FinishedWork(Parts[Stored]):
         """The job has proved to depend on the schedule, so none of its values can be used. It may raise `OSError`."""
         self._reject({*self._written, *self._adopted})
 
-    def _reject(self, paths: set[Path]) -> None:
-        self.saved, failures = [], []
+    def _reject(self, paths: set[Place]) -> None:
+        self.saved, failures = [], {}
         for path in paths | {self.path}:
             try:
-                Entry(path).set_flag(VOID)
+                entry_at(path).set_flag(VOID)
             except OSError as error:
-                failures.append(OSError(error.errno, error.strerror, str(path)))
+                failures[path] = OSError(error.errno, error.strerror, str(path))
         self._entry.remove()
-        for failure in failures:
-            if exists(failure.filename):
+        for path, failure in failures.items():
+            if entry_at(path).exists():
                 raise failure
 
     def withdraw(self) -> None:
@@ -483,7 +472,7 @@ class FinishedWork(Parts[Stored]):
             self.saved = ranges.union(part.span for part in self._inherited.parts)
 
     @property
-    def path(self) -> Path:
+    def path(self) -> Place:
         return self._entry.path
 
     def close(self) -> None:

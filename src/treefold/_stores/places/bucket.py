@@ -3,6 +3,8 @@
 import contextlib
 import datetime
 import errno
+import functools
+import os
 import re
 import secrets
 import time
@@ -20,6 +22,7 @@ _MOST_PIECES = 9_000  # S3 takes 10,000 parts.
 _LEAST_TRIES = 3
 _RETRIES = {"max_retries": 3, "retry_timeout": datetime.timedelta(seconds=OUTAGE_S)}
 """obstore's own, which repeat one part of an upload."""
+_REFUSED = re.compile(r"status code: 40[13]\b")  # obstore has classes for these, but not in a listing.
 _WRITER = "treefoldwriter"  # Azure takes only identifiers.
 
 
@@ -50,11 +53,11 @@ class _Client:
         while True:
             try:
                 answer = request()
-            except (self.errors.PermissionDeniedError, self.errors.UnauthenticatedError) as error:
-                raise OSError(errno.EACCES, _gist(error), place) from None
             except FileNotFoundError as error:
                 raise OSError(errno.ENOENT, _gist(error), place) from None
             except (self.errors.BaseError, _TryAgain) as error:
+                if _REFUSED.search(str(error)):
+                    raise OSError(errno.EACCES, _gist(error), place) from None
                 if (tries := tries + 1) >= _LEAST_TRIES and time.monotonic() >= deadline:
                     self._has_answered = False
                     raise OSError(errno.EIO, _gist(error), place) from None
@@ -62,6 +65,12 @@ class _Client:
             else:
                 self._has_answered = True
                 return answer
+
+
+@functools.lru_cache(8)
+def _client_for(url: str, pid: int, environment: object) -> _Client:
+    """An inversion makes thousands of calls, which share its connections."""
+    return _Client(url)
 
 
 class _TryAgain(Exception):
@@ -82,7 +91,8 @@ class Bucket(Store):
     @classmethod
     def at(cls, url: str) -> Self:
         """It sends no request."""
-        return cls(url.rstrip("/"), "", _Client(url.rstrip("/")))
+        url = url.rstrip("/")
+        return cls(url, "", _client_for(url, os.getpid(), frozenset(os.environ.items())))
 
     def __str__(self) -> str:
         return self.url
