@@ -11,7 +11,7 @@ from typing import Any, Protocol
 
 from treefold._engine.core import ranges
 from treefold._engine.core.tree import Span, first_span
-from treefold._errors import InputChanged
+from treefold._errors import InputChanged, NotSerializable
 from treefold._report.words import first_few
 from treefold._shipping.call.parts import Parts
 from treefold._stores.checkpoint.data_files import FileList, Obstacle
@@ -132,6 +132,9 @@ class FinishedWork(Parts[Stored]):
         self.saved: ranges.Ranges = []
         self.failure = ""
         """Why the last save failed, if it did."""
+        self.is_saving = True
+        self.on_unsavable: Callable[[NotSerializable], None] | None = None
+        """For a call that has not asked for a checkpoint. It is told in place of the caller."""
 
     @property
     def has_large_values(self) -> bool:
@@ -192,6 +195,13 @@ class FinishedWork(Parts[Stored]):
                 self._say(f"starting afresh, since this job differs from what is saved in {first_few(differences)}")
         elif self._damage:
             self._say("starting afresh")
+
+    def differences(self) -> list[str]:
+        """After `resume`, if the folder has saves of another job and none of this one."""
+        if self._adopted:
+            return []
+        nearest = min(self._nearest, key=lambda each: each[:3], default=None)
+        return ["its items"] if self._parts else nearest[2] if nearest else []
 
     def _matches(self, processors: set[str]) -> list[_Match]:
         return [match for entry in self._worth_reading() if (match := self._match(entry, processors))]
@@ -357,9 +367,20 @@ class FinishedWork(Parts[Stored]):
     # Going on
 
     def add(self, span: Span, value: Any, processor: str) -> None:
-        self._job.encode(value)  # Nothing is merged that could not be saved.
+        with self._tolerating_the_unsavable():
+            if self.is_saving:
+                self._job.encode(value)  # Nothing is merged that could not be saved.
         super().add(span, value, processor)
         self._items[span] = self._job.digest_of_items(span)
+
+    @contextlib.contextmanager
+    def _tolerating_the_unsavable(self) -> Iterator[None]:
+        try:
+            yield
+        except NotSerializable as error:
+            if not self.on_unsavable:
+                raise
+            self.on_unsavable(error)
 
     def drop_the_lost(self) -> ranges.Ranges:
         """After a `LostValue`. It gives the items that have none now."""
@@ -376,6 +397,11 @@ class FinishedWork(Parts[Stored]):
 
     def save(self) -> None:
         """A failure costs only this save."""
+        with self._tolerating_the_unsavable():
+            if self.is_saving:
+                self._save()
+
+    def _save(self) -> None:
         if self._saved_spans == self._spans or not self._parts:
             return
         try:
