@@ -13,7 +13,7 @@ import signal
 import sys
 from collections.abc import Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from treefold._engine.wire.addresses import join_address, port_range, split_address
 from treefold._engine.wire.keys import ACCOUNTS_KEY, NODES_KEY
@@ -123,6 +123,7 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
     only = status.add_mutually_exclusive_group()
     only.add_argument("--job", metavar="NAME_OR_ID", help="show how far that job is, and what holds it up")
     only.add_argument("--run", dest="id", metavar="RUN", help="show that submitted run, as its store has it")
+    status.add_argument("--stacks", action="store_true", help="with --job: show where its longest items are")
     status.add_argument("--watch", action="store_true", help="show it again every two seconds, until Ctrl-C")
     status.set_defaults(run=_status)
 
@@ -365,19 +366,27 @@ def _status_of_a_run(args: argparse.Namespace) -> int:
 
 
 def _status(args: argparse.Namespace) -> int:
+    if args.stacks and args.job is None:
+        raise ValueError("--stacks needs --job NAME_OR_ID")
     if args.id is not None:
         return _status_of_a_run(args)
     if args.store:
         raise ValueError("--store needs --run RUN")
+    from treefold._engine.wire.protocol import AskOverview
     from treefold._report.job_status import format_job
+    from treefold._report.stacks import format_stacks, with_stacks
     from treefold._report.status import format_status
     from treefold._report.watch import watch
 
+    def ask(stacks: str = "") -> list[dict[str, Any]]:
+        return cluster._await(cluster._session.overview(AskOverview(args.job, stacks)))
+
     def look() -> str:
-        nodes = cluster._await(cluster._session.overview(args.job))
+        nodes = with_stacks(ask) if args.stacks else ask()
         if args.json:
             return json.dumps(nodes, indent=None if args.watch else 2)
-        return format_status(nodes) if args.job is None else format_job(nodes, args.job)
+        text = format_status(nodes) if args.job is None else format_job(nodes, args.job)
+        return f"{text}\n\n{format_stacks(nodes)}" if text and args.stacks else text
 
     unknown = f"no job has the id or the name {args.job!r}; `treefold status` lists them"
     with _connect(args) as cluster:

@@ -200,6 +200,10 @@ def test_only_its_owner_and_the_administrator_see_or_cancel_a_job(machine, ana, 
             for path in (f"/proc/{own}/fd", f"/proc/{node.pid}/fd"):  # where shared memory is
                 assert "PermissionError" in ben(f"call(lambda _: os.listdir('{path}'))")
         wait_until(lambda: job in command(machine, "ana", key_for("ana"), "status"))
+        stacks = "status", "--job", job, "--stacks"
+        assert "no job has the id" in command(machine, "ben", key_for("ben"), *stacks)
+        wait_until(lambda: ", process " in command(machine, "ana", key_for("ana"), *stacks))
+        wait_until(lambda: ", process " in command(machine, "root", NODES_KEY, *stacks))
         wait_until(lambda: job in command(machine, "root", NODES_KEY, "cancel", "survey"))
 
     assert "cancelled by root@" in ana(f"call({waiting_at('never')}, name='survey')", meanwhile)

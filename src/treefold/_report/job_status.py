@@ -31,14 +31,14 @@ def _summary(job: RunningJob, nodes: Sequence[Node]) -> str:
         ("State", job.state + (f"; {count(told['nodes_lost'], 'node')} lost" if told.get("nodes_lost") else "")),
         ("Done", f"{job.items} items" + (f" after {duration(told['elapsed_s'])}" if told else "")),
         ("Workers", f"{job.workers:,}" + f"; an item has taken {duration(mean_s)} on average" * bool(mean_s)),
-        ("Time left", _time_left(job)),
-        *(("Waits for", each) for each in _waits(job, nodes) or ["nothing but its own work"]),
-        *(("Sat out", f"{each['address']}: {each['failure']}") for each in _failed(job)[:3]),
+        ("Time left", time_left(job)),
+        *(("Waits for", each) for each in waits_of(job, nodes) or ["nothing but its own work"]),
+        *(("Sat out", f"{each['address']}: {each['failure']}") for each in failed_shares(job)[:3]),
     ]
     return "\n".join(f"{label:<11}{as_text(text)}".rstrip() for label, text in lines)
 
 
-def _failed(job: RunningJob) -> list[dict[str, Any]]:
+def failed_shares(job: RunningJob) -> list[dict[str, Any]]:
     return [share for share in job.shares if share["failure"]]
 
 
@@ -47,23 +47,24 @@ def _mean_item_s(job: RunningJob) -> float:
     return float(sum(share["busy_s"] for share in job.shares) / items) if items else 0.0
 
 
-def _tasks(job: RunningJob) -> list[dict[str, Any]]:
+def longest_tasks(job: RunningJob) -> list[dict[str, Any]]:
     tasks = (task | {"address": share["address"]} for share in job.shares for task in share["longest"])
     return sorted(tasks, key=lambda task: -task["seconds"])[:MOST_TASKS]
 
 
-def _time_left(job: RunningJob) -> str:
+def time_left(job: RunningJob) -> str:
     """The caller goes by its pace so far, which says nothing of an item that is unlike the others."""
     left_s, mean_s = job.progress.get("remaining_s"), _mean_item_s(job)
     if job.progress.get("phase") == "reduce":
         return "that of the reduction"
-    for task in _tasks(job)[:1] if mean_s else ():
+    for task in longest_tasks(job)[:1] if mean_s else ():
         if task["seconds"] > max(OVERDUE_TIMES * mean_s, left_s or 0, 1):
-            return f"unknown, since {_name(task)} has run {task['seconds'] / mean_s:,.0f} times as long as the average"
+            times = task["seconds"] / mean_s
+            return f"unknown, since {name_of_task(task)} has run {times:,.0f} times as long as the average"
     return "unknown" if left_s is None or job.progress["waiting_for"] else f"about {duration(left_s)}"
 
 
-def _waits(job: RunningJob, nodes: Sequence[Node]) -> list[str]:
+def waits_of(job: RunningJob, nodes: Sequence[Node]) -> list[str]:
     if job.is_silent:
         return ["its caller, which is paused, cut off or gone"]
     waits = [job.progress.get("waiting_for", "")]
@@ -93,13 +94,18 @@ def _rivals(job: RunningJob, nodes: Sequence[Node], addresses: list[str]) -> str
 
 def _longest(job: RunningJob) -> str:
     rows = [
-        [_name(task), task["address"], duration(task["seconds"]), duration(task["idle_s"]) * bool(task["idle_s"])]
-        for task in _tasks(job)
+        [
+            name_of_task(task),
+            task["address"],
+            duration(task["seconds"]),
+            duration(task["idle_s"]) * bool(task["idle_s"]),
+        ]
+        for task in longest_tasks(job)
     ]
     return table(["RUNNING LONGEST", "NODE", "FOR", "NO CPU OR I/O FOR"], rows) if rows else ""
 
 
-def _name(task: dict[str, Any]) -> str:
+def name_of_task(task: dict[str, Any]) -> str:
     start, stop = task["items"]
     items = f"item {start}" if stop == start + 1 else f"items {start} to {stop - 1}"
     return items if task["kind"] == "map" else f"op on {items}"

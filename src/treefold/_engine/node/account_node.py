@@ -74,7 +74,7 @@ class _AccountsNode(Node):
         elif isinstance(message, Allowance):
             self._runtime.allow(message)
         elif isinstance(message, AskOverview):
-            self._root.send(Overview(self._overview(message.job)))
+            self._root.send(Overview(self._overview(message)))
         elif isinstance(message, CancelFor):
             self._cancel(message.call, message.by)
         else:

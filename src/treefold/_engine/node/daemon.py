@@ -256,13 +256,13 @@ class Node(Presence):
                     control.send(self._head.supply(self._membership.address))
                 control.send(members)
             elif isinstance(message, AskOverview):
-                control.send(Overview(self._overview(message.job)))
+                control.send(Overview(self._overview(message)))
             elif isinstance(message, AskStamp | AskStates):
                 unawaited(self._stampers.submit(look_at_files, message))
             elif isinstance(message, AskVersions | AskToImitate):
                 unawaited(self._stampers.submit(send_versions, message))
             elif isinstance(message, Drain):
-                if not (message.only_if_idle and any(map(has_work, runtime.overview()["jobs"]))):
+                if not (message.only_if_idle and any(map(has_work, runtime.overview(AskOverview())["jobs"]))):
                     runtime.leave(is_terminated=False)
             elif isinstance(message, Cancel):
                 self._cancel(message.call, hello.owner)
@@ -300,8 +300,8 @@ class Node(Presence):
             del self._cancelled[next(iter(self._cancelled))]
         (self._head or self._runtime).cancel(job, by)
 
-    def _overview(self, inspected: str | None) -> dict[str, Any]:
+    def _overview(self, question: AskOverview) -> dict[str, Any]:
         facts = {"workers": self._workers, "memory_bytes": self._memory, "processor": self._processor}
         facts |= {"runs": self._runs.overview()}
         facts |= self._on_demand.facts() if self._on_demand else {}
-        return facts | self._runtime.overview(inspected) | ({"calls": self._head.calls()} if self._head else {})
+        return facts | self._runtime.overview(question) | ({"calls": self._head.calls()} if self._head else {})

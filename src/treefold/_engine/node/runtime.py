@@ -16,6 +16,7 @@ from treefold._engine.core.node import commands as do
 from treefold._engine.core.node.allowances import Allowance
 from treefold._engine.core.node.commands import ValueId
 from treefold._engine.core.node.inspection import inspect
+from treefold._engine.core.node.job import NodeJob
 from treefold._engine.core.node.scheduler import Scheduler
 from treefold._engine.core.parcels import Keep
 from treefold._engine.core.stand_ins import Makers
@@ -30,12 +31,14 @@ from treefold._engine.node.offers import offer
 from treefold._engine.node.owners import Owners
 from treefold._engine.node.parcels import Parcels
 from treefold._engine.node.pythons import Pythons
+from treefold._engine.node.stacks import Stacks
 from treefold._engine.node.tasks import Tasks
 from treefold._engine.node.values import Values
 from treefold._engine.partials.joined import head
 from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.pool import Cancelled
 from treefold._engine.wire.protocol import (
+    AskOverview,
     Held,
     Later,
     Offer,
@@ -73,7 +76,7 @@ class Runtime:
         self.scheduler.ledger.most_bytes = most_shared_bytes(memory)
         self.node, self.pythons = node, Pythons()
         self.clients: dict[DriverId, Client] = {}
-        self.chronicle = Chronicle()
+        self.chronicle, self._stacks = Chronicle(), Stacks()
         self.chores = Threads(4, "treefold-chore")
         self._loop = asyncio.get_running_loop()
         self._store = BlockStore(memory, self.chores)
@@ -150,7 +153,7 @@ class Runtime:
     def end_idle_workers(self) -> None:
         self._owners.post(None, self.scheduler.budget.end_idle_workers)
 
-    def overview(self, inspected: str | None = None) -> dict[str, Any]:
+    def overview(self, question: AskOverview) -> dict[str, Any]:
         scheduler = self.scheduler
         jobs = [
             {
@@ -166,7 +169,7 @@ class Runtime:
                 "running": len(scheduler.workers.working_for(job)),
                 "state": "ready" if job.may_map else "fetching" if job.admitted else job.state,
             }
-            | (inspect(job, scheduler.workers, time.monotonic()) if inspected in (job.id, job.admit.name) else {})
+            | (self._details(job, question) if question.job in (job.id, job.admit.name) else {})
             for job in scheduler.jobs.values()
         ]
         memory = {"memory_used_bytes": scheduler.budget.used_bytes(), "cache_bytes": scheduler.ledger.cached_bytes}
@@ -181,8 +184,14 @@ class Runtime:
                 if scheduler.store.parcels(client.id)
             ],
             "leaving": bool(scheduler.departure),
-            **self.chronicle.overview(inspected),
+            **self.chronicle.overview(question.job),
         }
+
+    def _details(self, job: NodeJob, question: AskOverview) -> dict[str, Any]:
+        details = inspect(job, self.scheduler.workers, time.monotonic(), self._tasks.pid_of)
+        if question.stacks:
+            details["stacks"] = self._stacks.of(question.stacks, job.id, details["longest"])
+        return details
 
     # From the threads that move bytes
 

@@ -68,6 +68,11 @@ def worker_of(pid: int) -> int | None:
     return None if (mark := mark_of(pid)) is None else mark % _A_RANK - _FIRST_MARK
 
 
+def rank_of(pid: int) -> int | None:
+    number = max(mark_of(pid) or 0, 0) // _A_RANK
+    return number - 1 if number else None
+
+
 def mark_of(pid: int) -> int | None:
     with contextlib.suppress(OSError):  # It has changed its user.
         return resource.prlimit(pid, _RLIMIT_LOCKS)[0]

@@ -1,9 +1,10 @@
 """What a job is doing on one node, for `treefold status --job`."""
 
 import heapq
+from collections.abc import Callable
 from typing import Any
 
-from treefold._engine.core.node.commands import Task
+from treefold._engine.core.node.commands import Task, WorkerId
 from treefold._engine.core.node.job import NodeJob
 from treefold._engine.core.node.workers import WorkerState, WorkerTable
 from treefold._engine.core.tree import length
@@ -11,8 +12,8 @@ from treefold._engine.core.tree import length
 MOST_TASKS = 10
 
 
-def inspect(job: NodeJob, workers: WorkerTable, now: float) -> dict[str, Any]:
-    tasks = (_describe(worker, worker.task, now) for worker in workers.working_for(job) if worker.task)
+def inspect(job: NodeJob, workers: WorkerTable, now: float, pid_of: Callable[[WorkerId], int]) -> dict[str, Any]:
+    tasks = (_describe(it, it.task, now) | {"pid": pid_of(it.id)} for it in workers.working_for(job) if it.task)
     work = job.folding.work
     return {
         "longest": heapq.nlargest(MOST_TASKS, tasks, key=lambda task: task["seconds"]),
