@@ -182,9 +182,9 @@ def test_misuse_is_refused_by_name(cluster, tmp_path):
     values, add = cluster.persist(abs, range(4)), operator.add
     with pytest.raises(ValueError, match="equal lengths, not 4, 3"):
         values.zip(range(3))
+    with pytest.raises(ValueError, match="verify= cannot be used with a Persisted"):
+        cluster.map_reduce(len, add, values.zip("abcd"), verify=1)
     for option in ({"checkpoint": tmp_path / "saves"}, {"verify": 1}):
-        with pytest.raises(ValueError, match=f"{min(option)}= cannot be used with a Persisted"):
-            cluster.map_reduce(len, add, values.zip("abcd"), **option)
         with pytest.raises(TypeError, match=f"persist takes no {min(option)}="):
             cluster.persist(abs, range(4), **option)
     assert not os.listdir(tmp_path)

@@ -13,8 +13,8 @@ from treefold._shipping.pack.identity import Originals
 from treefold._shipping.pack.persistence import ValueCodec
 
 
-def digest_of_value(value, key=bytes(value_digests.KEY_BYTES)):
-    return encode_value(value, ValueCodec(Originals()), key).digest
+def digest_of_value(value):
+    return encode_value(value, ValueCodec(Originals())).digest
 
 
 @dataclasses.dataclass
@@ -63,13 +63,13 @@ def test_the_identity_of_strings_and_the_order_of_sets_do_not_count():
 def test_any_bit_of_a_large_array_counts_and_so_does_the_order_of_its_parts(monkeypatch):
     monkeypatch.setattr(value_digests, "_TAGGED_BYTES", part := 1 << 16)
     random = np.random.default_rng(0)
-    array, key = random.integers(256, size=3 * part + 5, dtype="u1"), random.bytes(16)
+    array = random.integers(256, size=3 * part + 5, dtype="u1")
     others = [np.concatenate([array[part : 2 * part], array[:part], array[2 * part :]]), array.view("i1")]
     for at in (0, part - 1, part, -1):
         others.append(array.copy())
         others[-1][at] ^= 1
-    assert digest_of_value([array], key) == digest_of_value([array.copy()], key) != digest_of_value([array])
-    assert len({digest_of_value(each, key) for each in [array, *others]}) == 1 + len(others)
+    assert digest_of_value([array]) == digest_of_value([array.copy()])
+    assert len({digest_of_value(each) for each in [array, *others]}) == 1 + len(others)
 
 
 class Gather(np.ndarray):
@@ -104,7 +104,7 @@ def test_all_that_is_stored_counts(kind):
 
 
 def test_only_a_librarys_objects_are_taken_for_irreplaceable():
-    found = [it for it in VALUES if encode_value(it, ValueCodec(Originals()), bytes(16)).is_irreplaceable]
+    found = [it for it in VALUES if encode_value(it, ValueCodec(Originals())).is_irreplaceable]
     assert [*map(type, found)] == [np.ma.MaskedArray]
 
 
@@ -133,7 +133,7 @@ def test_a_subclass_of_set_counts_by_its_members_and_attributes(kind):
 
 
 def test_a_set_that_pickles_in_its_own_way_is_irreplaceable():
-    assert encode_value(ListedCells([0, 8]), ValueCodec(Originals()), bytes(16)).is_irreplaceable
+    assert encode_value(ListedCells([0, 8]), ValueCodec(Originals())).is_irreplaceable
 
 
 @pytest.mark.parametrize("count", [3, 14])
@@ -141,4 +141,4 @@ def test_a_graph_of_sets_with_too_many_paths_is_irreplaceable(count):
     cells = [Cell() for _ in range(count)]
     for cell in cells:
         cell.neighbours = {*cells} - {cell}
-    assert encode_value(cells, ValueCodec(Originals()), bytes(16)).is_irreplaceable == (count > 3)
+    assert encode_value(cells, ValueCodec(Originals())).is_irreplaceable == (count > 3)

@@ -30,14 +30,22 @@ class Checkpointing(Purpose):
     suits_a_crew = False
 
     def __init__(
-        self, cluster: Connection, call: Call, path: str | os.PathLike[str], preflight: Preflight, warm: WarmWorkers
+        self,
+        source: Purpose,
+        cluster: Connection,
+        call: Call,
+        path: str | os.PathLike[str],
+        preflight: Preflight,
+        warm: WarmWorkers,
     ) -> None:
+        """`source` packs the items."""
         with preflight.waiting_for("the checkpoint's folder", 0, 0):  # before a generator is drawn or an item verified
             preflight.aside(check_attempt)
             folder = preflight.aside(lambda: CheckpointFolder(path))
             preflight.aside(lambda: folder.first_entry().remove())
         self._session, self._loop, self._call = cluster._session, cluster._loop, call
         self._folder, self._preflight, self._warm = folder, preflight, warm
+        self._source, self._persisted = source, source.persisted_facts()
 
     def pack(self, fn: Any, op: Any, items: Any, given: CallOptions, **how: Any) -> CheckpointedJob:
         loop, states, tick = self._loop, self._session.node_states, self._preflight.tick
@@ -49,10 +57,12 @@ class Checkpointing(Purpose):
             return loop.run(states.of(uses, most_nodes, counts), tick)
 
         self._progress = given["progress"]
-        packed = weakref.ref(job := CheckpointedJob(fn, op, items, given, states_on_nodes=states_on_nodes, **how))
+        make = functools.partial(CheckpointedJob, states_on_nodes=states_on_nodes, persisted=self._persisted)
+        packed = weakref.ref(job := self._source.pack_as(make, fn, op, items, given, **how))
         return job
 
     def prepare(self, launch: Launch[PackedJob], links: list[Link]) -> None:
+        self._source.prepare(launch, links)
         call, preflight, packed, admit = self._call, self._preflight, launch.source, launch.admit
         assert isinstance(packed, CheckpointedJob)
         self._session.printing.keep(admit.job, packed.output.transcript)
@@ -75,7 +85,10 @@ class Checkpointing(Purpose):
             self._stop(saver.work.doubtful_jobs(), only_if_silent=True)
             saver.work.note_job(admit.job)
             packed.data_files.note_job(admit.job)
-        admit.environment += self._warm.token_for(call.job, (admit.kind, admit.evidence, packed.folder))
+        if live := self._persisted.live:  # Each kind of call would else build them anew, whenever the kind changes.
+            admit.environment += self._warm.token_for_live(live, admit.evidence, packed.folder)
+        else:
+            admit.environment += self._warm.token_for(call.job, (admit.kind, admit.evidence, packed.folder))
         admit.earlier_jobs = packed.data_files.earlier_workers.latest_jobs()
         if not saver.work.is_complete:
             packed.data_files.earlier_workers.spare_open_files()

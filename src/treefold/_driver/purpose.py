@@ -1,5 +1,6 @@
 """What differs between calls as they start. `imap`, `persist` and `checkpoint=` each have a subclass."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -11,8 +12,10 @@ from treefold._engine.core.messages import Admit
 from treefold._ops.initial import empty_result
 from treefold._options import CallOptions
 from treefold._shipping.call.packed_job import PackedJob
+from treefold._stores.checkpoint.call import PersistedFacts
 
 AnySource = TypeVar("AnySource", bound=Source)
+AJob = TypeVar("AJob", bound=PackedJob)
 
 
 @dataclass
@@ -33,7 +36,13 @@ class Purpose:
     suits_a_crew = True
 
     def pack(self, fn: Any, op: Any, items: Any, given: CallOptions, **how: Any) -> PackedJob:
-        return PackedJob(fn, op, items, given, **how)
+        return self.pack_as(PackedJob, fn, op, items, given, **how)
+
+    def pack_as(self, make: Callable[..., AJob], fn: Any, op: Any, items: Any, given: CallOptions, **how: Any) -> AJob:
+        return make(fn, op, items, given, **how)
+
+    def persisted_facts(self) -> PersistedFacts:
+        return PersistedFacts()
 
     def empty_result(self, given: CallOptions) -> Any:
         return empty_result(given["initial"])

@@ -41,7 +41,7 @@ class Parcelling:
         """It is encoded at once, since `fn` may fill the same buffer again."""
         self._codec = self._codec or ValueCodec(self._job)
         try:
-            encoded, index = encode_value(value, self._codec, self._job.manifest.persistence.key), self._position[0] - 1
+            encoded, index = encode_value(value, self._codec), self._position[0] - 1
         except NotSerializable as error:
             raise NotSerializable(f"{error}. With persist(..., live=True) it needs no pickle.") from error.__cause__
         if (is_large := encoded.nbytes >= LARGE_VALUE_BYTES) or index != self._start + len(self._values):

@@ -25,6 +25,7 @@ _BARE = {int, bool, str, bytes, type(None), float, *(np.dtype(code).type for cod
 
 class DigestingCodec(Codec, Protocol):
     def pickler(self) -> Any: ...
+    def token_of(self, obj: Any) -> int | None: ...
 
     def pickles_alike(self, kind: type) -> bool:
         """Whether two objects of it that were made alike are known to have the same pickle."""
@@ -45,13 +46,13 @@ class Encoded(NamedTuple):
         return self if isinstance(self.stored, bytes) else self._replace(stored=_as_bytes(self.stored))
 
 
-def encode_value(value: Any, codec: DigestingCodec, key: bytes) -> Encoded:
+def encode_value(value: Any, codec: DigestingCodec) -> Encoded:
     if type(value) in _BARE and value == value:
         stored = pickle.dumps(value)
         return Encoded(blake3(stored).digest(DIGEST_BYTES), stored, True, len(stored))
     pickled, kinds = PickledValue(value, "", codec), set[type]()
     try:
-        name = digest_of_value(value, key, codec.pickler, kinds)
+        name = digest_of_value(value, codec.pickler, codec.token_of, kinds)
     except (RecursionError, ValueError):  # Without a memo, pickle cannot go as deep.
         return Encoded(digest(memoryview(_as_bytes(pickled))), pickled, False, pickled.form.nbytes, True)
     has_a_sets_order = any(issubclass(kind, set | frozenset) and not pickles_as_a_set(kind) for kind in kinds)

@@ -1,6 +1,7 @@
 """A digest that a value has again wherever it is computed again. Its pickle depends on addresses, and this does not."""
 
 import copyreg
+import enum
 import marshal
 import pickle
 import types
@@ -24,7 +25,8 @@ _LEAST_TAGGED_BYTES, _TAGGED_BYTES = 64 << 10, 64 << 20
 _LONG_DOUBLE = np.dtype(np.longdouble)
 _LONG_DOUBLE_BYTES = 10 if np.finfo(_LONG_DOUBLE).nmant == 63 else _LONG_DOUBLE.itemsize
 """On x86 it has arbitrary bytes behind it."""
-KEY_BYTES = 16
+_CIPHER = AESGCM(blake3(b"treefold's digests of values").digest(16))
+"""Its key is fixed, so that a checkpoint can compare the values of two runs. No value may be made to suit it."""
 
 
 def is_plain_array(value: Any) -> bool:
@@ -37,10 +39,19 @@ def pickles_as_a_set(kind: Any) -> bool:
     return kind.__reduce__ in (set.__reduce__, frozenset.__reduce__) and kind.__reduce_ex__ is object.__reduce_ex__
 
 
-def digest_of_value(value: Any, key: bytes, new_pickler: Callable[[], Any], kinds: set[type]) -> bytes:
+def lasting_name(obj: Any) -> str:
+    """What another run of the script calls a class, or an enum's member. It is empty for all else."""
+    if issubclass(type(obj), enum.Enum):
+        return f"{lasting_name(type(obj))}.{obj._name_}" if obj._name_ else ""
+    return f"{obj.__module__}.{obj.__qualname__}" if issubclass(type(obj), type) else ""
+
+
+def digest_of_value(
+    value: Any, new_pickler: Callable[[], Any], token_of: Callable[[Any], int | None], kinds: set[type]
+) -> bytes:
     """It covers all that such a pickler stores. `kinds` gets the types of the parts that are not plain numbers or text.
 
-    Only digests under one key can be compared. It has to be chosen at random, whatever the values.
+    A class of the caller's counts by its `lasting_name`, since its pickle has its address.
     It raises `ValueError` or `RecursionError` for a value that is too tangled or too deep.
     """
     readings, members = Counter[int](), dict[int, Any]()
@@ -71,9 +82,11 @@ def digest_of_value(value: Any, key: bytes, new_pickler: Callable[[], Any], kind
             seen[id(obj)] = len(seen), obj
             kinds.add(kind)
             if kind is np.ndarray and obj.dtype.kind in "biufc":
-                return _of_an_array(obj, key)
+                return _of_an_array(obj)
+            if (name := lasting_name(obj)) and token_of(obj):
+                return "named", name
             if issubclass(kind, np.longdouble | np.clongdouble):
-                return (_of_an_array(np.asarray(obj), key),)
+                return (_of_an_array(np.asarray(obj)),)
             if kind in (np.ndarray, np.void) and obj.dtype.names:  # It may have arbitrary bytes between its fields.
                 return kind, obj.dtype, [obj[name] for name in obj.dtype.names]
             if issubclass(kind, np.ma.MaskedArray) and obj is not np.ma.masked:
@@ -86,7 +99,7 @@ def digest_of_value(value: Any, key: bytes, new_pickler: Callable[[], Any], kind
         pickler.fast, pickler.persistent_id = True, stand_in  # A memo would tell equal strings apart.
         try:
             pickler.dump(part)
-            hasher = blake3(b"".join(_of_an_array(array, key) for array, _ in pickler.arrays))
+            hasher = blake3(b"".join(_of_an_array(array) for array, _ in pickler.arrays))
         finally:
             seen.clear()  # These functions are in a cycle.
         for frame in pickler.frames:
@@ -94,21 +107,21 @@ def digest_of_value(value: Any, key: bytes, new_pickler: Callable[[], Any], kind
         return hasher.digest(DIGEST_BYTES)
 
     try:
-        return _of_an_array(value, key) if is_plain_array(value) else of_a_part(value, [])
+        return _of_an_array(value) if is_plain_array(value) else of_a_part(value, [])
     finally:
         members.clear()
 
 
-def _of_an_array(array: Any, key: bytes) -> bytes:
+def _of_an_array(array: Any) -> bytes:
     order = memory_order(array)
     form = f"{array.dtype.str}{array.dtype.metadata}{array.shape}{order}".encode()
     data = (array.transpose(order) if order else array).ravel().view(np.uint8)
     if array.dtype.char in "gG" and array.dtype.isnative:
         data = data.reshape(-1, _LONG_DOUBLE.itemsize)[:, :_LONG_DOUBLE_BYTES].ravel()
-    return digest(memoryview(form), data.data if len(data) < _LEAST_TAGGED_BYTES else _tags(data.data, key))
+    return digest(memoryview(form), data.data if len(data) < _LEAST_TAGGED_BYTES else _tags(data.data))
 
 
-def _tags(data: memoryview, key: bytes) -> memoryview:
+def _tags(data: memoryview) -> memoryview:
     """GMAC keeps up with memory, and BLAKE3 does not. Two different parts get one tag under 1 key in 2 ** 105."""
-    cipher, starts = AESGCM(key), range(0, len(data), _TAGGED_BYTES)
-    return memoryview(b"".join(cipher.encrypt(at.to_bytes(12), b"", data[at : at + _TAGGED_BYTES]) for at in starts))
+    starts = range(0, len(data), _TAGGED_BYTES)
+    return memoryview(b"".join(_CIPHER.encrypt(at.to_bytes(12), b"", data[at : at + _TAGGED_BYTES]) for at in starts))

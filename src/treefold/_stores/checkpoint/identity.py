@@ -13,6 +13,7 @@ import sys
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from treefold._errors import EnvironmentMismatch
 from treefold._python.containers import children_of, container_kind
 from treefold._report.output import logging_levels
 from treefold._shipping.pack.code import Shipment
@@ -122,6 +123,11 @@ class Identity:
         """That a worker looked for a module matters even if there was none."""
         self.note_modules([module])
         self._note([f"module {module}"])
+
+    def note_settings(self) -> None:
+        for name in self._settings:
+            with contextlib.suppress(EnvironmentMismatch):  # Then no worker can import that library.
+                self._note([f"settings {name}"])
 
     def note_imports(self, modules: list[str]) -> list[str]:
         """Those that a worker has, by whatever way. It gives those of which no fact can be had here."""

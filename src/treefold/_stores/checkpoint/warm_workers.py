@@ -14,7 +14,7 @@ class WarmWorkers:
     def __init__(self) -> None:
         self._free: dict[Hashable, bytes] = {}
         self._taken: WeakKeyDictionary[Future[Any], dict[Hashable, bytes]] = WeakKeyDictionary()
-        self._lock = threading.RLock()
+        self._lock, self._secret = threading.RLock(), secrets.token_bytes(8)
 
     def token_for(self, job: Future[Any], kind: Hashable) -> bytes:
         """It is part of the job's environment."""
@@ -25,6 +25,10 @@ class WarmWorkers:
             self._taken[job] = {kind: token}
         job.add_done_callback(self._pass_on)
         return token
+
+    def token_for_live(self, *kind: object) -> bytes:
+        """All calls over the same live values share their workers."""
+        return self._secret + ascii(kind).encode()
 
     def _pass_on(self, ended: Future[Any]) -> None:
         with self._lock:
