@@ -240,6 +240,71 @@ def test_what_a_values_code_reads_must_not_change(run):
     """)
 
 
+def test_a_value_that_is_built_again_keeps_on_first_use_only_what_it_kept_before(run):
+    run("""
+        import ctypes, pathlib, types
+        from scipy.sparse import csc_matrix
+        from scipy.sparse.linalg import splu
+
+        def read_in_c():
+            libc, data = ctypes.CDLL(None), ctypes.create_string_buffer(8)
+            libc.read(descriptor := libc.open(b"gain", 0), data, 8)
+            libc.close(descriptor)
+            return float(data.value)
+
+        class Source:
+            def __init__(self, shot):
+                self.shot, self.birth = shot, os.urandom(8)
+                self.at = functools.cache(lambda step: shot * step * read_in_c())
+            @functools.cached_property
+            def from_a_file(self):
+                return self.shot * read_in_c()
+            @functools.cached_property
+            def from_a_global(self):
+                return self.shot * globals()["taper".upper()]
+            @functools.cached_property
+            def factors(self):
+                return splu(csc_matrix([[self.shot * read_in_c()]]))
+            @functools.cached_property
+            def inner(self):
+                return Source(self.shot + 1).without_a_birth()
+            @functools.cached_property
+            def adjoint(self):
+                return types.SimpleNamespace(source=self, gain=read_in_c())
+            def without_a_birth(self):
+                del self.birth
+                return self
+
+        def change(gain):
+            pathlib.Path("gain").write_text(str(gain))
+            globals()["taper".upper()] = gain
+
+        uses = {
+            "`Source.from_a_file`": lambda source: source.from_a_file,
+            "`Source.from_a_global`": lambda source: source.from_a_global,
+            "`<lambda>`": lambda source: source.at(3),
+            "gain on first use": lambda source: source.factors.solve(np.ones(1))[0],
+            "`Source.from_a_file` had": lambda source: source.inner.from_a_file,
+            "`<lambda>` had": lambda source: source.inner.at(3),
+            "gain on first": lambda source: source.adjoint.gain,
+        }
+        change(2)
+        loop = {text: [use(Source(shot)) for shot in (1, 2)] for text, use in uses.items()}
+        with treefold.Cluster.local(1, 1) as cluster:
+            sources = cluster.persist(Source, (1, 2), live=True)
+            for order in (uses, reversed(uses)):
+                assert {text: list(cluster.imap(uses[text], sources)) for text in order} == loop
+                kill_workers(cluster, sources)
+            change(5)
+            for text, use in uses.items():
+                with raises(treefold.InputChanged, text):
+                    list(cluster.imap(use, sources))
+            with raises(treefold.InputChanged, "gain on first use"):
+                list(cluster.imap(lambda source: source.from_a_file, sources, scratch=[sources]))
+            assert list(cluster.imap(lambda source: source.at(4), sources)) == [20, 40]
+    """)
+
+
 def test_a_value_is_built_again_only_if_all_that_it_looked_at_is_the_same(run):
     run("""
         import pathlib, tempfile

@@ -194,10 +194,10 @@ def test_a_newer_node_compiles_devitos_kernels_for_the_jobs_older_kind(tmp_path)
 
     def compiling_for(name, options):
         (folder := tmp_path / name).mkdir()
-        script = f"#!/bin/bash\nexec {shutil.which('gcc')} ${{@/#-march=native/{options}}}\n"
-        (folder / "gcc").write_text(script)
-        (folder / "gcc").chmod(0o755)
-        return ["env", f"PATH={folder}:{os.environ['PATH']}", f"TMPDIR={folder}", f"TREEFOLD_NAME={name}"]
+        (folder / "gcc").write_text(f"#!/bin/bash\nexec {shutil.which('gcc')} ${{@/#-march=native/$AS_NATIVE}}\n")
+        (folder / "gcc").chmod(0o755)  # A node with another text in it would sit out.
+        path = f"PATH={folder}:{os.environ['PATH']}"
+        return ["env", path, f"AS_NATIVE={options}", f"TMPDIR={folder}", f"TREEFOLD_NAME={name}"]
 
     older = compiling_for("older", "-march=nehalem -msse2")
     newer = compiling_for("newer", "-march=haswell -msse2 -mavx2 -mfma")
@@ -207,6 +207,7 @@ def test_a_newer_node_compiles_devitos_kernels_for_the_jobs_older_kind(tmp_path)
             alone.append(cluster.map_reduce(lambda _: {bits()}, operator.or_, [0]))
     with nodes(older, older, newer) as (cluster, _):
         found = cluster.map_reduce(on_both_nodes(bits, tmp_path / "marks"), operator.or_, range(8))
+        assert "sat out" not in {node.outcome for node in cluster.last_report.nodes}
     assert found == alone[0] != alone[1]
 
 

@@ -19,11 +19,13 @@ from treefold._engine.core.position import NO_ITEM, new_position
 from treefold._engine.core.tree import Span, first_span
 from treefold._engine.supervision.protocol import Compute
 from treefold._errors import ImpureFunction
+from treefold._guards.checks.cached_values import tell_of_fills
+from treefold._guards.checks.first_uses import FirstUses, filling
 from treefold._guards.checks.live_copies import refuse_copies
 from treefold._guards.checks.live_items import LiveItem
 from treefold._guards.checks.loaded_values import LoadedValues
 from treefold._guards.checks.recipes_files import RecipesFiles
-from treefold._shipping.loading.guard import Task
+from treefold._shipping.loading.guard import NO_CHECK, Check, Task
 from treefold._shipping.loading.inputs import read_extents
 from treefold._shipping.loading.loaded import LoadedJob
 from treefold._shipping.pack.cache_entries import all_parts
@@ -58,6 +60,7 @@ class _Builder:
         variables = ask_the_recipe(RecipesVariables())
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._files = RecipesFiles(name, self._manifest.ignored_files, ask_the_recipe)
+        self.first_uses = FirstUses(name, self._files, ask_the_recipe, self._parts_of, tell_of_fills)
         self.runner = Runner(
             buffers, ask_the_recipe, self._position, variables, keeping=self._keeping, more_guards=[self._files]
         )
@@ -86,10 +89,15 @@ class _Builder:
                 of_items = (each for table in self._of_items.values() for each in table.values())
                 refuse_copies(self._name, codec.note_code_in(values), job, of_items)
                 self._ask(NamedByValues(codec.names()))
+            for index, each in self._new.items():
+                self.first_uses.add([index], each.value)
             self.values |= self._new
         finally:
             self._new, self._of_items = {}, {}
         return checking
+
+    def _parts_of(self, value: Any) -> list[Any]:
+        return ValueCodec(self._loaded[0][0]).note_code_in([value])
 
     def _keeping(self, job: LoadedJob, build: Callable[..., Any]) -> Callable[..., int]:
         self._loaded = [(job, ValueCodec(job))]
@@ -97,7 +105,8 @@ class _Builder:
         def keep(item: Any) -> int:
             index, position = self._position[0] - 1, self._workers_position
             position[0] = index + 1 if self._shows_items else NO_ITEM
-            self._new[index] = LiveItem(build(item), job.inputs)
+            with filling.building():
+                self._new[index] = LiveItem(build(item), job.inputs)
             self._of_items[id(job.local)] = job.local
             position[0], self._position[1] = NO_ITEM, position[1]
             return 0
@@ -106,6 +115,7 @@ class _Builder:
 
     def close(self) -> bool:
         self.values, self._loaded = {}, []
+        del self.first_uses
         return self.runner.close()
 
 
@@ -145,6 +155,15 @@ class LiveValues:
         if has_built:
             self.notes = replace(self.notes, building_s=time.perf_counter() - began)
         return dataclasses.replace(task, order=replace(order, span=(start, stop)))
+
+    def reading(self, manifest: Manifest) -> Check:
+        """Around the task, once its values are built."""
+        if not ((columns := manifest.persistence.reads) and columns.live):
+            return NO_CHECK
+        read = [(series, each.first_uses) for series in columns.live for each in self._builders[series]]
+        for series, each in read:
+            each.is_scratch = series in columns.scratch or not manifest.check_fn
+        return filling.reading([each for _, each in read])
 
     def find(self, series: SeriesId, index: int) -> LiveItem | None:
         return next((each.values[index] for each in self._builders[series] if index in each.values), None)

@@ -54,11 +54,11 @@ class RecipesFiles(Guard):
 
     @around_users_code
     def mapping(self) -> Iterator[None]:
-        self._begin()
+        self.begin()
         try:
             yield
         finally:
-            self._end()
+            self.end()
 
     def watches_libraries(self) -> bool:
         return self._watched is threading.current_thread() and os.getpid() == self._pid
@@ -66,25 +66,37 @@ class RecipesFiles(Guard):
     @around_users_code
     def importing_a_library(self) -> Iterator[None]:
         if is_watched := self.watches_libraries():
-            self._end()
+            self.end()
         try:
             yield
         finally:
             if is_watched:
-                self._begin()
+                self.begin()
 
     def check(self, span: Span) -> None:
         """Once these items have been built."""
+        if path := self.first_changed(span, self.take()):
+            raise InputChanged(
+                f"values of {self._name} have to be built again, and {path} is not as it was when they were first "
+                "built. Keep the files that they are built from until you release them. If this one does not "
+                "affect them, list it in ignore_files=."
+            )
+
+    def take(self) -> dict[str, str]:
         opened, self._opened = self._opened, {}
+        return opened
+
+    def first_changed(self, span: Span, opened: dict[str, str]) -> str:
+        """Of these paths, and those that the first build of these items found."""
         if why := opened.get(UNSEEN):
             raise self._unseen(why)
         with unnoticed():
             # A file that it has opened is judged by its content, so that a node's own copy passes.
             covered = {LOOKED_AT + path for path in opened}
             keys = (key for key in opened.keys() - covered if self._counts(path_of_key(key)))
-            self._compare(span, {key: opened[key] for key in keys})
+            return self._compare(span, {key: opened[key] for key in keys})
 
-    def _begin(self) -> None:
+    def begin(self) -> None:
         workers_own = os.path.dirname(tempfile.gettempdir())
         own = (f"{each}/" for each in (sys.prefix, sys.base_prefix, workers_own))
         with unnoticed():  # Imports list the script's folder, which is no input. These fill their caches first.
@@ -97,7 +109,7 @@ class RecipesFiles(Guard):
             raise self._unseen(str(error)) from None
         self._watched = threading.current_thread()
 
-    def _end(self) -> None:
+    def end(self) -> None:
         was_watched, self._watched = self._watched, None
         while was_watched and os.getpid() == self._pid and (batch := tracing.ask("take_reads")):
             self._opened = dict(batch) | self._opened
@@ -106,11 +118,11 @@ class RecipesFiles(Guard):
         is_code = path.endswith(_CODE) or "/__pycache__/" in f"{path}/" or "/site-packages/" in f"{path}/"
         return not (is_code or self._ignored.matches(path))
 
-    def _compare(self, span: Span, opened: dict[str, str]) -> None:
+    def _compare(self, span: Span, opened: dict[str, str]) -> str:
         found = {key: self._state(key, how) for key, how in opened.items() if how != WRITTEN}
         found |= {path: self._now(path)._replace(is_written=True) for path in opened.keys() - found.keys()}
         if not (answer := self._ask(FilesOfBuilds(span, tuple(sorted(found.items()))))):
-            return  # This is their first build.
+            return ""  # This is their first build.
         began_ns, first = answer
         inputs = {key for key, state in first.items() if not state.is_written} | found.keys()
         for key in sorted(each for each in inputs if opened.get(each) != WRITTEN):
@@ -122,11 +134,8 @@ class RecipesFiles(Guard):
             else:  # A cache may have spared the first build this read.
                 is_same = bool(times := times if key == path else times_at(path)) and int(times.split()[-1]) < began_ns
             if not is_same:
-                raise InputChanged(
-                    f"values of {self._name} have to be built again, and {path} is not as it was when they were first "
-                    "built. Keep the files that they are built from until you release them. If this one does not "
-                    "affect them, list it in ignore_files=."
-                )
+                return path
+        return ""
 
     def _now(self, key: str) -> FileState:
         return self._state(key, what_shows(key) if key.startswith((LOOKED_AT, LISTED)) else times_at(key))

@@ -11,7 +11,13 @@ from treefold._shipping.call.live_globals import state_read_by
 from treefold._shipping.call.recipes import Recipe, RecordedJob
 from treefold._shipping.call.repeated_job import RepeatedJob
 from treefold._shipping.pack.question import Question
-from treefold._shipping.pack.recipe_questions import FilesOfBuilds, FileState, Findings, RecipesVariables
+from treefold._shipping.pack.recipe_questions import (
+    FilesOfBuilds,
+    FileState,
+    FilledOnFirstUse,
+    Findings,
+    RecipesVariables,
+)
 
 
 class LiveRecipe:
@@ -28,6 +34,7 @@ class LiveRecipe:
         self._lock, self._files = threading.Lock(), dict[str, FileState]()
         self._paths: dict[Span, list[str]] = {}
         self._state: dict[str, object] = {}
+        self._filled: dict[bytes, bytes] = {}
 
     def blocks(self) -> list[memoryview]:
         """They are valid while this object lasts."""
@@ -70,6 +77,9 @@ class LiveRecipe:
                             self._files.setdefault(path, state)
                             self._paths.setdefault(span, []).append(path)
                     return question.reply(None)
+                case FilledOnFirstUse(digests):
+                    others = (name for name, digest in digests if self._filled.setdefault(name, digest) != digest)
+                    return question.reply(next(others, b""))
                 case Findings(fills):
                     with self._lock:
                         source.note_findings([*fills])

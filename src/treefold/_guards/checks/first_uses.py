@@ -1,0 +1,207 @@
+"""A live value may keep what it computes on first use. One that is built again has to compute the same.
+
+So the caller keeps a digest of what each cached property and each cache in a value has given. Where no digest shows all
+of that, the files that were read for it must be as they were at the `persist` call.
+"""
+
+import functools
+import os
+import threading
+import weakref
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from treefold._errors import InputChanged
+from treefold._guards.checks.build_parts import can_change, is_the_users
+from treefold._guards.checks.fills import as_compared
+from treefold._guards.checks.recipes_files import RecipesFiles
+from treefold._python.containers import attributes
+from treefold._python.contexts import around_users_code
+from treefold._python.objects import ATOMS
+from treefold._shipping.loading.guard import guards
+from treefold._shipping.pack.cache_entries import CACHE, is_a_librarys_object, key_of
+from treefold._shipping.pack.fingerprints import Fingerprinter
+from treefold._shipping.pack.lazy_fields import cached_properties
+from treefold._shipping.pack.question import Ask
+from treefold._shipping.pack.recipe_questions import FilledOnFirstUse
+from treefold._system.lifetimes import Lifetime, State
+
+
+@dataclass
+class _Holder:
+    """An object of the user's that has cached properties, or a cache."""
+
+    keeper: object
+    """The holder itself, or a weak reference that removes this entry, so that its id is no other object's."""
+    unfilled: set[str]
+    places: list[object] = field(default_factory=list)
+    """Where it lies in each value that has it, in terms that hold for every build."""
+
+
+class FirstUses:
+    """Those of the values that one loaded copy of a recipe has built."""
+
+    def __init__(
+        self,
+        name: str,
+        files: RecipesFiles,
+        ask: Ask,
+        parts_of: Callable[[Any], list[Any]],
+        listen: Callable[[type], bool],
+    ) -> None:
+        """`listen` makes a class of lazy properties call `Filling.read_property`, if it can."""
+        self._name, self.files, self._ask, self._parts_of, self._listen = name, files, ask, parts_of, listen
+        self.holders: dict[int, _Holder] = {}
+        self._in_use = weakref.WeakValueDictionary[int, Any]()
+        """The objects that calls may have read. A library's may show that, so no digest looks into them."""
+        self._news: dict[bytes, tuple[bytes, str]] = {}
+        self.opened: dict[str, str] = {}
+        """For what no digest shows."""
+        self.is_scratch = False
+
+    def add(self, places: Sequence[object], value: Any, *, is_a_fill: bool = False) -> None:
+        """A fill may lead back to other fills, so only its new holders lie in the same place in every build."""
+        counts = Counter[str]()
+        for part in () if type(value) in ATOMS else self._parts_of(value):
+            kind: Any = type(part)
+            if kind.__weakrefoffset__ and (is_the_users(kind) or is_a_librarys_object(part)) and can_change(part):
+                self._in_use[id(part)] = part
+            names = {name for name, each in _users_properties(kind) if self._listen(type(each))}
+            if (names or (kind is CACHE and part in filling.caches)) and not (is_a_fill and id(part) in self.holders):
+                counts[kind.__qualname__] += 1
+                self._holder(part, names).places += [
+                    (each, kind.__qualname__, counts[kind.__qualname__]) for each in places
+                ]
+
+    def _holder(self, obj: Any, properties: set[str]) -> _Holder:
+        """What a bounded cache drops must not stay in memory."""
+        if id(obj) not in self.holders:
+            keeper = (
+                weakref.ref(obj, functools.partial(self.holders.pop, id(obj))) if type(obj).__weakrefoffset__ else obj
+            )
+            self.holders[id(obj)] = _Holder(keeper, properties and properties - attributes(obj).keys())
+        return self.holders[id(obj)]
+
+    def filled(self, holder: _Holder, what: str, key: object, value: Any) -> bool:
+        """Whether a digest shows all of that."""
+        of_keys, passed_over = Fingerprinter(lambda obj: None), set[int]()
+
+        def is_in_use(obj: Any) -> bool:
+            passed_over.update([id(obj)] * (id(obj) in self._in_use))
+            return id(obj) in self._in_use
+
+        names, of_values = [of_keys.take((place, key)) for place in holder.places], Fingerprinter(is_in_use)
+        if is_compared := of_keys.saw_all and not (of_keys.met_a_stranger or self.is_scratch):
+            digest = of_values.take(value)
+            # Which objects are in use may depend on the order of the fills.
+            self._news |= {name + b"%d" % len(passed_over): (digest, what) for name in names}
+        self.add(names, value, is_a_fill=True)
+        return is_compared and of_values.saw_all and not passed_over
+
+    def check(self) -> None:
+        news, opened, self._news, self.opened = self._news, self.opened, {}, {}
+        if opened and (path := self.files.first_changed((0, 0), opened)):
+            raise InputChanged(
+                f"a value of {self._name} keeps what it reads from {path} on first use, and that has changed since "
+                "the persist call. If the value were built again, nothing would show that it is the same. Pass what "
+                "changes as an argument. If this file does not affect the value, list it in persist's ignore_files=."
+            )
+        if news and (name := self._ask(FilledOnFirstUse(tuple((name, each[0]) for name, each in news.items())))):
+            raise InputChanged(
+                f"`{news[name][1]}` had to be computed again for a value of {self._name}, and now gives something "
+                "else. Keep the files and globals that it reads until you release the values, or read them in `build`."
+            )
+
+
+def _users_properties(kind: type) -> list[tuple[str, Any]]:
+    own = {name for base in kind.__mro__ if is_the_users(base) for name in vars(base)} if is_the_users(kind) else ()
+    return [(name, each) for name, each in cached_properties(kind).items() if name in own] if own else []
+
+
+class Filling(State):
+    """It hears of the fills in the values that a task reads."""
+
+    lifetime = Lifetime.WORKER
+
+    def __init__(self) -> None:
+        self.caches: weakref.WeakSet[Any] = weakref.WeakSet()
+        """Those that builds and fills have made."""
+        self._read: list[FirstUses] = []
+        self._lock, self._pid = threading.RLock(), 0
+        self._is_building = self._is_unseen = False
+        self._depth = 0
+        self._outermost: FirstUses | None = None
+
+    @property
+    def may_make_a_value(self) -> bool:
+        return self._is_building or bool(self._depth)
+
+    @around_users_code
+    def building(self) -> Iterator[None]:
+        self._is_building = True
+        try:
+            yield
+        finally:
+            self._is_building = False
+
+    @around_users_code
+    def reading(self, read: list[FirstUses]) -> Iterator[None]:
+        self._read, self._pid = read, os.getpid()
+        try:
+            yield
+        finally:
+            self._read = []
+        for each in read if self._pid == os.getpid() else ():
+            each.check()
+
+    def read_property(self, owner: Any, get: Callable[[], Any]) -> Any:
+        if not ((found := self._find(owner)) and (holder := found[1]).unfilled):
+            return get()
+        with self._watching(uses := found[0]):
+            result, now = get(), attributes(owner)
+            for name in holder.unfilled & now.keys():
+                holder.unfilled.discard(name)
+                if not uses.filled(holder, f"{type(owner).__name__}.{name}", name, now[name]):
+                    self._is_unseen = True
+        return result
+
+    def compute(self, cache: Any, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+        if not (found := self._find(cache)):
+            return function(*arguments, **keywords)
+        (uses, holder), key = found, as_compared(key_of(cache, arguments, keywords))
+        with self._watching(uses):
+            value = function(*arguments, **keywords)
+            if not uses.filled(holder, getattr(cache, "__name__", "a cached function"), key, value):
+                self._is_unseen = True
+        return value
+
+    def has(self, obj: Any) -> bool:
+        return bool(self._read and self._find(obj))
+
+    def _find(self, obj: Any) -> tuple[FirstUses, _Holder] | None:
+        found = ((each, each.holders[id(obj)]) for each in self._read if id(obj) in each.holders)
+        return next(found, None) if self._pid == os.getpid() else None
+
+    @around_users_code
+    def _watching(self, uses: FirstUses) -> Iterator[None]:
+        """The tracer notes the reads of all threads together, from the first fill's start to the last one's end."""
+        with self._lock:
+            if not self._outermost:
+                uses.files.begin()
+                self._outermost, self._is_unseen, guards.all = uses, False, [*guards.all, uses.files]
+            self._depth, first = self._depth + 1, self._outermost
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._depth -= 1
+                if not self._depth:
+                    self._outermost, guards.all = None, [each for each in guards.all if each is not first.files]
+                    first.files.end()
+                    opened = first.files.take()
+                    first.opened = opened | first.opened if self._is_unseen else first.opened
+
+
+filling = Filling()
