@@ -324,13 +324,17 @@ def test_what_is_kept_gives_way_to_a_job_that_needs_the_memory(tmp_path):
 
 READS_LATER = """
     # main
-    import contextlib, sqlite3, {library}
+    import contextlib, operator, pandas, sqlite3, {library}
     def gain():
         with contextlib.closing(sqlite3.connect("gains.db")) as db:
             return db.execute("pragma user_version").fetchone()[0]
     def rewrite(value):
         with contextlib.closing(sqlite3.connect("gains.db")) as db:
             db.execute(f"pragma user_version = {{value}}")
+    class Reading(int):  # Each call's equals the last one's.
+        def __call__(self):
+            return gain()
+    reading = Reading()
     traced = jax.jit(gain) if 'jax' == '{library}' else None
     class Survey:
         @functools.cache
@@ -353,6 +357,12 @@ LATE_READERS = {
         "functools.partial(int, int(traced()))",
         "int(traced()) + survey.table()",
         "jax",
+    ),
+    "a cache in a record": (f"np.array([({INNER_CACHE},)], [('get', object)])", "survey.reader()['get'][0]()", ""),
+    "a library's memo in a frame": (
+        "pandas.Series([cachetools.cached({})(operator.call)])",
+        "survey.reader()[0](reading)",
+        "cachetools",
     ),
     "a memo in scratch space": ("{}", "survey.reader().setdefault('gain', gain())", ""),
 }

@@ -130,7 +130,7 @@ class ValueCodec(Originals):
 
         def parts_of(obj: Any) -> Iterable[Any]:
             if (kind := type(obj)) is np.ndarray:
-                return obj.flat if obj.dtype.hasobject else ()
+                return obj.ravel().tolist() if obj.dtype.hasobject else ()
             if (kind is dict and _is_a_modules(obj)) or issubclass(
                 kind, types.ModuleType | types.FrameType | types.CodeType
             ):
