@@ -50,7 +50,10 @@ A memo in scratch space did the same, and so did plain data that was built from 
 | Empty the inner caches that we know | Not tried. Any other kind would stay stale. |
 | **Keep only what has no way to read later** | Chosen |
 
-A value is kept only if it consists of plain data, the user's objects, and objects of a few listed libraries, with no cache or function of the user's at any depth. That the listed libraries read nothing later is a judgement, and is not checked.
+A value is kept only if it consists of plain data, the user's objects, and objects of a few listed libraries, with no cache or function of the user's at any depth.
+That the listed libraries keep nothing that they read later is a judgement. Their own lazy readers were tried against a changing file, and none was stale: a memory map or an open `HDFStore` holds a descriptor, so it is not kept, and nor was a store that an item opened.
+But their objects can hold others. A cache in a record array gave [2, 2, 2] for [2, 4, 6], since only arrays of plain objects were walked. So did a memo of cachetools or toolz in a `Series` or in `np.vectorize`, and a lazy xarray in a `Series` that was scratch space.
+Now every part, at any depth, must come from the listed libraries, the few that they build on, or the standard library.
 A value that fails this also keeps the functions that use its cache from lasting. Nor does a function last that uses JAX, since it may get a trace that an item made. In scratch space, containers and the user's objects must hold the same objects as before the job, or nothing of that job is kept.
 So closures, kernels, torch's networks and a subclass of a solver that makes its operators on first use are built in each call, as at e7ff702b. Devito's solvers still last, as does a user's object that holds an `Operator`.
 

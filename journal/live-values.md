@@ -35,7 +35,7 @@ A file is the same if its digest is, so a node's own copy passes. Over 256 MiB o
 
 At first only opens outside `/dev` were noted. Values were then silently rebuilt from a changed file in `/dev/shm`, a changed listing or another file size. Now the tracer also notes what each `stat`, `access`, `readlink`, failed open and listing showed.
 Imports list the script's folder, so any new output there would have refused a rebuild. Their caches are filled before the watch begins. A folder that changes during a build, before an import, can still cause that refusal.
-Servers are not noted, nor the times of a file that was opened, nor files that a value reads after its build.
+Servers are not noted, nor the times of a file that was opened.
 
 ## Two wrong answers that became refusals
 
@@ -52,6 +52,21 @@ The price is that `partial(forward, shot)` and a captured operator are refused t
 **Two models in one sum.** A cached property, a cache or a compiled kernel kept a global's old value, while a value that was rebuilt after a kill took the new one.
 To refuse only values with such parts would be a guess, since any library may keep what a callback gave. So the caller digests all that the values' code reaches, as a checkpoint does, and refuses a call if that has changed.
 This overturned the first rule, by which methods followed the globals as in a loop. A global that only `__init__` reads counts too. One with a computed name does not.
+
+## What a value reads on first use
+
+A cached property read a file, the file changed, and the worker was killed. The rebuilt value had the new content, where a loop's keeps the old.
+
+| Option | Verdict |
+|---|---|
+| Trace every task over a value, and refuse a rebuild if any file that it read has changed | Not built. It slows every task, and an `fn` that reads each iteration's model from a file would fail after any loss. |
+| Digest the cached fields after each task | Not built. A sparse matrix's or an operator's pickle shows how it has been used, so sound rebuilds would differ. |
+| Refuse a cached result that has no pickle | Not built. Factors in a cached property are what live values are for. |
+| **Digest each result as it is made, and let the caller compare it with the first. Trace the fill, and judge its files only if no digest shows all of it.** | Chosen. The digest also covers globals with computed names, servers and draws. |
+
+A result is named by its item, its holder's class and number within the value, and its arguments. A digest does not look into objects that calls may have used, such as the value itself.
+A fill of a trivial cache took 0.6 to 0.8 ms of the worker's processor time, and 2 to 3 ms in all, with a load of 130. The caller keeps about 100 bytes for each, until the release.
+What a library keeps by its own means is still not compared. Most lazy readers open their file in `build`, and so are covered there.
 
 ## Writes
 
