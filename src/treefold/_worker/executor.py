@@ -13,7 +13,7 @@ from treefold._engine.core.tree import Span
 from treefold._engine.partials.encoding import Encoded
 from treefold._guards.checks.live_items import LiveItem
 from treefold._guards.checks.loaded_values import LoadedValues
-from treefold._shipping.loading.guard import Task
+from treefold._shipping.loading.guard import Check, Task
 from treefold._shipping.loading.inputs import FileRange
 from treefold._shipping.pack.manifest import Manifest
 from treefold._shipping.pack.question import Ask
@@ -27,6 +27,7 @@ class Live(Protocol):
     loaded: LoadedValues
 
     def build(self, task: Task, manifest: Manifest, buffers: Buffers, ask: Ask, begin: Callable[[], None]) -> Task: ...
+    def reading(self, manifest: Manifest) -> Check: ...
     def find(self, series: SeriesId, index: int) -> LiveItem | None: ...
     def drop(self, manifest: Manifest, items: Collection[int] | None) -> None: ...
 
