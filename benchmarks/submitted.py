@@ -1,6 +1,6 @@
 """A submitted inversion whose driver's host is killed, paused, cut off and loses power, at seeded moments.
 
-    python -m benchmarks.submitted --seed 1 [--program migration] [--store s3://bucket/runs]
+    python -m benchmarks.submitted --seed 1 [--program migration] [--weed PATH]
 
 It fails unless the run ends with the bits of the same script run serially. For each fault it prints the seconds until
 the next attempt's script begins, and until that has its first new item mapped, which includes the replay.
@@ -90,6 +90,7 @@ class SubmittingBed:
         self.bed, self.folder, self.hosts = bed, folder, range(1, bed.hosts)
         self._seeds = ",".join(f"{bed.address(host)}:7420" for host in self.hosts)
         self._variables = {"TREEFOLD_KEY": secrets.token_hex(32), "TREEFOLD_CLUSTER": self._seeds}
+        self._of_the_store: dict[str, str] = {}
         for host in self.hosts:
             self.start_node(host)
         wait_for_all = f"import treefold; treefold.Cluster({self._seeds!r}, min_nodes={len(self.hosts)}).close()"
@@ -103,8 +104,21 @@ class SubmittingBed:
         log = self.folder / f"node{host}.log"
         start_logged(self.bed, host, [*command, "--workers", "2", "--memory", "2GB"], log, self._variables_on(host))
 
+    def start_s3(self, weed: str) -> str:
+        host, data = self.bed.address(0), self.folder / "s3"
+        data.mkdir()
+        self._of_the_store = {"AWS_ENDPOINT_URL": f"http://{host}:8333", "AWS_ALLOW_HTTP": "true", "NO_PROXY": host}
+        self._of_the_store |= {"AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "not-a-secret"}
+        server = [weed, "server", "-s3", f"-ip={host}", f"-dir={data}", "-volume.max=64", "-master.telemetry=false"]
+        start_logged(self.bed, 0, [*server, "-master.volumeSizeLimitMB=64"], self.folder / "s3.log", self._of_the_store)
+        while not self._run(["ss", "-Hltn", "sport = :8333"]).stdout:
+            time.sleep(0.2)
+        create = 'echo s3.bucket.create -name bucket | "$0" shell "$1"'
+        self._run(["sh", "-c", create, weed, f"-master={host}:9333"]).check_returncode()
+        return "s3://bucket/runs"
+
     def _run(self, argv: list[str]) -> subprocess.CompletedProcess[str]:
-        variables = os.environ | self._variables_on(0)
+        variables = os.environ | self._variables_on(0) | self._of_the_store
         return subprocess.run(self.bed.command(0, argv), env=variables, cwd=self.folder, capture_output=True, text=True)
 
     def treefold(self, *words: str) -> str:
@@ -138,8 +152,8 @@ class SubmittingBed:
             self.start_node(host)
 
 
-def of_attempt(log: str, attempt: int) -> str:
-    return "".join(re.split(r"treefold: attempt (\d+) begins", log)[1:][-1:]) if attempt > 1 else log
+def of_the_last_attempt(log: str) -> str:
+    return re.split(r"treefold: attempt \d+ begins", log)[-1]
 
 
 def survive(site: SubmittingBed, args: argparse.Namespace) -> None:
@@ -147,12 +161,12 @@ def survive(site: SubmittingBed, args: argparse.Namespace) -> None:
     (site.folder / "script.py").write_text(PRELUDE + PROGRAMS[args.program] + ENDING)
     serial = [sys.executable, "script.py", str(args.iterations), "0"]
     expected = subprocess.check_output(serial, cwd=site.folder, text=True).splitlines()[-1]
-    store = ["--store", args.store] if args.store else []
+    store = ["--store", site.start_s3(args.weed)] if args.weed else []
     run = site.treefold("submit", *store, "script.py", str(args.iterations), str(args.item_s)).strip()
     share = args.iterations // (len(FAULTS) + 1)
     for turn, fault in enumerate(draws.sample(FAULTS, len(FAULTS))):
-        calls, attempt = turn * share + draws.randint(1, max(share - 1, 1)), site.row(run)["attempt"]
-        site.log_once(run, lambda log: of_attempt(log, attempt).count("call\n") >= calls)  # noqa: B023
+        calls = turn * share + draws.randint(1, max(share - 1, 1))
+        site.log_once(run, lambda log: of_the_last_attempt(log).count("call\n") >= calls)  # noqa: B023
         time.sleep(draws.uniform(0, 4 * args.item_s))
         row = site.row(run)
         attempt, lost_at = row["attempt"] + 1, time.time()
@@ -175,7 +189,7 @@ def main() -> None:
     parser.add_argument("--iterations", type=int, default=20)
     parser.add_argument("--item-s", type=float, default=0.5)
     parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--store", help="default: a folder")
+    parser.add_argument("--weed", metavar="PATH", help="SeaweedFS's program, to have S3 on host 0 as the store")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, Testbed(args.nodes + 1) as bed:
         survive(SubmittingBed(bed, Path(folder)), args)
