@@ -24,11 +24,14 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 
 from treefold._errors import NotSerializable
+from treefold._libraries import savable
 from treefold._libraries.autograd import cut
+from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._libraries.tensor_bits import bits_of, tensor_of_bits
 from treefold._libraries.torch import has_a_graph, is_tensor, numbers_of, numpy_type, tensor_over
 from treefold._python.containers import attributes
 from treefold._python.objects import shows_all_its_state
+from treefold._python.reductions import fill, reduction_of
 from treefold._shipping.pack.arrays import extent_of
 from treefold._shipping.pack.identity import globals_of
 from treefold._shipping.pack.kept_hashes import hashes_from, recipes_to_save
@@ -68,8 +71,9 @@ _FROM_TEXT["str"] = lambda text: bytes.fromhex(text).decode(errors="surrogatepas
 _TWO_SURROGATES = re.compile("[\ud800-\udbff][\udc00-\udfff]")
 """JSON would read them as one character."""
 _CHANGEABLE = {"list", "set", *_MAPPINGS, "defaultdict", "array", "tensor", "bits", "window", "collect"}
-_CHANGEABLE |= {"namespace", "object", "view", "cut"}
+_CHANGEABLE |= {"namespace", "object", "view", "cut", "made"}
 """A part with one of these tags is stored once, however often it is referred to."""
+_INSIDE = object()
 _OF_VERSION_2 = {"same", "window", "bits", "str", "cut"}
 
 
@@ -96,8 +100,11 @@ class Encoded:
         """By id, each changeable part with its number."""
         self._unplaced: list[tuple[Array, list[Any]]] = []
         """Each array with its form, which is completed once all are known."""
+        self._library_depth = 0
         try:
             self.tree = self._form(value)
+            if shared := shared_blocks(pandas_managers([part for _, part in self._stored.values()])):
+                self.tree = ["made", self._named(with_shared_blocks), [self.tree, self._form(shared)], None]
         except RecursionError:
             self._path.clear()
             raise self._refusal("contains itself, or is nested too deeply") from None
@@ -116,7 +123,7 @@ class Encoded:
             offset = self._array(np.frombuffer(stretch, np.uint8))[-1]
             for array, form in members:
                 form[:] = "view", form[1], array.shape, array.strides, offset + extent_of(array)[2] - start
-            self.version = 2
+            self._needs(2)
         for array, form in self._unplaced:
             if form[0] == "array":
                 form[1:] = self._array(array)
@@ -127,8 +134,11 @@ class Encoded:
             if form[0] in _CHANGEABLE:
                 self._stored[id(value)] = len(self._stored), value
             if form[0] in _OF_VERSION_2:
-                self.version = 2
+                self._needs(2)
         return form
+
+    def _needs(self, version: int) -> None:
+        self.version = max(self.version, version)
 
     def _new_form(self, value: Any) -> Any:
         kind: Any = type(value)
@@ -143,7 +153,7 @@ class Encoded:
             return value
         if kind in _TEXTS:
             return [_TEXTS[kind][0], _TEXTS[kind][1](value)]
-        if kind is np.ndarray:
+        if kind is np.ndarray and not (self._library_depth and value.dtype == object):
             self._unplaced.append((value, ["array", self._dtype(value.dtype)]))
             return self._unplaced[-1][1]
         if kind is Window:
@@ -169,12 +179,34 @@ class Encoded:
                 bits, name = bits_of(value)
                 return ["bits", *self._array(bits), name]
             return ["tensor", *self._array(numbers_of(value)[0].astype(numpy_type(value), copy=False))]
+        if savable.is_savable(kind, as_a_part=bool(self._library_depth)):
+            return self._made(value)
+        if self._library_depth and isinstance(value, type):
+            return self._named(value)
         return self._record(value, kind)
+
+    def _made(self, value: Any) -> list[Any]:
+        """By the reduction that has brought it from a worker, since the bits of a sum can follow its layout."""
+        self._needs(3)
+        if not (parts := reduction_of(value)):
+            return self._named(value, f"{value.__module__}:{value.__reduce__()}")
+        if parts.items or parts.entries or parts.set_state:
+            raise self._refusal(f"is a {type(value).__qualname__}")
+        self._library_depth += 1
+        form = ["made", self._named(parts.make), [*map(self._form, parts.arguments)], self._form(parts.state)]
+        self._library_depth -= 1
+        return form
+
+    def _named(self, obj: Any, constant: str = "") -> list[Any]:
+        if not (name := constant if savable.is_a_constant(constant) else savable.name_of(obj)):
+            raise self._refusal(f"holds {getattr(obj, '__qualname__', type(obj).__qualname__)}")
+        return ["named", name]
 
     def _forms(self, parts: Any) -> list[Any]:
         forms = []
         self._path.append(None)
-        for self._path[-1], part in parts:
+        for key, part in parts:
+            self._path[-1] = _INSIDE if self._library_depth else key
             forms.append(self._form(part))
         self._path.pop()
         return forms
@@ -200,7 +232,7 @@ class Encoded:
             return ["namedtuple", *self._entries(dict(zip(kind._fields, value, strict=True))), *name]
         if is_known and _is_a_record(kind) and shows_all_its_state(value):
             if recipes := recipes_to_save(value):
-                self.version = 2
+                self._needs(2)
             return ["object", *self._entries(attributes(value)), *name, *([recipes] if recipes else [])]
         raise self._refusal(f"is a {'.'.join(name).removeprefix('builtins.').removeprefix('__main__.')}")
 
@@ -215,17 +247,19 @@ class Encoded:
         if not (text := _text_of_dtype(dtype)) or dtype.metadata:
             raise self._refusal(f"has the dtype {dtype}")
         if dtype.isalignedstruct:
-            self.version = 2
+            self._needs(2)
             return f"{{'aligned': {text}}}"
         if dtype.char in "qQ" and dtype.isnative:  # It equals `int64`, and its scalars are of another class.
             return repr(dtype.char)
         return text
 
     def _refusal(self, what: str) -> NotSerializable:
-        place = "".join(f"[{key!r}]" for key in self._path)
+        place = "".join(f"[{key!r}]" for key in self._path if key is not _INSIDE)
+        what = f"has a part that {what}" if self._library_depth else what
         return NotSerializable(
-            f"checkpoint= cannot save this job's values: value{place} {what}. A checkpoint holds numbers, text and "
-            "arrays, in tuples, lists, dicts, sets, dataclasses and plain objects of your own classes."
+            f"checkpoint= cannot save this job's values: value{place} {what}. A checkpoint holds numbers, text, "
+            "arrays, sparse matrices, data frames and xarray's loaded arrays, in tuples, lists, dicts, sets, "
+            "dataclasses and plain objects of your own classes."
         )
 
 
@@ -268,7 +302,7 @@ def _is_a_record(kind: type) -> bool:
     )
 
 
-def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: bool) -> Any:
+def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: bool, is_trusted: bool = True) -> Any:
     """Its arrays lie over `arrays`. A class that is not found is a `ValueError`, unless it may have a stand-in."""
 
     stored: list[Any] = []
@@ -328,6 +362,13 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
                 return window_of(boxes_of(held, tuple(cell)), tuple(shape), _dtype_of_text(text), has_nan)
             case ["scalar", text, data]:
                 return np.ndarray((), _dtype_of_text(text), bytearray.fromhex(data))[()]
+            case ["named", str(name)]:
+                if not is_trusted:
+                    raise ValueError(f"another account could have written it, and it needs {name} to be called")
+                return savable.find(name)
+            case ["made", ["named", _] as make, list(arguments), state]:
+                fill(made := build(make)(*map(build, arguments)), build(state), None, None, None)
+                return made
             case ["collect", parts]:
                 return holding([*map(build, parts)])
             case ["defaultdict", keys, values, factory]:

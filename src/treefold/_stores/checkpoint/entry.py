@@ -131,9 +131,10 @@ class Entry(ABC):
         loaded = self.load(part.file, file)
         try:
             # To make an object of a class is to choose code that will run, if only its `__del__`.
-            find_class = find_class if loaded.is_ours or file else lambda module, name: None
+            is_trusted = loaded.is_ours or bool(file)
+            find_class = find_class if is_trusted else lambda module, name: None
             with copying_arrays(len(loaded.arrays)):
-                return decode(loaded.data, loaded.arrays, find_class, stand_ins=stand_ins)
+                return decode(loaded.data, loaded.arrays, find_class, stand_ins=stand_ins, is_trusted=is_trusted)
         except Exception as error:  # Anybody can make a checksum.
             raise Unreadable(f"{self.path / part.file} cannot be loaded: {error}") from None
 

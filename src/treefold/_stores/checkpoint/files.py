@@ -19,8 +19,8 @@ from treefold._values.arrays import ALIGNMENT, Array, aligned
 
 Place = Path | Bucket
 VERSION = 1
-VALUES_VERSION = 2
-"""Only a value that needs its forms has it."""
+VALUES_VERSION = 3
+"""A value has the lowest that has all its forms."""
 FIRST_LINE = b"treefold checkpoint %d\n" % VERSION
 _CHECKSUM_BYTES = 65
 _LARGEST_INDEX_BYTES = 1 << 30  # Every job reads every index, and a stranger's may be sparse and endless.
@@ -152,7 +152,7 @@ def read(file: io.BufferedReader, path: Place) -> Loaded:
         file.seek(0)
         check_version(first := file.readline(2 * len(FIRST_LINE)), path)
         checksum, (nbytes, is_ours) = file.read(_CHECKSUM_BYTES), status_of(file)
-        if first not in (FIRST_LINE, _first_line(VALUES_VERSION)) or not re.fullmatch(rb"[0-9a-f]+\n", checksum):
+        if first not in map(_first_line, range(1, VALUES_VERSION + 1)) or not re.fullmatch(rb"[0-9a-f]+\n", checksum):
             raise Damaged(f"{path} is damaged")
         if nbytes > _LARGEST_INDEX_BYTES and path.name.endswith(".index"):
             raise MemoryError
