@@ -15,7 +15,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from treefold._engine.wire.addresses import join_address, port_range, split_address
+from treefold._engine.wire.addresses import join_address, listen_at, port_range, split_address
 from treefold._engine.wire.keys import ACCOUNTS_KEY, NODES_KEY
 from treefold._errors import ClusterUnreachable, JobError
 from treefold._launch import succession, supervised
@@ -124,6 +124,10 @@ def _parser(*, with_demo_options: bool) -> argparse.ArgumentParser:
     only.add_argument("--job", metavar="NAME_OR_ID", help="show how far that job is, and what holds it up")
     only.add_argument("--run", dest="id", metavar="RUN", help="show that submitted run, as its store has it")
     status.add_argument("--stacks", action="store_true", help="with --job: show where its longest items are")
+    status.add_argument("--serve", action="store_true", help="serve a live page and /metrics, until Ctrl-C")
+    status.add_argument(
+        "--listen", metavar="[HOST]:PORT", help="with --serve; no host: all addresses; default: 127.0.0.1, any port"
+    )
     status.add_argument("--watch", action="store_true", help="show it again every two seconds, until Ctrl-C")
     status.set_defaults(run=_status)
 
@@ -365,7 +369,29 @@ def _status_of_a_run(args: argparse.Namespace) -> int:
     return 0
 
 
+def _serve_status(args: argparse.Namespace) -> int:
+    from treefold._engine.wire.protocol import AskOverview
+
+    if not args.serve:
+        raise ValueError("--listen needs --serve")
+    if args.json or args.watch or args.stacks or args.job is not None or args.id is not None or args.store:
+        raise ValueError("--serve shows the whole cluster, and takes no other option than --listen")
+    try:
+        from treefold._report.live.server import serve
+    except ImportError as error:
+        raise ValueError(f"--serve needs {error.name}: run `pip install treefold[watch]`") from None
+
+    def look() -> list[dict[str, Any]]:
+        return cluster._await(cluster._session.overview(AskOverview(all_jobs=True)))
+
+    with _connect(args) as cluster, listen_at(args.listen or "127.0.0.1:0") as listener:
+        serve(look, listener, os.environ.get("TREEFOLD_STATUS_TOKEN"))
+    return 0
+
+
 def _status(args: argparse.Namespace) -> int:
+    if args.serve or args.listen is not None:
+        return _serve_status(args)
     if args.stacks and args.job is None:
         raise ValueError("--stacks needs --job NAME_OR_ID")
     if args.id is not None:

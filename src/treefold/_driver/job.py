@@ -31,6 +31,8 @@ LONGEST_POLL_S = 1.0
 class Reporter(Outcome[Callable[[], Report]]):
     error = ""
     """What the call raised in the caller's own thread, before its job or after."""
+    outline: Callable[[], Report] | None = None
+    """On the loop, once the job is launched: its report so far, without what takes long to list."""
 
     def report(self) -> Report:
         report = self.result()()

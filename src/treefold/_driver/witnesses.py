@@ -7,16 +7,23 @@ import itertools
 import time
 import weakref
 from collections import deque
+from collections.abc import Callable
 from typing import Any
 
 from treefold._driver.awaited_job import AwaitedJob
 from treefold._driver.job import Job, outcome_of
 from treefold._driver.links import Links
 from treefold._engine.wire.protocol import CallsNeed, JobEnded, JobSoFar, Testimony
+from treefold._report.diagnosis import diagnose
+from treefold._report.report import Report
+from treefold._report.status import as_text
+from treefold._report.summary import notes_on_nodes
 
 WITNESSES = 2
 MOST_TOLD = 1000
 GATHER_S = 0.1  # so that a stream of trivial calls costs few messages
+OUTLINES_SHARE = 0.005  # of the caller's time, at most
+LONGEST_NOTE = 1000
 
 
 class Witnesses:
@@ -25,8 +32,8 @@ class Witnesses:
     def __init__(self, links: Links) -> None:
         self._links, self._loop = links, asyncio.get_running_loop()
         self._jobs: dict[Job[Any], tuple[CallsNeed, float]] = {}
-        self._ended: deque[JobEnded] = deque(maxlen=MOST_TOLD)
-        self._is_due = False
+        self._ended: deque[tuple[JobEnded, Callable[[], Report] | None]] = deque(maxlen=MOST_TOLD)
+        self._is_due, self._outline_at = False, 0.0
 
     def add(self, job: Job[Any], need: CallsNeed, called_at: float) -> None:
         """From any thread."""
@@ -42,7 +49,8 @@ class Witnesses:
             need, called_at = known
             if (outcome := outcome_of(job)) == "succeeded" and raised:
                 outcome = f"failed with {raised}"
-            self._ended.append(JobEnded(need.id, need.name, need.items, time.monotonic() - called_at, outcome))
+            ended = JobEnded(need.id, need.name, need.items, time.monotonic() - called_at, outcome)
+            self._ended.append((ended, job._reporter.outline))
             if not self._is_due:
                 self._is_due = True
                 with contextlib.suppress(RuntimeError):  # the cluster has been closed
@@ -61,6 +69,17 @@ class Witnesses:
             return
         nodes = (link for link in self._links.connected() if not link.silent)
         chosen = heapq.nsmallest(WITNESSES, nodes, key=lambda link: (link.is_leaving, link.facts.node))
-        testimony = Testimony(running, [self._ended.popleft() for _ in range(len(self._ended))])
+        testimony = Testimony(running, [self._with_details(*self._ended.popleft()) for _ in range(len(self._ended))])
         for link in (*self._links.heads.values(), *chosen):
             link.send(testimony)
+
+    def _with_details(self, ended: JobEnded, outline: Callable[[], Report] | None) -> JobEnded:
+        """In a stream of trivial calls, most go without."""
+        if outline and time.monotonic() >= self._outline_at:
+            began = time.thread_time()
+            with contextlib.suppress(Exception):  # A fault in a report must not end the caller's other jobs.
+                report = outline()
+                ended.absences = [as_text(note[:LONGEST_NOTE]) for note in notes_on_nodes(report, "lost", "sat out")]
+                ended.costs_s = {cost: max(float(seconds), 0.0) for cost, seconds in diagnose(report).costs_s.items()}
+            self._outline_at = time.monotonic() + (time.thread_time() - began) / OUTLINES_SHARE
+        return ended

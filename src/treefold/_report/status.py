@@ -33,11 +33,15 @@ class RunningJob:
         return sum(share["running"] for share in self.shares)
 
     @property
-    def items(self) -> str:
+    def items_done(self) -> int:
         """Nodes' counts are fresher. But an item may be mapped on two of them, or on one that has left."""
         done = min((share["items_before"] for share in self.shares), default=self.facts["items_done"])
         done = max(done + sum(share["items_done"] for share in self.shares), self.progress.get("items_done", 0))
-        return f"{min(done, self.facts['items']):,} of {self.facts['items']:,}"
+        return int(min(done, self.facts["items"]))
+
+    @property
+    def items(self) -> str:
+        return f"{self.items_done:,} of {self.facts['items']:,}"
 
 
 def format_status(nodes: Sequence[Node]) -> str:
@@ -45,11 +49,11 @@ def format_status(nodes: Sequence[Node]) -> str:
     live = [node for node in nodes if node.get("workers")]
     heads = [node for node in nodes if "calls" in node]
     rows = [
-        [node["address"] + " (leaving)" * node.get("leaving", False), *_usage([node]), node["processor"]]
+        [node["address"] + " (leaving)" * node.get("leaving", False), *usage([node]), node["processor"]]
         for node in live
     ]
     if len(live) != 1:
-        rows.append([count(len(live), "node"), *_usage(live), ""])
+        rows.append([count(len(live), "node"), *usage(live), ""])
     sections = [
         "\n".join(f"The head is at {as_text(head['address'])}." for head in heads),
         table(["NODE", "WORKERS BUSY", "MEMORY USED", "CACHE", "PROCESSOR"], rows),
@@ -73,11 +77,15 @@ def runs_table(runs: Sequence[Run]) -> str:
     return table(["RUN", "SCRIPT", "OWNER", "SUBMITTED", "ATTEMPT", "SAVED", "STATE"], rows) if rows else ""
 
 
-def _usage(nodes: Sequence[Node]) -> list[str]:
+def busy_workers(node: Node) -> int:
+    return sum(job["running"] for job in node["jobs"])
+
+
+def usage(nodes: Sequence[Node]) -> list[str]:
     def total(field: str) -> int:
         return sum(node[field] for node in nodes)
 
-    busy = sum(job["running"] for node in nodes for job in node["jobs"])
+    busy = sum(map(busy_workers, nodes))
     return [
         f"{busy} of {total('workers')}",
         f"{format_size(total('memory_used_bytes'))} of {format_size(total('memory_bytes'))}",

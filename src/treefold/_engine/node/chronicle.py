@@ -8,10 +8,11 @@ import msgspec
 
 from treefold._engine.core.messages import LOST_ITS_CALLER, Admit, DriverId
 from treefold._engine.core.timings import PING_S
-from treefold._engine.wire.protocol import JobEnded, JobSoFar, Testimony
+from treefold._engine.wire.protocol import AskOverview, JobEnded, JobSoFar, Testimony
 
 MOST_ENDED, LONGEST_KEPT_S = 200, 86400.0
-MOST_REPEATS = 20  # of a loop's calls, which can still be found by their ids
+MOST_REPEATS = 40  # of a loop's calls, which can still be found by their ids
+MOST_LOOPS = 20  # whose calls are all listed
 STALE_S = 3 * PING_S
 
 
@@ -37,10 +38,15 @@ class Chronicle:
         self.hear(driver, owner, Testimony([], ended))
         del self._running[driver]
 
-    def overview(self, inspected: str | None) -> dict[str, Any]:
+    def overview(self, question: AskOverview) -> dict[str, Any]:
         now = time.monotonic()
         fresh = (job for at, jobs in self._running.values() if now - at < STALE_S for job in jobs)
-        ended = (each for its in self._ended.values() for each in its if each is its[-1] or each[1]["id"] == inspected)
+        ended = (
+            each
+            for age, its in zip(reversed(range(len(self._ended))), self._ended.values(), strict=True)
+            for each in its
+            if each is its[-1] or each[1]["id"] == question.job or (question.all_jobs and age < MOST_LOOPS)
+        )
         return {
             "progress": [*map(msgspec.structs.asdict, fresh)],
             "ended": [job | {"ago_s": now - at} for at, job in ended if now - at < LONGEST_KEPT_S],

@@ -15,7 +15,7 @@ from treefold._engine.core.messages import Beat, DriverId, Failure, Goodbye, Job
 from treefold._engine.core.node import commands as do
 from treefold._engine.core.node.allowances import Allowance
 from treefold._engine.core.node.commands import ValueId
-from treefold._engine.core.node.inspection import inspect
+from treefold._engine.core.node.inspection import MOST_TASKS_OF_EACH, inspect
 from treefold._engine.core.node.job import NodeJob
 from treefold._engine.core.node.scheduler import Scheduler
 from treefold._engine.core.parcels import Keep
@@ -169,7 +169,7 @@ class Runtime:
                 "running": len(scheduler.workers.working_for(job)),
                 "state": "ready" if job.may_map else "fetching" if job.admitted else job.state,
             }
-            | (self._details(job, question) if question.job in (job.id, job.admit.name) else {})
+            | (self._details(job, question) if question.all_jobs or question.job in (job.id, job.admit.name) else {})
             for job in scheduler.jobs.values()
         ]
         memory = {"memory_used_bytes": scheduler.budget.used_bytes(), "cache_bytes": scheduler.ledger.cached_bytes}
@@ -184,11 +184,13 @@ class Runtime:
                 if scheduler.store.parcels(client.id)
             ],
             "leaving": bool(scheduler.departure),
-            **self.chronicle.overview(question.job),
+            **self.chronicle.overview(question),
         }
 
     def _details(self, job: NodeJob, question: AskOverview) -> dict[str, Any]:
         details = inspect(job, self.scheduler.workers, time.monotonic(), self._tasks.pid_of)
+        if question.all_jobs:
+            del details["longest"][MOST_TASKS_OF_EACH:]
         if question.stacks:
             details["stacks"] = self._stacks.of(question.stacks, job.id, details["longest"])
         return details

@@ -10,6 +10,8 @@ from treefold._engine.core.node.workers import WorkerState, WorkerTable
 from treefold._engine.core.tree import length
 
 MOST_TASKS = 10
+MOST_TASKS_OF_EACH = 3
+"""When all jobs are described."""
 
 
 def inspect(job: NodeJob, workers: WorkerTable, now: float, pid_of: Callable[[WorkerId], int]) -> dict[str, Any]:

@@ -1,0 +1,1 @@
+"""`treefold status --serve`. It needs the `watch` extra."""
