@@ -1,6 +1,7 @@
 """A node keeps to its memory, as the kernel counts it."""
 
 import builtins
+import functools
 import operator
 import os
 import subprocess
@@ -11,6 +12,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.memory import pacing
 from tests.memory.gauge import MB, WatchedNode, either_pace, punctual_node, wait_until
 from tests.memory.workloads import (
     assorted_jobs,
@@ -18,6 +20,7 @@ from tests.memory.workloads import (
     distinct_model,
     filled,
     own_add,
+    paced_add,
     promised_peak,
     streaming_job,
 )
@@ -79,9 +82,10 @@ def test_stragglers_hold_up_no_item(op, partial_bytes, memory, tmp_path):
 
 @either_op
 @pytest.mark.parametrize("memory", [1000 * MB, 500 * MB])
-def test_with_less_memory_a_node_runs_fewer_items_at_once(op, memory):
-    with WatchedNode(workers=16, memory=memory) as node, node.watching():
-        dense_job(node.cluster, distinct_model(150 * MB), 50 * MB, 40, op)
+def test_with_less_memory_a_node_runs_fewer_items_at_once(op, memory, tmp_path):
+    with punctual_node(due := tmp_path / "due", workers=16, memory=memory) as node, node.watching():
+        op = functools.partial(paced_add, due) if op is own_add else op
+        dense_job(node.cluster, distinct_model(150 * MB), 50 * MB, 40, op, due=due)
     assert node.peak_bytes <= memory
 
 
@@ -91,12 +95,12 @@ def test_workers_that_do_nothing_count_too():
     assert node.peak_bytes <= 250 * MB
 
 
-def test_freed_memory_that_workers_keep_is_given_back_when_it_is_needed():
+def test_freed_memory_that_workers_keep_is_given_back_when_it_is_needed(tmp_path):
     def fn(item):
         # Each array is too large for the holes that the earlier ones left.
-        return sum([np.ones((20 + item + step) * MB // 8).sum(keepdims=True) for step in range(4)])
+        return sum([filled((20 + item + step) * MB, due).sum(keepdims=True) for step in range(4)])
 
-    with WatchedNode(workers=4, memory=400 * MB) as node, node.watching():
+    with punctual_node(due := tmp_path / "due", workers=4, memory=400 * MB) as node, node.watching():
         result = node.cluster.map_reduce(fn, operator.add, range(60))
     assert result == sum((86 + 4 * item) * MB // 8 for item in range(60))
     assert node.peak_bytes <= 400 * MB
@@ -129,12 +133,13 @@ def test_a_worker_that_leaks_is_replaced(is_paced, tmp_path):
     assert node.peak_bytes <= 600 * MB
 
 
-def test_programs_that_fn_starts_count_too():
+def test_programs_that_fn_starts_count_too(tmp_path):
     def fn(item):
-        program = f"import time; held = b'1' * {300 * MB}; time.sleep(0.2); print({item})"
-        return int(subprocess.check_output([sys.executable, "-c", program]))
+        subprocess.run([sys.executable, program, str(300 * MB), due], check=True)
+        return item
 
-    with WatchedNode(workers=4, memory=800 * MB) as node, node.watching():
+    program, due = pacing.__file__, tmp_path / "due"
+    with punctual_node(due, workers=4, memory=800 * MB) as node, node.watching():
         assert node.cluster.map_reduce(fn, operator.add, range(6)) == 15
     assert node.peak_bytes <= 800 * MB
 

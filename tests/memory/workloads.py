@@ -7,14 +7,13 @@ import contextlib
 import math
 import operator
 import os
-import struct
 import time
-from pathlib import Path
 
 import numpy as np
 
 import treefold
 from tests.memory.kernel import own_growth_bytes
+from tests.memory.pacing import STEP_BYTES, paced
 
 
 def own_add(left, right):
@@ -31,45 +30,32 @@ def scaling(model, size):
     return lambda item: model[:size] * item
 
 
-def _waits_for_a_core(due_at, pid):
-    """Even an idle core takes a while to wake. A node that sleeps for longer is late by its own fault."""
-    late_s = time.monotonic() - due_at
-    return late_s > 0 and (late_s < 0.03 or any(map(_is_runnable, Path(f"/proc/{pid}/task").iterdir())))
-
-
-def _is_runnable(thread):
-    with contextlib.suppress(OSError):
-        return (thread / "stat").read_bytes().rpartition(b") ")[2].startswith(b"R")
-
-
 def filled(nbytes, due):
-    """Ones, made at full speed except while a `punctual_node` lacks a core for a measurement that is due.
-
-    An item can fill the headroom in 4 ms, and no system promises the node a core so soon.
-    """
+    """Ones, at the pace of the node that writes the file `due`, if there is one."""
     if due is None:
         return np.ones(nbytes // 8)
-    array, step = np.empty(nbytes // 8), 1 << 18
-    with open(due, "rb") as file:
-        for start in range(0, len(array), step):
-            while _waits_for_a_core(*struct.unpack("dq", os.pread(file.fileno(), 16, 0))):
-                time.sleep(0.0002)
-            array[start : start + step] = 1
+    array, step = np.empty(nbytes // 8), STEP_BYTES // 8
+    for start in paced(range(0, len(array), step), due):
+        array[start : start + step] = 1
     return array
 
 
-def dense_job(cluster, model, partial_bytes, items, op=operator.add, seconds=0.02):
+def paced_add(due, left, right):
+    return np.add(left, right, out=filled(left.nbytes, due) if due else None)
+
+
+def dense_job(cluster, model, partial_bytes, items, op=operator.add, seconds=0.02, due=None):
     """Returns how much the driver grew during the call."""
     size = partial_bytes // 8
 
     def fn(item):
         time.sleep(seconds * (1 + item * 7 % 3))  # uneven, so that partials wait for their siblings
-        return model[item : item + size] + model[item::512].max()
+        return paced_add(due, model[item : item + size], model[item::512].max())
 
     growth, result = own_growth_bytes(lambda: cluster.map_reduce(fn, op, range(items)))
     offset = sum(item + model[item::512].max() for item in range(items))
     assert np.array_equal(result, items * model[:size] + offset)
-    assert op is not own_add or cluster.last_report.reduction != "striped"
+    assert op is operator.add or cluster.last_report.reduction != "striped"
     return growth
 
 
