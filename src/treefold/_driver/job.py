@@ -17,6 +17,7 @@ from treefold._python.frames import callers
 from treefold._report.lines import describe
 from treefold._report.model import Progress
 from treefold._report.notebook import bar_html, text_html
+from treefold._report.preview import Preview
 from treefold._report.report import Report
 from treefold._report.streams import Streams
 from treefold._report.whole_lines import note_a_job, note_a_poll, note_a_wait
@@ -105,6 +106,8 @@ class Job(Outcome[Result]):
         self._thread, self._has_a_watcher = threading.get_ident(), False
         self._waiters = _Waiters(self)
         self._progress: Progress | None = None
+        self._peek: Callable[[], Callable[[Job[Any]], Preview | None] | None] = lambda: None
+        """A weak reference, once it has been launched."""
         self._out: Out | None = None
         """That of a submitted job, which is closed before the job is seen to have ended."""
         # To the base class it stays pending, which is what lets it be cancelled.
@@ -170,6 +173,13 @@ class Job(Outcome[Result]):
     def done(self) -> bool:
         self._note_a_poll()
         return super().done()
+
+    def peek(self) -> Preview | None:
+        """The sum so far, in `.preview`, of the items in `.ranges`. It changes nothing in the job.
+
+        It is None until there is one, and once the job has ended. Without `checkpoint=`, it fetches each node's sums.
+        """
+        return peek(self) if (peek := self._peek()) else None
 
     def running(self) -> bool:
         return not self.done()

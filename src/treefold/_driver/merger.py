@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import queue
+import threading
 import time
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, Protocol
@@ -83,7 +84,7 @@ class Merger(Taker):
         self._recipient, self._parts, self._uses_disk = recipient, parts, uses_disk
         self._news: list[News] = []
         """What has been taken from the inbox, and is yet to be dealt with."""
-        self._added = 0
+        self._added, self._lock = 0, threading.Lock()
 
     def agenda(self) -> Agenda:
         agenda = Agenda.for_the_rest(self._recipient.count, self._parts.done, self.destination)
@@ -93,14 +94,22 @@ class Merger(Taker):
         """It gives the root's value."""
         self._recipient.take_callers_settings()
         try:
-            while not (result := self._take(job)):
+            while True:
+                with self._lock:
+                    if result := self._take(job):
+                        return result[0]
                 self._news = self._news or [self.inbox.get()]
-            return result[0]
         except BaseException as error:
             self._note_failure(error)
             raise
         finally:
-            self._parts.close()
+            with self._lock:
+                self._parts.close()
+
+    def copies(self) -> dict[Span, Any]:
+        """From another thread: a preview of each range of items that it has, in order."""
+        with self._lock:
+            return {run: self._recipient.sections.fold(self._parts.copies(run))[0] for run in self._parts.done}
 
     def _note_failure(self, error: BaseException) -> None:
         pass

@@ -2,6 +2,7 @@
 
 import functools
 import time
+import weakref
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, Protocol
@@ -9,6 +10,7 @@ from typing import Any, Protocol
 from treefold._driver.collector import Collector
 from treefold._driver.job import Job
 from treefold._driver.merger import Merger, Taker
+from treefold._driver.peeking import Peek
 from treefold._driver.receiver import Receiver
 from treefold._driver.reporting import Tally
 from treefold._driver.run_puller import RunPuller
@@ -22,7 +24,9 @@ from treefold._engine.core.messages import NodeId
 from treefold._engine.core.stand_ins import Makers
 from treefold._engine.core.tree import Span
 from treefold._engine.wire.pool import Pool, Scope, in_background_for
+from treefold._report.preview import Preview
 from treefold._shipping.call.dense_sections import hold
+from treefold._shipping.call.packed_job import PackedJob
 from treefold._shipping.call.parts import Parts
 from treefold._stores.out.out import Out
 
@@ -58,6 +62,14 @@ class Receiving:
         self.collector.may_borrow = admit.in_order or bool(admit.addresses)
         self.runs = RunPuller(admit.job, pool, self._pulled, self._pull_broke, run.fail)
         self.sections: Receiver | None = None
+        run.job._peek = weakref.WeakMethod(self.peek)
+
+    def peek(self, job: Job[Any]) -> Preview | None:
+        """In the user's thread."""
+        source, merger = self._run.source, sections.merger if (sections := self.sections) else None
+        if not isinstance(source, PackedJob):
+            return None
+        return Peek(source, self._coordinator, merger if isinstance(merger, Merger) else None, self._pool).of(job)
 
     def tell_progress(self, now: float) -> None:
         self._coordinator.reduction.collected(*self.collector.progress(), now)

@@ -1,6 +1,6 @@
 """The values of a job's delivered spans, in the caller. Siblings are merged as they come, so few are held."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, Generic, TypeVar
 
 from treefold._engine.core import ranges
@@ -35,6 +35,12 @@ class Held:
 Holder = TypeVar("Holder", bound=Held)
 Merge = Callable[[dict[Span, Held], Span], list[Any]]
 """Gives a span's value from those that make it up, in a list, which is empty if it declines. Then none has changed."""
+
+
+def fewest_spans(parts: Collection[Span], total: Iterable[Span]) -> list[Span]:
+    """In order. The total stands for the first parts, unless some of those have been merged with later ones since."""
+    first = [span for span in total if any(part[1] == span[1] for part in parts)]
+    return first + sorted(part for part in parts if not ranges.contains(first, part))
 
 
 class Parts(Generic[Holder]):
@@ -82,6 +88,11 @@ class Parts(Generic[Holder]):
                 self._total = {first: self._parts[first]}
             elif merged := merge(operands, first):
                 self._total = {first: self._hold(merged.pop())}
+
+    def copies(self, run: Span) -> Iterator[Any]:
+        """Of the fewest values that make up one of the ranges that are done."""
+        held = self._parts | self._total
+        return (held[span].copy() for span in fewest_spans(self._parts, self._total) if run[0] <= span[0] < run[1])
 
     def set_aside(self) -> None:
         for held in self._parts.values() if self.done != [(0, self._count)] else ():

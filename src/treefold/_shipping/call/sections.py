@@ -2,6 +2,7 @@
 
 import copy
 import functools
+from collections.abc import Iterable
 from math import inf
 from typing import Any
 
@@ -32,14 +33,33 @@ class SectionValues:
         """Those of sections that are shorter than a trial of `op`, until a worker has merged its whole run."""
 
     def decode(self, stored: memoryview, span: Span, copied_below_bytes: float = inf) -> Any:
-        load = functools.partial(self._delivery.load, stored, span, self._delivery.frozen_op(), copied_below_bytes)
-        value = self._delivery.as_at_the_call(load, applies_op=False)
+        value = self._load(stored, span, copied_below_bytes)
         for run in runs_within(span, self.awaiting_a_trial(span)):
             for index in run:
                 del self._first_values[index]
         if type(value) is WithTrials:
             self._first_values |= value.first_values
         return value.value if type(value) is WithTrials else value
+
+    def _load(self, stored: memoryview, span: Span, copied_below_bytes: float = inf) -> Any:
+        load = functools.partial(self._delivery.load, stored, span, self._delivery.frozen_op(), copied_below_bytes)
+        return self._delivery.as_at_the_call(load, applies_op=False)
+
+    def copy_of(self, stored: memoryview, span: Span) -> Any:
+        """For `fold`, of a value that is no section."""
+        value = self._load(stored, span)
+        return Held(value.value if type(value) is WithTrials else value).copy()
+
+    def fold(self, values: Iterable[Any]) -> list[Any]:
+        """From the left, for a preview. It uses them up, and the list is empty if there are none."""
+        plan, total = OpPlan(self._delivery.frozen_op()), list[Any]()
+        for value in values:
+            if total:
+                with np.errstate(all="ignore"):
+                    step = functools.partial(plan.on_owned, total.pop(), value)
+                    value = self._delivery.as_at_the_call(step, applies_op=True)
+            total = [value]
+        return total
 
     def to_use_up(self, stored: memoryview, span: Span) -> Any:
         """The value, or a `DenseSection` that stands for it."""

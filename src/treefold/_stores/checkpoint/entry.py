@@ -59,13 +59,16 @@ class Index(msgspec.Struct):
     build: str = ""
     output: list[str] = []
     untried: list[Part] = []
+    sum: str = ""
+    preview: Part | None = None
 
     @property
     def is_finished(self) -> bool:
         return self.total is not None and self.total.span == (0, self.count)
 
     def named_files(self) -> set[str]:
-        return {*self.files, *self.output, *(part.file for part in (*self.parts, *self.untried, self.total) if part)}
+        values = (*self.parts, *self.untried, self.total, self.preview)
+        return {*self.files, *self.output, *(part.file for part in values if part)}
 
 
 class Entry(ABC):

@@ -20,6 +20,7 @@ from treefold._stores.checkpoint.entry import NEEDED_BY, RETURNED, VOID, Entry, 
 from treefold._stores.checkpoint.files import Content, Damaged, Foreign, NewerFormat, Place, Unreadable, status_of
 from treefold._stores.checkpoint.folder import CheckpointFolder, entry_at
 from treefold._stores.checkpoint.kept_output import KeptOutput
+from treefold._stores.checkpoint.previews import Previews
 from treefold._stores.checkpoint.script import script
 from treefold._stores.checkpoint.stored import Stored
 from treefold._stores.places.attempts import check_attempt
@@ -105,11 +106,15 @@ class FinishedWork(Parts[Stored]):
         job: CallHooks,
         say: Callable[[str], None],
         output: KeptOutput | None = None,
+        previews: Previews | None = None,
     ) -> None:
         """`entry` is a new one. `say` is for what the user should know."""
         super().__init__(job.count, Stored)
         self._folder, self._entry, self._job, self._say = folder, entry, job, say
         self._output = output or KeptOutput()
+        self._previews = previews
+        self._preview: tuple[ranges.Ranges, str] = [], ""
+        """The items of the last one that was stored, and its file."""
         self._items: dict[Span, str] = {}
         self._untried: dict[int, Stored] = {}
         """The values of single items that the last save keeps for the trial of `op`."""
@@ -370,6 +375,8 @@ class FinishedWork(Parts[Stored]):
         with self._tolerating_the_unsavable():
             if self.is_saving:
                 self._job.encode(value)  # Nothing is merged that could not be saved.
+        if self._previews:
+            self._previews.note(value)
         super().add(span, value, processor)
         self._items[span] = self._job.digest_of_items(span)
 
@@ -433,9 +440,9 @@ class FinishedWork(Parts[Stored]):
     def _store(self) -> Index:
         def stored(span: Span, held: Stored) -> Part:
             if not self._entry.has(held.file):
-                encoded = self._job.encode(held.look())
+                content = self._content_of(held.look())
                 held.let_go()
-                held.file = self._entry.store(Content(encoded.tree, encoded.arrays, encoded.version), "value")
+                held.file = self._entry.store(content, "value")
             return Part(span, held.file)
 
         parts = [stored(span, self._parts[span]) for span in sorted(self._parts)]
@@ -466,7 +473,26 @@ class FinishedWork(Parts[Stored]):
             untried=[stored((index, index + 1), held) for index, held in self._untried.items()],
             build=this_build(),
             output=self._output.store(self._entry),
+            sum=self._previews.sum if self._previews else "",
+            preview=self._store_preview(),
         )
+
+    def _content_of(self, value: Any) -> Content:
+        encoded = self._job.encode(value)
+        return Content(encoded.tree, encoded.arrays, encoded.version)
+
+    def _store_preview(self) -> Part | None:
+        """Only where no total could have all the parts. No run resumes from it, so it is never worth an error."""
+        done, previews = self.done, self._previews
+        if not (previews and previews.fold) or previews.sum or len(self._parts) == 1 or done == [(0, done[0][1])]:
+            return None
+        if self._preview[0] != done or not self._entry.has(self._preview[1]):
+            try:
+                (value,) = previews.fold(self.copies((0, self._job.count)))
+                self._preview = done, self._entry.store(self._content_of(value), "value")
+            except Exception:
+                return None
+        return Part((done[0][0], done[-1][1]), self._preview[1])
 
     def void(self) -> None:
         """The job has proved to depend on the schedule, so none of its values can be used. It may raise `OSError`."""
