@@ -148,6 +148,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [The soak on a loaded machine](soak-on-a-loaded-machine.md)
 - [Tests that failed only now and then](steady-tests.md)
 - [The engine's tests that failed only now and then](steady-engine-tests.md)
+- [Tests of repairs, streams and the wire on a busy machine](steady-repair-tests.md)
 - [How long the tests take](test-time.md)
 - [Checks that were loosened after they failed](restored-checks.md)
 - [Bugs found by the fault tests](bugs-found-by-fault-tests.md)

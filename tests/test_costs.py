@@ -3,7 +3,9 @@
 import functools
 import json
 import operator
+import os
 import time
+from typing import NamedTuple
 
 import numpy as np
 import pytest
@@ -22,15 +24,23 @@ def rounded(item):
     return (item % 7 - 3.1) * 10.0 ** (item % 5)
 
 
+class Start(NamedTuple):
+    at: float
+    worker: int
+    node: int
+
+
 def began_at(item):
     """The last item is as long as a worker's share of all the others."""
     now = time.monotonic()
     time.sleep(0.8 if item == 63 else 0.05)
-    return [now]
+    return [Start(now, os.getpid(), os.getppid())]
 
 
-def items_begun_before_the_last(times):
-    return sum(each < times[-1] for each in times)
+def items_begun_before_the_last(starts, place):
+    """On its own node or worker, since another may begin late."""
+    last = starts[-1]
+    return sum(each.at < last.at for each in starts if getattr(each, place) == getattr(last, place))
 
 
 @pytest.mark.parametrize(
@@ -60,13 +70,14 @@ def test_bad_costs_are_refused(cluster, costs, error, text):
 
 
 def test_a_long_item_begins_early_once_its_cost_is_known(cluster, tmp_path):
-    assert items_begun_before_the_last(treefold.map_reduce(began_at, operator.add, range(64), cluster=cluster)) > 32
+    unknown = treefold.map_reduce(began_at, operator.add, range(64), cluster=cluster)
+    assert items_begun_before_the_last(unknown, "node") > 16
     treefold.last_report().save(tmp_path / "job.json")
     saved = json.loads((tmp_path / "job.json").read_text())["item_costs"]
     assert len(saved) == 64 and min(saved) >= 0.05 and saved[63] >= 0.8
-    assert items_begun_before_the_last(cluster.map_reduce(began_at, operator.add, range(64))) < 32
+    assert items_begun_before_the_last(cluster.map_reduce(began_at, operator.add, range(64)), "worker") < 8
     given = cluster.map_reduce(lambda item: began_at(item), operator.add, range(64), costs=saved)
-    assert items_begun_before_the_last(given) < 32
+    assert items_begun_before_the_last(given, "worker") < 8
 
 
 def closure(model):

@@ -15,6 +15,7 @@ import pytest
 from testbed import Testbed
 from testbed.driver import Driver, DriverExited, kept
 from testbed.sickness import repeat
+from tests.memory.gauge import wait_until
 
 PORT = 9000
 REPOSITORY = Path(__file__).parent.parent
@@ -158,6 +159,8 @@ def test_corrupted_bytes_pass_the_tcp_checksum(bed, hosts):
 
 def test_pause_resume_and_kill(bed, hosts):
     bed.pause(1)
+    threads = psutil.Process(hosts[1].process.pid).threads  # They stop only once one of them has run.
+    wait_until(lambda: {psutil.Process(it.id).status() for it in threads()} == {"stopped"})
     with pytest.raises(TimeoutError):
         hosts[0].run(send_zeros, bed.address(1), timeout=0.2)
     bed.resume(1)

@@ -7,6 +7,7 @@ import os
 import time
 
 import pytest
+from excuses import excuse_stalls
 from stage import BULK, DRIVER, PHASES
 from traced_job import TracedJob, wait_until
 
@@ -25,6 +26,7 @@ def hold_the_gil(seconds):
 
 def test_items_that_hold_the_gil_for_a_minute(new_stage):
     stage = new_stage(nodes=2, workers=2)
+    excuse_stalls(stage)
     stage.start(TracedJob(items=4), before_item=lambda *_: hold_the_gil(60))
     assert_none_was_suspected(stage.finish())
     assert len(stage.trace.read("started")) == 4
@@ -34,6 +36,7 @@ def test_items_that_hold_the_gil_for_a_minute(new_stage):
 @pytest.mark.parametrize("how", ["paused", "holds_the_gil"])
 def test_a_driver_that_stalls_blames_no_node(stage, how, phase):
     seconds = round(3 * PATIENCE_S)
+    excuse_stalls(stage)
     with PHASES[phase](stage, rebalance=False):
         if how == "paused":
             stage.pause(DRIVER)

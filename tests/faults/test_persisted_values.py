@@ -40,16 +40,24 @@ def cluster(nodes):
         yield cluster
 
 
-def holders(cluster):
-    """The processes of the nodes that have values, those with the most first."""
+def running_nodes():
+    """By their ports. None is paused."""
     ports = {}
     for child in psutil.Process().children():
         with contextlib.suppress(psutil.Error):  # It has been killed.
-            ports |= {each.laddr.port: child for each in child.net_connections() if each.status == psutil.CONN_LISTEN}
-    rows = sorted(
-        (row for row in cluster.status() if row.get("persisted")), key=lambda row: -row["persisted"][0]["values"]
-    )
-    return [ports[int(row["address"].rpartition(":")[2])] for row in rows]
+            if child.status() != psutil.STATUS_STOPPED:
+                ports |= {it.laddr.port: child for it in child.net_connections() if it.status == psutil.CONN_LISTEN}
+    return ports
+
+
+def holders(cluster):
+    """The processes of the nodes that have values, those with the most first. A status leaves out a late node's."""
+    while True:
+        rows = {int(row["address"].rpartition(":")[2]): row for row in cluster.status()}
+        nodes = running_nodes()
+        if all(("error" in row) != (port in nodes) for port, row in rows.items()):
+            values = {port: row["persisted"][0]["values"] for port, row in rows.items() if row.get("persisted")}
+            return [nodes[port] for port in sorted(values, key=values.get, reverse=True)]
 
 
 def has_ended(process):
@@ -76,7 +84,7 @@ def test_one_survivor_finishes_a_chain_from_the_inputs_as_they_were(cluster):
         if step in (1, 9):
             holders(cluster)[0].kill()
     assert total(cluster, values) == serial_total(expected)
-    assert sum("persisted" in row for row in cluster.status()) == 1
+    assert len(holders(cluster)) == 1
 
 
 def test_a_repair_has_the_globals_and_modules_that_workers_had_asked_for(cluster, tmp_path, monkeypatch):
@@ -153,7 +161,7 @@ def test_the_callers_death_frees_them(nodes, cluster):
     )
     with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller:
         caller.stdout.readline()
-        assert held(cluster) >= 10
+        wait_until(lambda: held(cluster) >= 10)
         os.kill(caller.pid, signal.SIGKILL)
     wait_until(lambda: not held(cluster))
 

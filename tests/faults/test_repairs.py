@@ -1,10 +1,12 @@
 """What is done again after a fault, and by whom."""
 
+import contextlib
 import itertools
 import operator
 import os
 import signal
 import time
+import zlib
 from collections import Counter
 from concurrent.futures import wait
 from dataclasses import replace
@@ -12,6 +14,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from excuses import excuse_stalls
 from stage import BULK, DRIVER, MBIT, PHASES, SEED
 from traced_job import MB, TracedJob, this_host, wait_until
 
@@ -30,6 +33,7 @@ LOSSES = {
 def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
     stage, size = new_stage(nodes=9), 2 * BULK
     stage.bed.count_from(DRIVER)
+    release = stage.bed.brake(stage.hosts, int(0.6 * size), mbit=8)
     stage.start(TracedJob(model_bytes=size))
     left, leads = set(stage.hosts), 0
     for share in (0.1, 0.3, 0.5):
@@ -44,6 +48,7 @@ def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
         leads += max(stage.received()[relay] - least, 0)
         assert relayed[relay] > 0.05 * size
         assert stage.received()[list(left)].min() < size
+    release()
     stage.finish()
     assert stage.received()[list(left)].max() <= 1.1 * size
     # What only a lost root had, the driver has to send again. But the survivors together need one copy from it.
@@ -53,7 +58,9 @@ def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
 
 def lose_a_node(stage, loss, phase):
     """Only its items may be mapped again. Gives the hosts that took them, and the one that has their sibling."""
+    excuse_stalls(stage)
     with phase(stage, rebalance=False) as victim:
+        stage.trace.note("struck", victim)
         LOSSES[loss](stage, victim)
         share = stage.job.items // len(stage.hosts)
         first = min(stage.trace.items("started", victim))
@@ -132,20 +139,34 @@ def test_a_checkpointed_calls_report_tells_the_lives_of_a_restarted_node_apart(s
 
 
 def test_a_node_that_comes_back_is_spared_doing_its_items_again(stage):
+    def has_all_its_nodes(cluster):
+        (run,) = cluster._session.runs.values()
+        return all(member.live for member in run.coordinator.members.values())
+
     with PHASES["map"](stage, rebalance=False) as victim:
         stage.pause(victim)
     stage.wait_for(lambda: stage.trace.has("missed"))
     stage.resume(victim)
+    stage.wait_for(lambda: stage.cluster.run(has_all_its_nodes))
     report = stage.finish()
     assert max(Counter(stage.trace.items("started", victim)).values()) == 1
     assert stage.node_report(report, victim).outcome == "ok"
 
 
+@contextlib.contextmanager
+def in_mid_round(stage, share, start):
+    """Gives what `start` has returned, once the driver has that share of BULK. Little more comes in the block."""
+    release, before = stage.bed.brake([DRIVER], int(share * BULK), mbit=4), stage.bed.bytes(DRIVER)[0]
+    started = start()
+    wait_until(lambda: stage.bed.bytes(DRIVER)[0] - before > share * BULK)
+    yield started
+    release()
+
+
 def test_a_striped_round_that_lost_no_piece_resumes_where_it_broke(stage):
-    stage.start(PHASES["striped_round"].job, rebalance=False)
-    stage.wait_for(lambda: stage.received()[DRIVER] > 0.3 * BULK)
-    for host in stage.hosts[:-1]:
-        stage.bed.cut(host, stage.hosts[-1])
+    with in_mid_round(stage, 0.3, lambda: stage.start(PHASES["striped_round"].job, rebalance=False)):
+        for host in stage.hosts[:-1]:
+            stage.bed.cut(host, stage.hosts[-1])
     report = stage.finish()
     assert report.rounds > 1
     assert report.driver_partial_bytes_received < 1.2 * BULK
@@ -165,9 +186,8 @@ def test_every_cell_holds_the_same_attempt_after_a_loss_in_mid_round(stage):
         return np.array_equal(total, cells() * np.uint64(factor)), cluster.last_report.rounds
 
     before = stage.bed.bytes(DRIVER)[0]
-    outcome = stage.cluster.submit(is_one_sum)
-    wait_until(lambda: stage.bed.bytes(DRIVER)[0] - before > 0.3 * BULK)
-    stage.kill(stage.hosts[-1])
+    with in_mid_round(stage, 0.3, lambda: stage.cluster.submit(is_one_sum)) as outcome:
+        stage.kill(stage.hosts[-1])
     is_whole, rounds = outcome.result()
     assert is_whole
     assert rounds > 1
@@ -191,10 +211,8 @@ def test_a_loss_in_mid_round_voids_only_the_cells_that_either_attempt_has_touche
             assert np.array_equal(place, np.roll(np.r_[cells * (1 + host), 0 * cells], width // 2 * (host % 3)))
         return hosts, cluster.last_report
 
-    before = stage.bed.bytes(DRIVER)[0]
-    outcome = stage.cluster.submit(is_one_sum)
-    wait_until(lambda: stage.bed.bytes(DRIVER)[0] - before > 0.25 * BULK)
-    stage.kill(stage.hosts[-1])
+    with in_mid_round(stage, 0.25, lambda: stage.cluster.submit(is_one_sum)) as outcome:
+        stage.kill(stage.hosts[-1])
     hosts, report = outcome.result()
     assert stage.hosts[-1] not in hosts
     assert report.rounds > 1
@@ -209,6 +227,8 @@ def test_an_item_that_hangs_on_one_node_is_run_on_another(stage, after, rebalanc
         if this_host() == SEED and len(trace.items("finished", SEED)) == after:
             trace.note_work("hung", item)
             signal.pause()
+        if len(trace.items("finished", this_host())) >= 8:  # or they might take all of a late seed's items
+            wait_until(lambda: trace.has("hung"))
 
     stage.start(TracedJob(item_s=0.05), before_item=hang_on_the_seed, rebalance=rebalance, speculate=speculate)
     report = stage.finish()
@@ -221,7 +241,12 @@ def test_an_item_that_hangs_on_one_node_is_run_on_another(stage, after, rebalanc
 
 
 def test_a_slow_nodes_items_go_to_others(stage):
-    stage.start(TracedJob(item_s=0.02), before_item=lambda *_: time.sleep(1.0 * (this_host() == SEED)))
+    def dawdle_on_the_seed(trace, _item):
+        time.sleep(1.0 * (this_host() == SEED))
+        if len(trace.items("finished", this_host())) >= 15:  # or they might take all of its items before it begins
+            wait_until(lambda: trace.items("started", SEED))
+
+    stage.start(TracedJob(item_s=0.02), before_item=dawdle_on_the_seed)
     report = stage.finish()
     assert 1 <= len(stage.trace.items("started", SEED)) <= 8
     assert {node.outcome for node in report.nodes} == {"ok"}
@@ -231,19 +256,20 @@ def test_a_slow_nodes_items_go_to_others(stage):
 @pytest.mark.parametrize("where", ["inside a node", "across nodes"])
 @pytest.mark.parametrize("mishap", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "stuck"])
 def test_a_worker_lost_halfway_through_a_merge_in_place_leaves_no_mark(stage, where, mishap, options):
-    trace = stage.trace
+    trace, job = stage.trace, TracedJob(partial_bytes=MB, whole=True, items=16, item_s=0.06)
+    *_, first_half = replace(job, items=8).expected()
 
     def blend_in_place(left, right):
+        is_the_last = zlib.crc32(left) == first_half
         left *= left.dtype.type(0.75)
         if where == "across nodes":
             time.sleep(0.15 * (len(trace.read("finished")) == 16))  # for the driver to note its phase
-        if trace.has("reduce") == (where == "across nodes") and not trace.has("lost"):
+        if (is_the_last or trace.has("reduce")) == (where == "across nodes") and not trace.has("lost"):
             trace.note("lost")
             os.kill(os.getpid(), mishap)
         left += right
         return left
 
-    job = TracedJob(partial_bytes=MB, whole=True, items=16, item_s=0.06)
     stage.start(job, op=blend_in_place, **options)
     report = stage.finish()
     assert trace.has("lost")
@@ -260,10 +286,12 @@ def test_a_node_that_joins_in_mid_job_is_put_to_work(stage, phase, mbit):
     def dawdle_until_it_works(trace, _item):
         time.sleep(0.5 * (not trace.items("started", newcomer)))
 
+    release = stage.bed.brake(stage.hosts * (phase == "broadcast"), int(0.7 * BULK), mbit=4)
     stage.start(job, before_item=dawdle_until_it_works)
     stage.wait_for(lambda: stage.received()[SEED] > 0.1 * BULK if phase == "broadcast" else stage.trace.has("finished"))
     stage.cluster.start_node(newcomer)
     assert stage.trace.has("started") == (phase == "map")
+    release()
     assert stage.node_report(stage.finish(), newcomer).partials >= 1
     assert stage.received()[newcomer] <= 1.1 * BULK
 
@@ -316,6 +344,7 @@ def test_a_job_ends_although_nodes_take_turns_to_pause(stage, phase):
     for host in itertools.cycle([*stage.others(victim), victim]):
         if wait([stage.call], timeout=2).done:
             break
+        stage.wait_for(lambda: stage.trace.has("missed"))  # Event loops that run late excuse a pause of 2 s.
         stage.resume(victim)
         wait([stage.call], timeout=0.25)
         stage.pause(host)

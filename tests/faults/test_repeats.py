@@ -51,6 +51,13 @@ def cluster():
         yield cluster
 
 
+@pytest.fixture
+def patient_cluster():
+    """For races. A node that was taken for silent would not be waited for, and could still write to an open file."""
+    with long_patience(), treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        yield cluster
+
+
 def overtaken_by_a_returning_node(cluster, folder, in_the_repeat):
     def fn(item):
         is_a_repeat = attempt(folder, item)
@@ -182,7 +189,7 @@ def test_but_not_one_that_only_finds_its_work_done(cluster, tmp_path):
     assert not (tmp_path / "attempt 0 2").is_symlink()
 
 
-def test_a_loser_that_crawls_is_stopped_and_its_item_is_mapped_once_more(cluster, tmp_path):
+def test_a_loser_that_crawls_is_stopped_and_its_item_is_mapped_once_more(patient_cluster, tmp_path):
     def fn(item):
         if item == 0:
             if attempt(tmp_path, item) == 0:
@@ -195,7 +202,7 @@ def test_a_loser_that_crawls_is_stopped_and_its_item_is_mapped_once_more(cluster
             (tmp_path / "shot").write_text("whole")
         return item
 
-    values = cluster.imap(fn, range(2), speculate=True, timeout=200)
+    values = patient_cluster.imap(fn, range(2), speculate=True, timeout=200)
     assert [(item, (tmp_path / "shot").read_text()) for item in values] == [(0, "whole"), (1, "whole")]
 
 
@@ -239,7 +246,7 @@ CALLS = {
 
 
 @pytest.mark.parametrize("call", CALLS)
-def test_the_loser_of_a_race_ends_its_write_and_gets_the_callers_answers(cluster, tmp_path, call):
+def test_the_loser_of_a_race_ends_its_write_and_gets_the_callers_answers(patient_cluster, tmp_path, call):
     def fn(item):
         if item == 0:
             is_a_repeat = attempt(tmp_path, item)
@@ -251,12 +258,12 @@ def test_the_loser_of_a_race_ends_its_write_and_gets_the_callers_answers(cluster
             wait_until((tmp_path / "emptied").exists)
         return [item]
 
-    assert CALLS[call](cluster, fn) == [0, 1]
+    assert CALLS[call](patient_cluster, fn) == [0, 1]
     assert (tmp_path / "shot").read_text() == "whole"
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_imap_yields_no_item_whose_file_a_repeat_has_emptied(cluster, tmp_path, is_killed):
+def test_imap_yields_no_item_whose_file_a_repeat_has_emptied(patient_cluster, tmp_path, is_killed):
     def fn(item):
         if item == 0 and (number := attempt(tmp_path, item)):
             with open(tmp_path / "shot", "w") as file:
@@ -269,7 +276,7 @@ def test_imap_yields_no_item_whose_file_a_repeat_has_emptied(cluster, tmp_path, 
             wait_until((tmp_path / "shot").exists)
         return item
 
-    texts = [(tmp_path / "shot").read_text() for _ in cluster.imap(fn, range(4), speculate=True)]
+    texts = [(tmp_path / "shot").read_text() for _ in patient_cluster.imap(fn, range(4), speculate=True)]
     assert texts == ["whole"] * 4
 
 
@@ -329,7 +336,7 @@ WITH_SENT_ITEMS = {
 
 
 @pytest.mark.parametrize("call", CALLS | WITH_SENT_ITEMS)
-def test_the_loser_of_a_race_dies_with_its_node(cluster, tmp_path, call):
+def test_the_loser_of_a_race_dies_with_its_node(patient_cluster, tmp_path, call):
     def fn(item):
         if item == 0:
             if attempt(tmp_path, item) == 1:
@@ -342,7 +349,7 @@ def test_the_loser_of_a_race_dies_with_its_node(cluster, tmp_path, call):
             (tmp_path / "shot").write_text("whole")
         return [item]
 
-    assert (CALLS | WITH_SENT_ITEMS)[call](cluster, fn) == [0, 1]
+    assert (CALLS | WITH_SENT_ITEMS)[call](patient_cluster, fn) == [0, 1]
     assert (tmp_path / "shot").read_text() == "whole"
 
 

@@ -5,6 +5,7 @@ import time
 from dataclasses import replace
 
 import pytest
+from excuses import let_no_lag_excuse
 from stage import BULK, PHASES
 from traced_job import MB, TracedJob, wait_until
 
@@ -43,6 +44,8 @@ def test_sick_nodes_are_named_and_the_others_finish(new_stage, sickness, when):
     )
     if sickness == "restarting":
         stage.ended.update(sick)
+    if sickness == "flapping":
+        let_no_lag_excuse(stage, *sick)
 
     with contextlib.ExitStack() as cures:
 

@@ -13,12 +13,14 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from excuses import excuse_stalls, family, wants_the_processor
 from stage import BULK, DRIVER, MBIT
 from streamed_job import APERTURE, ROWS, StreamedJob, read_rows
 from traced_job import Trace, wait_until
 
 import treefold
 from testbed.cluster import BedCluster, connection
+from testbed.driver import kept
 from treefold._driver.run import Run
 
 SHORT = BULK // 4
@@ -26,8 +28,8 @@ TRICKLE_RATE = 500_000  # bytes a second, to each of the two trees
 
 
 @contextlib.contextmanager
-def held_back(cluster, trace):
-    """The driver lets a stream trickle, and stops it short of BULK / 2.
+def held_back(cluster, trace, may_pass=None):
+    """The driver lets a stream trickle, and stops it short of BULK / 2. Or it asks `may_pass(bytes sent so far)`.
 
     A slow link would not do: each of a worker's questions would wait in its queue while 256 KB of the stream passed.
     """
@@ -35,31 +37,36 @@ def held_back(cluster, trace):
     def hold():
         def count_and_wait(run, nbytes, count=Run._count_model):
             count(run, nbytes)
-            due = time.monotonic() + nbytes / TRICKLE_RATE if run.tally.model_sent < 0.45 * BULK else math.inf
-            wait_until(lambda: time.monotonic() > due or not trace.has("held back"))
+            sent = run.tally.model_sent
+            due = time.monotonic() + nbytes / TRICKLE_RATE if sent < 0.45 * BULK else math.inf
+            wait_until(lambda: not trace.has("held back") or (may_pass(sent) if may_pass else time.monotonic() > due))
 
-        mock.patch.object(Run, "_count_model", count_and_wait).start()
+        kept()["hold"] = patch = mock.patch.object(Run, "_count_model", count_and_wait)
+        patch.start()
 
     trace.note("held back")
     cluster.driver.run(hold)
     yield
     (trace.folder / "held back").unlink()
-    cluster.driver.run(lambda: mock.patch.stopall())
+    cluster.driver.run(lambda: kept().pop("hold").stop())
 
 
-def catch_mapping_early(stage, job, **options):
-    """Gives the busiest relay, at a time when all nodes have begun items and none has half of the model."""
+@contextlib.contextmanager
+def mapping_early(stage, job, **options):
+    """Gives the busiest relay. All nodes have begun items, and none gets half of the model before the block ends."""
     with held_back(stage.cluster, stage.trace):
         stage.start(job, **options)
         stage.wait_for(lambda: stage.trace.has("finished"))
         stage.wait_for(lambda: all(stage.trace.items("started", host) for host in stage.hosts))
         assert stage.received()[stage.hosts].max() < BULK / 2
-    return max(stage.hosts, key=stage.sent().__getitem__)
+        yield max(stage.hosts, key=stage.sent().__getitem__)
 
 
 @pytest.mark.parametrize("is_backwards", [False, True])
 def test_items_run_while_the_model_travels_once(stage, is_backwards):
-    catch_mapping_early(stage, StreamedJob(is_backwards=is_backwards))
+    excuse_stalls(stage)
+    with mapping_early(stage, StreamedJob(is_backwards=is_backwards)):
+        pass
     report = stage.finish()
     assert stage.sent()[DRIVER] < 1.1 * BULK and stage.received()[stage.hosts].max() < 1.15 * BULK
     assert all(node.model_bytes_received <= report.model_bytes for node in report.nodes)
@@ -67,13 +74,25 @@ def test_items_run_while_the_model_travels_once(stage, is_backwards):
 
 
 def test_every_node_maps_early_although_the_stream_fills_the_callers_link(stage):
-    """Nothing holds the stream back, so the answers to workers' questions queue behind it."""
+    """The answers to workers' questions queue behind the stream.
+
+    Past a quarter, it waits while the driver, or a node that has yet to begin, wants the processor.
+    """
+    trace, nodes = stage.trace, {host: stage.cluster.processes[host].pid for host in stage.hosts}
+
+    def may_pass(sent):
+        if sent < BULK / 4:
+            return True
+        late = [pid for host, node in nodes.items() if not trace.items("started", host) for pid in family(node)]
+        return late and not any(map(wants_the_processor, [*late, os.getpid()]))
+
     stage.bed.set_rate(DRIVER, MBIT // 4)
-    stage.start(StreamedJob())
-    stage.wait_for(lambda: stage.trace.has("finished"))
-    stage.bed.set_rate(DRIVER, MBIT // 10)  # The other nodes need no further block to begin, only time to load.
-    stage.wait_for(lambda: all(stage.trace.items("started", host) for host in stage.hosts))
-    assert stage.received()[stage.hosts].max() < BULK / 2
+    with held_back(stage.cluster, trace, may_pass):
+        stage.start(StreamedJob())
+        stage.wait_for(lambda: trace.has("finished"))
+        stage.bed.set_rate(DRIVER, MBIT // 10)  # The other nodes need no further block to begin, only time to load.
+        stage.wait_for(lambda: all(trace.items("started", host) for host in stage.hosts))
+        assert stage.received()[stage.hosts].max() < BULK / 2
     stage.bed.set_rate(DRIVER, MBIT)
     stage.finish()
 
@@ -109,7 +128,7 @@ def restart(stage, host):
     stage.cluster.start_node(host, join=stage.others(host))
 
 
-def leave_only_a_late_node(stage, _):
+def leave_only_a_late_node(stage):
     stage.cluster.start_node(late := len(stage.hosts) + 1)
     stage.wait_for(lambda: stage.received()[late] > 100_000)
     stage.kill(*stage.hosts)
@@ -126,7 +145,8 @@ def kill(stage, host):
 
 @pytest.mark.parametrize("fault", [kill, kill_its_worker, pause_until_missed, restart, terminate])
 def test_a_relay_fails_while_items_wait_for_its_blocks(stage, fault):
-    fault(stage, catch_mapping_early(stage, StreamedJob(is_backwards=True)))
+    with mapping_early(stage, StreamedJob(is_backwards=True)) as relay:
+        fault(stage, relay)
     report = stage.finish()
     assert all(node.model_bytes_received <= report.model_bytes for node in report.nodes)
 
@@ -137,7 +157,9 @@ def test_a_node_that_joins_meanwhile_can_finish_the_job(stage):
             time.sleep(0.01)
         return read_rows(model, row)
 
-    leave_only_a_late_node(stage, catch_mapping_early(stage, StreamedJob(item_s=0.01), read=read))
+    with mapping_early(stage, StreamedJob(item_s=0.01), read=read):
+        pass
+    leave_only_a_late_node(stage)
     stage.finish()
 
 
@@ -170,7 +192,8 @@ def test_a_node_is_lost_once_a_part_of_the_image_has_been_delivered(stage):
 
 
 def test_items_do_not_wait_at_a_link_that_crawls(stage):
-    stage.bed.set_rate(slow := catch_mapping_early(stage, StreamedJob()), 1)  # the model would take minutes
+    with mapping_early(stage, StreamedJob()) as slow:
+        stage.bed.set_rate(slow, 1)  # the model would take minutes
     stage.finish()
     assert stage.received()[slow] < 0.8 * BULK
 
@@ -187,11 +210,15 @@ def test_bytes_that_the_caller_changes_are_never_read(stage):
         def edit(progress):
             if progress.items_done:
                 array[-2] = 7
+                trace.note("edited")
 
         cluster.map_reduce(fn, operator.add, range(ROWS), progress=edit)
 
+    with held_back(stage.cluster, stage.trace):
+        stage.call = stage.cluster.submit(run, stage.trace)
+        stage.wait_for(lambda: stage.trace.has("edited"))
     with pytest.raises(treefold.InputChanged):
-        stage.cluster.run(run, stage.trace)
+        stage.call.result()
     assert stage.trace.has("right") and not stage.trace.has("wrong")
 
 

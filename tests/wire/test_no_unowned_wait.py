@@ -12,6 +12,7 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
+from tests.patience import long_patience
 from tests.sharing.gates import Gates
 from treefold._driver import admission, collector, printing, run
 from treefold._driver import cluster as cluster_module
@@ -19,7 +20,7 @@ from treefold._driver import cluster as cluster_module
 
 @pytest.fixture(scope="module")
 def cluster():
-    with contextlib.closing(treefold.Cluster.local(2, 3, "1GB")) as cluster:
+    with long_patience(), contextlib.closing(treefold.Cluster.local(2, 3, "1GB")) as cluster:
         yield cluster
 
 
@@ -32,20 +33,18 @@ def bystander(cluster, tmp_path):
     controls = [link.control for link in cluster._session.links.by_node.values()]
     yield job
     gates.open_all()
-    assert job.result(timeout=30) == 1
+    assert job.result() == 1
     assert [link.control for link in cluster._session.links.by_node.values()] == controls
 
 
-def images(cluster, **options):
-    return cluster.map_reduce(lambda item: np.full(500_000, item), operator.add, range(8), timeout=20, **options)
+def images(cluster):
+    return cluster.map_reduce(lambda item: np.full(500_000, item), operator.add, range(8))
 
 
 @pytest.mark.parametrize("key_length", [200, 300])
 def test_a_header_of_any_size_is_summed(cluster, key_length):
     keys = [f"{k:0{key_length}d}" for k in range(8000)]
-    total = cluster.map_reduce(
-        lambda item: {"image": np.ones(9), **dict.fromkeys(keys, item)}, treefold.add, range(8), timeout=30
-    )
+    total = cluster.map_reduce(lambda item: {"image": np.ones(9), **dict.fromkeys(keys, item)}, treefold.add, range(8))
     assert total.pop("image").tolist() == [8] * 9
     assert total == dict.fromkeys(keys, 28)
 
@@ -53,10 +52,10 @@ def test_a_header_of_any_size_is_summed(cluster, key_length):
 @pytest.mark.parametrize("side", [2 * 10**6, 10**9, 10**12])
 def test_a_mistyped_shape_is_refused_after_the_first_items(cluster, bystander, side):
     window = treefold.Window(np.ones((2, 2)), (0, 0), (side, side))
-    job = cluster.submit(lambda _: time.sleep(0.1) or window, operator.add, range(10_000), timeout=20)
+    job = cluster.submit(lambda _: time.sleep(0.1) or window, operator.add, range(10_000))
     with pytest.raises(treefold.OutOfMemory, match="Window"):
         job.result()
-    assert job.report.rounds == 0
+    assert job.report.rounds == 0 and sum(node.items_mapped for node in job.report.nodes) < 800
 
 
 @pytest.mark.parametrize(
@@ -83,7 +82,7 @@ def test_an_exception_in_the_driver_reaches_its_job(cluster, bystander, monkeypa
     monkeypatch.setattr(owner, name, broken)
     model = np.random.default_rng().random(100_000)
     with pytest.raises(kind) as raised:
-        cluster.map_reduce(lambda item: model * item, operator.add, range(8), timeout=20)
+        cluster.map_reduce(lambda item: model * item, operator.add, range(8))
     assert type(raised.value.__cause__) is error
 
 
@@ -94,14 +93,15 @@ def test_a_caller_that_ran_out_of_threads_is_told_and_recovers(monkeypatch):
     with treefold.Cluster.local(1, 1, "1GB") as cluster:
         with monkeypatch.context() as patch:
             patch.setattr(threading.Thread, "start", refuse)
-            with pytest.raises(treefold.JobError, match="new thread"):
+            with pytest.raises(treefold.JobError, match="new thread") as raised:
                 images(cluster)
+        assert raised.type is treefold.JobError  # and no verdict on the node, which would come after a wait
         wait_until(lambda: not cluster.status()[0]["jobs"])
         assert (images(cluster) == 28).all()
 
 
 def test_a_progress_callback_that_exits_ends_its_job(cluster, tmp_path):
-    job = cluster.submit(Gates(tmp_path).enter, operator.add, range(1), progress=lambda _: sys.exit(3), timeout=20)
+    job = cluster.submit(Gates(tmp_path).enter, operator.add, range(1), progress=lambda _: sys.exit(3))
     assert isinstance(job.exception(), SystemExit)
 
 
