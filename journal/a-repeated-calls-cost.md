@@ -85,6 +85,17 @@ With 16 it was 379 (242-412) and 339 (293-378). We did not run 100.
 - **Small changed blocks ride with the job,** but only to a lone node. To several, they would leave the driver more than once.
 - **First calls take none of these ways.** Most would gain from the last three. We could not run enough of the tests to change every call.
 
+## On a quiet machine
+
+One node of 8 workers on 32 idle cores. The versions took turns three times. Figures are median milliseconds, with the worst run.
+
+| Call | `e7ff702b` | `caae00b2` | Peer | Aim |
+|---|---|---|---|---|
+| 8 numbers | 29 | 20 (25) | A pool 1.6 | 6 |
+| With a changed 20 MB model | 87 | 46 (57) | MPI 6 | 15 |
+| With a changed 200 MB model | 271 | 84 (118) | MPI 41 | 50 |
+| 32 items of 10 ms | 79 | 71 (73) | MPI 40 | 48 |
+
 ## Tried earlier, and not taken
 
 | Trial | Factor | Why not |

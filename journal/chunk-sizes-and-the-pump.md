@@ -16,7 +16,7 @@ These are seconds of overhead from a study of `e7ff702b`, on quiet machines of 3
 The sizes set by hand included larger blocks and no copy of a worker's first leaf. By itself, a larger chunk in the round took A from 0.40 to 0.35, and larger frames and blocks took it to 0.31.
 The study found no gain in reused threads, warm buffers, a larger window, no hash on the nodes, or no lock on making frames.
 
-**Every figure below is from a machine with a load of 35 to 160, whose host took up to half of its processors.** A took 3 s there, and the bare relay 0.4. They show directions, and no aim was confirmed.
+**Every figure below, but for the quiet machine's, is from a machine with a load of 35 to 160, whose host took up to half of its processors.** A took 3 s there, and the bare relay 0.4. They show directions, and no aim was confirmed.
 
 ## Measuring the link
 
@@ -67,9 +67,24 @@ Keeping the Python loops as a fallback would mean two data paths to test. So the
 The lean round was not built either. It needs a connection for each phase of each flow, and cannot resume. With large chunks, a profile of who holds a node's GIL in A was flat:
 sending stripes 11%, receiving them 6%, pulling the model 10%, and the node's loop 35%. So a rewrite could gain little, and this machine could not have shown it.
 
+## On a quiet machine
+
+The two versions took turns three times, on 32 idle cores. Each figure is a cluster's median overhead in seconds, from five calls in A and three elsewhere. The host was busy during the first turn of `e7ff702b`.
+
+| Case | `e7ff702b` | `637e1385` | Best MPI | Aim |
+|---|---|---|---|---|
+| A | 0.47, 0.33, 0.36 | 0.27, 0.24, 0.24 | 0.10 | 0.09 |
+| B | 1.84, 1.06, 1.13 | 1.13, 0.80, 0.96 | 0.75 | 0.60 |
+| C | 4.03, 1.73, 1.71 | 1.63, 1.70, 1.68 | 1.85 | 1.25 |
+| D | 3.03, 2.82, 2.92 | 2.94, 2.77, 2.73 | 2.29 | 2.3 |
+| E | 4.49, 4.28, 4.34 | 4.38, 4.41, 4.27 | | 3.5 |
+| E with `treefold.elementwise` | | 2.56, 2.52, 2.58 | | Near 2.5 |
+
+**Only the last row meets its aim.** A gains a third and B perhaps a sixth. C, D and E are within a few per cent of where they were.
+
 ## Next
 
-- Time A to E on a quiet machine, and check that the gauge reaches the 524 MB/s at which a frame has 1 MiB.
+- Check that the gauge reaches the 524 MB/s at which a frame has 1 MiB.
 - Let the gauge learn within a first call, and from a round. A round's present rate will not do, since it counts chunks of zeros that never travel.
 - Not checked: 64 nodes, racks, delay and loss, 1,000 small arrays, nodes of two cores, and links with no throttle.
 - One connection carries 15 to 17 Gbit/s, so 100 Gbit/s needs six to eight lanes. A relay would open, hash and seal 12.5 GB/s, which by [its profile](fast-links.md#the-limit-is-the-middle-nodes-cores) is about 30 Zen 3 cores.

@@ -62,7 +62,9 @@ What binding gains was not measured, since the machine had one NUMA domain and n
 
 ## Beside `comm.Split` by hand
 
-The aim is at most 3% longer with even shots, and less with uneven ones. **Neither has been shown on a quiet machine.** Other processes and the host took 35-70% of the four cores, and workers run at a lower priority than plain ranks do.
+The aim is at most 3% longer with even shots, and less with uneven ones. **Both are missed.** On 32 idle cores at `caae00b2`, the medians of three runs were 7.66 s (worst 8.67) for 6.74 by hand, and with uneven shots 3.00 for 2.90.
+
+In the earlier runs below, other processes and the host took 35-70% of the four cores, and workers run at a lower priority than plain ranks do.
 These are warm calls of `examples/rtm_ranks.py` under MPICH, in seconds.
 
 | Run | By hand | treefold |
@@ -71,7 +73,7 @@ These are warm calls of `examples/rtm_ranks.py` under MPICH, in seconds.
 | Four ranks, 96³ cells, in turn | 2.76; 10.99 | 13.90; 16.19 |
 | Two groups of two, eight uneven shots, in turn | 2.05; 4.04 | 8.65; 3.87 |
 
-In further runs of the last two, the report gave 88-96% to `fn` itself. The uneven shots happened to split 536 to 491 by hand, so they left little to gain. Run `python -m benchmarks.ranks` on idle cores before trusting any of this.
+In further runs of the last two, the report gave 88-96% to `fn` itself. The uneven shots happened to split 536 to 491 by hand, so they left little to gain.
 
 ## Not built
 
