@@ -52,8 +52,6 @@ class Persistence(NamedTuple):
     keeps: SeriesId = 0
     """If not 0, `fn`'s values stay on the nodes as this series, and an item's value is only their digest."""
     reads: Columns | None = None
-    key: bytes = b""
-    """For the digests."""
 
 
 Name = int | tuple[Space, bytes | str]
