@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
 
+from tests.values.samples import assert_same, awkward, codes, fold, load, quick, random_window, seeds, store
 from treefold._engine.core.tree import children
 from treefold._engine.partials import fused
 from treefold._engine.partials.fused import FusedValue, stored_flat
