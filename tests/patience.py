@@ -28,7 +28,8 @@ def is_free_of_faults(test_file):
 
 
 def is_patient(test_file):
-    return test_file.parent.name in ALWAYS_PATIENT or is_free_of_faults(test_file)
+    names_its_exceptions = test_file.parent.name in FOLDERS and "usual_patience" in test_file.read_text()
+    return test_file.parent.name in ALWAYS_PATIENT or names_its_exceptions or is_free_of_faults(test_file)
 
 
 @functools.cache

@@ -170,7 +170,7 @@ def test_an_imitating_node_keeps_the_nan_that_the_jobs_kind_does(tmp_path):
 
 @needs_a_choice
 @pytest.mark.filterwarnings("ignore")
-def test_a_repair_imitates_the_lost_kind_of_its_first_run():
+def test_a_repair_imitates_the_lost_kind_of_its_first_run(usual_patience):
     with nodes([], OLDER) as (cluster, (newer, older)):
         newer.send_signal(signal.SIGSTOP)
         try:
@@ -212,7 +212,9 @@ def test_a_newer_node_compiles_devitos_kernels_for_the_jobs_older_kind(tmp_path)
 
 
 @pytest.mark.filterwarnings("ignore:.*(sat the job out|went on with)")
-def test_a_checkpointed_call_waits_for_the_kind_that_it_lost_if_the_other_fails(without_folder, tmp_path_factory):
+def test_a_checkpointed_call_waits_for_the_kind_that_it_lost_if_the_other_fails(
+    without_folder, tmp_path_factory, usual_patience
+):
     marks = tmp_path_factory.mktemp("marks")
 
     def fn(item):

@@ -22,8 +22,6 @@ pathlib.Path(sys.argv[1]).touch()
 def test_a_task_waits_for_its_ranks_alone(tmp_path, monkeypatch):
     if not find_spec("mpi4py"):  # To import its `MPI` here would start MPI in this process.
         pytest.importorskip("mpi4py")
-    # Or this process would send its PATH with all later jobs, since it has started nodes with another.
-    monkeypatch.setattr("treefold._shipping.pack.settings._inherited", set())
     monkeypatch.setenv("PATH", f"{os.path.dirname(sys.executable)}:{os.environ['PATH']}")
     (tmp_path / "rank.py").write_text(RANK)
 

@@ -134,6 +134,15 @@ def test_a_variable_that_local_nodes_inherited_can_be_removed(monkeypatch):
         assert cluster.map_reduce(lambda _: os.popen("echo $SURVEY_GAIN").read(), max, range(1)) == "\n"
 
 
+def test_once_those_have_ended_it_no_longer_travels_to_other_nodes(monkeypatch, packed):
+    with monkeypatch.context() as patch:
+        patch.setenv(name := "OF_ONE_" + os.urandom(4).hex(), "10")
+        cluster = treefold.Cluster.local(1, 1)
+    with cluster:
+        assert name in packed(abs, max, [1]).inputs.variables
+    assert name not in packed(abs, max, [1]).inputs.variables
+
+
 def test_a_jobs_variables_are_undone_when_it_ends(one_worker, monkeypatch, gate):
     def watch(name, path=gate.path):
         import os  # The module's globals go with the job.

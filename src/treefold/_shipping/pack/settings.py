@@ -10,7 +10,7 @@ import re
 import sys
 import time
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import cloudpickle
@@ -34,7 +34,7 @@ NOWHERE = "/proc/self/task"
 """Here a relative path can neither find some other file nor save one. A removed folder would break `os.getcwd`."""
 missing_folder: list[str] = []
 _PRINTING_FUNCTIONS = ("formatter", "override_repr")
-_inherited: set[bytes] = set()
+_inherited: dict[object, set[bytes]] = {}
 
 
 class _CategoryNamed(type):
@@ -216,13 +216,18 @@ def _values_of(names: Iterable[bytes]) -> dict[str, str | None]:
     return {name: value for name, value in values.items() if not is_the_nodes_own(name)}
 
 
-def note_inheritance() -> None:
-    """Call it as this process starts nodes, which keep what it has set even once it has put that back."""
-    _inherited.update(_set_or_removed(now := environment()) & now.keys())
+@contextlib.contextmanager
+def noting_inheritance() -> Iterator[None]:
+    """For the life of nodes that this process starts, which keep what it has set even once it has put that back."""
+    _inherited[key := object()] = _set_or_removed(now := environment()) & now.keys()
+    try:
+        yield
+    finally:
+        del _inherited[key]
 
 
 def inherited_variables() -> dict[str, str | None]:
-    return _values_of(_inherited.copy())
+    return _values_of(set().union(*_inherited.copy().values()))
 
 
 def with_absences(variables: dict[str, str | None]) -> dict[str, str | None]:
