@@ -73,6 +73,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 ## Calls and storage
 
 - [Checkpoints](checkpoints.md)
+- [Submitted runs: who drives, and what stops a restart](submitted-runs.md)
 - [A restart and the files that saved items left](files-that-items-left.md)
 - [On a resume, whatever might count does](whatever-might-count.md)
 - [No lease, no overwriting, and `treefold.output`](leases.md)

@@ -1,0 +1,58 @@
+# Submitted runs
+
+## The problem
+
+The caller was the one failure that a job could not survive, and an inversion keeps it busy for days. A killed inversion already replayed from its checkpoints, but nothing started it again, and a paused driver woke and ran to its end beside its successor.
+
+## Who drives
+
+Each start creates the next numbered file in the run's store. **The end takes the next number too**, whether it is an exit, a cancel or a stop. A separate result file and cancel mark would each race with a takeover, and one row of numbers leaves no such race.
+
+Something must still decide when to try. Only the last of these was built, and the others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Heartbeats in the store alone | A driver that is cut off from the nodes and still reaches its disk would stay for ever. |
+| Silence on the network alone | A node that is cut off hears silence too, and takes the run to where no other node is. The two sides then alternate until three attempts have saved nothing. |
+| Two or three standby processes | They cost memory and connections for days, and the run is lost with all three. |
+| **Every node has a ticket and a timer** | Chosen. A node that has had no news for 6 s starts a minder. That drives at once if no node that it reaches hears the driver, and it reaches over half of the nodes that the driver last named. Otherwise it drives only if the store's heartbeat stands still too. |
+
+The count of nodes only affects speed and place. Safety rests on the create-only write. Timers grow by 1.5 s for each doubling of a node's rank, so few of 300 try at once.
+
+A node starts a program for everything that needs a store. So it needs neither obstore nor the caller's credentials, and a store that hangs cannot hold it up.
+
+## A restart must not change the answer
+
+Comparing replayed calls is not enough. A script that skips work because its output exists makes no call that could differ.
+
+Python's audit hook does not see h5py, netCDF or `cp`, so the script runs under the workers' tracer. That notes each file in the store before the script changes it. Three rules came from trying scripts:
+
+- "Changed a file that it had read" misses `load(p) if exists(p) else zeros`, since the first attempt read nothing. So a restart may not read, or merely find, what an earlier attempt wrote, until it has made that anew.
+- HDF5 opens a file for updating just before it empties it. That is no read if the thread's count of reads in `/proc` has not moved.
+- A script that logs to a file was stopped, because the checkpoint reads the log's tail. The files of `logging`'s handlers are now left out.
+
+One more came from reading the rules again: `imap` has no save to compare, and its items may read a file that the script has replaced. A restart is stopped there, which is needless if the file is only an old result.
+
+A failure of the store was at first an exception in the script, which would have ended a run of days and freed its saves. It now ends only the attempt.
+
+A stop is a kill and not an exception, which a script could catch. Each of the main thread's calls has a folder by its number, so that a difference can be told from a new call.
+
+## Accounts
+
+A guest's job may start no program, and a script cannot be confined so. A node therefore runs one only for its own account. The caller's variables stay out of the store, where a bucket's other readers would find them, and the ticket has the script's digest.
+
+## Measured
+
+`python -m benchmarks.submitted --item-s 0.3`, with three nodes of two workers that share three cores. Each row is one run with four losses, and ended with the serial bits. Seconds are from the loss.
+
+| Program | Store | `--seed` | Until the script begins | Until a new item is mapped | Calls replayed |
+|---|---|---|---|---|---|
+| L-BFGS, 20 iterations | A folder | 1 | 7.7 to 8.5 | 10.2 to 11.5 | 3 to 15 |
+| The same | SeaweedFS | 2 | 7.9 to 9.1 | 9.6 to 14.0 | 2 to 16 |
+| Least squares over persisted records | A folder | 3 | 7.7 to 9.4 | 11.7 to 13.7 | 5 to 16 |
+| The same | SeaweedFS | 4 | 8.0 to 8.9 | 11.5 to 12.8 | 3 to 14 |
+
+Both programs are toys of 200 unknowns and 24 shots. The bed's hosts share one disk, so a loss of power there drops no unsynced write, and a host that is cut off keeps its folder.
+A first run on SeaweedFS was stopped, rightly: the benchmark had restarted a node with another `$NO_PROXY`, which the checkpoint counts as an input.
+
+Six seconds of each are the silence. A shorter one would restart runs on busy machines, and each needless restart costs a replay. These values are tiny, so a replay of large gradients takes as much longer as reading them does.
