@@ -8,9 +8,10 @@ from __future__ import annotations
 
 import argparse
 import functools
+import json
 import math
 import time
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -81,6 +82,13 @@ def right_misfit(shots: int) -> float:
     return level[0]
 
 
+def small_call_s(cluster: treefold.Cluster) -> float:
+    began = time.monotonic()
+    if cluster.map_reduce(abs, treefold.add, [-1], progress=False) != 1:
+        raise AssertionError("the answer of a small call is wrong")
+    return time.monotonic() - began
+
+
 def run(cluster: treefold.Cluster, args: argparse.Namespace, way: str, seed: int) -> None:
     seconds = np.random.default_rng(0).lognormal(0, 0.2, 10_007)
     survey = Survey(args.shots, args.aperture, seconds * args.seconds / seconds.mean())
@@ -88,11 +96,10 @@ def run(cluster: treefold.Cluster, args: argparse.Namespace, way: str, seed: int
     fn = functools.partial(survey.migrate, treefold.stream(model) if way == "stream" else model)
     workers = sum(node.get("workers", 0) for node in cluster.status())
     print(f"{time.time():.2f} call: {way}, {workers} workers", flush=True)
-    began = time.monotonic()
+    called_at, began, used_s = time.time(), time.monotonic(), time.process_time()
     misfit, image = cluster.map_reduce(fn, treefold.add, range(args.shots), progress=PhasePrinter())
     wall_s, report = time.monotonic() - began, cluster.last_report
-    if args.reports:
-        report.save(args.reports / f"{seed}-{way}.json")
+    used_s = time.process_time() - used_s
     if misfit != right_misfit(args.shots) or not np.array_equal(image, survey.right_image(model)):
         raise AssertionError(f"the answer of {way} is wrong")
 
@@ -101,6 +108,16 @@ def run(cluster: treefold.Cluster, args: argparse.Namespace, way: str, seed: int
     floors = (wall_s - ideal_s) / floor_seconds(model.nbytes, image.nbytes, args.mbit)
     row = {"way": way, "workers": workers, "wall_s": wall_s, "ideal_s": ideal_s, "floors": floors}
     row |= summarise_report(report) | {"received_mb": report.driver_partial_bytes_received / MB}
+    row |= {"called_at": called_at, "driver_cores": used_s / wall_s}
+    if args.reports:
+        requests_s = {
+            "A shot": report.item_costs,
+            "A shot, beyond its sleep": report.item_costs - costs_s,
+            "A call of one item, after the job": [small_call_s(cluster) for _ in range(args.small_calls)],
+        }
+        row["requests_s"] = {name: [*np.percentile(each, [50, 99, 100])] for name, each in requests_s.items()}
+        whole = row | {"report": asdict(replace(report, item_costs=()))}
+        (args.reports / f"{seed}-{way}.json").write_text(json.dumps(whole))
     print(
         *report_lines(row),
         f"the answer is right; ideal {ideal_s:.1f} s, received {row['received_mb']:.0f} MB",
@@ -124,7 +141,8 @@ def main() -> None:
     option("--aperture", type=float, default=0.2, help="the widest, of each side; the narrowest has a quarter (0.2)")
     option("--seed", type=positive, default=1, help="of the first model; nodes keep a model that they have seen (1)")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
-    option("--reports", type=Path, metavar="FOLDER", help="save each run's whole report there")
+    option("--reports", type=Path, metavar="FOLDER", help="save each run there, for benchmarks.phases")
+    option("--small-calls", type=positive, default=200, help="to time after each run, with --reports (200)")
     args = parser.parse_args()
     with treefold.Cluster(args.cluster, min_nodes=args.nodes, connect_timeout=300) as cluster:
         workers = sum(node.get("workers", 0) for node in cluster.status())
