@@ -105,6 +105,10 @@ class LinkWatch:
         slowest = min(self._rates[key].decoded for key in flows if self._crawls(key))
         return 2 * (slowest or STILL_SHARE * self._usual.decoded)
 
+    def rate_of(self, node: NodeId, tree: int) -> float:
+        """Decoded bytes a second in that flow's last window, or 0."""
+        return self._rates.get((node, tree), _Rate(0.0, 0.0)).decoded
+
     def measure_again(self, node: NodeId) -> None:
         for tree in TREES:
             self._windows.pop((node, tree), None)

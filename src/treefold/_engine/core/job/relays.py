@@ -8,6 +8,7 @@ from treefold._engine.core.job.fanout import Node, choose_sources
 from treefold._engine.core.job.link_watch import LinkWatch
 from treefold._engine.core.job.member import Member, Role
 from treefold._engine.core.job.roster import Roster
+from treefold._engine.core.job.stragglers import Stragglers
 from treefold._engine.core.messages import DRIVER, Admit, NodeId, Peer, Status
 from treefold._engine.core.timings import MOST_PATIENCE_S
 
@@ -19,6 +20,7 @@ class Relays:
         self._members, self._touched = roster.members, roster.touched
         self._watch = LinkWatch(admit.chunk_bytes)
         self._feed = DirectFeed(sum(admit.buffer_sizes))
+        self._stragglers = Stragglers(sum(admit.buffer_sizes), self._watch.rate_of)
         self.outdated, self._look_at = False, -inf
         self._supplied: set[NodeId] = set()
         self._lone_source: NodeId | None = None
@@ -63,6 +65,7 @@ class Relays:
             self.outdated |= not before <= self._supplied or bool(self._supplied and not before)
             self._find_slow_links(live)
             self._find_a_lone_source(live)
+            self.outdated |= self._stragglers.plan(live, fetching)
             if self.outdated:
                 self._route(live)
         else:
@@ -106,7 +109,8 @@ class Relays:
         for member in live:
             # The driver feeds only the relays. A late node with no earlier source waits until one of them has all.
             must_wait = member.role == "late" and not (self._supplied or member.cut_from)
-            first, second = (None if must_wait and each == DRIVER else self._peer(each) for each in chosen[member.id])
+            ids = (self._stragglers.sources.get((member.id, tree), each) for tree, each in enumerate(chosen[member.id]))
+            first, second = (None if must_wait and each == DRIVER else self._peer(each) for each in ids)
             if self._lone_source not in (None, member.id) and chosen[member.id][0] in (self._lone_source, DRIVER):
                 first = Peer(DRIVER)
             if member.id in self._half_fed and chosen[member.id][1] == self._lone_source:
