@@ -19,10 +19,11 @@ _COPIED = re.compile(rb"^(?:Private_Dirty|Anonymous):\s+(\d+) kB", re.MULTILINE)
 _NO_FILE = re.compile(r"[^/]|/(proc|sys|dev(?!/shm/))/|.* \(deleted\)$")
 _PF_FORKNOEXEC = 0x40
 _WALK_SHARE = 0.02  # of the node's time, for each process
+_STEADY_BYTES = 1 << 20
 _TABLES_S, _TABLES_PAGES = 2.0, 256
 """A worker's page tables are read again after so long, or once it has gained or lost so many pages."""
-_walks: dict[tuple[int | None, ...], tuple[float, int]] = {}
-"""By a parent and its forks: when their pages are next to be counted, and the last count."""
+_walks: dict[tuple[int | None, ...], tuple[float, int, float]] = {}
+"""By a parent and its forks: when their pages are next to be counted, the last count, and the pause between."""
 _counts_shared_pages = False
 
 
@@ -110,9 +111,9 @@ def _copied_bytes(parent: int | None, forks: list[int]) -> int:
     if not forks:
         return 0
     now = time.monotonic()
-    due_at, last_bytes = _walks.get(family := (parent, *forks), (now, 0))
+    due_at, last_bytes, last_pause_s = _walks.get(family := (parent, *forks), (now, 0, 0.0))
     if now >= due_at:
-        for old in [each for each, (due, _) in _walks.items() if due < now - 1]:
+        for old in [each for each, (due, *_) in _walks.items() if due < now - 1]:
             del _walks[old]
         began, parents_shared = time.thread_time(), _pages(parent)[1] if parent else sys.maxsize
         private, shared = zip(*map(_pages, forks), strict=True)
@@ -120,7 +121,10 @@ def _copied_bytes(parent: int | None, forks: list[int]) -> int:
         nbytes = sum(private) + max(max(shared) - parents_shared, 0)
         is_whole = all(_is_fork(fork) and own_bytes(fork) for fork in forks)  # One that ends leaves others its pages.
         pause_s = (time.thread_time() - began) / _WALK_SHARE / len(family)
-        _walks[family] = now + pause_s, nbytes if is_whole else last_bytes
+        # Every worker may have a tracer, whose walks would fill the node's loop. So steady ones have one share in all.
+        if abs(nbytes - last_bytes) < _STEADY_BYTES and worker_of(forks[0]) == UNMARKED:
+            pause_s = min(max(pause_s, 2 * last_pause_s), pause_s * max(len(_walks), 1))
+        _walks[family] = now + pause_s, nbytes if is_whole else last_bytes, pause_s
     return _walks[family][1]
 
 
