@@ -169,5 +169,6 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Separate machines](separate-machines.md)
 - [The control work on 100 machines of 32 workers](hundred-machines.md)
 - [The user's job at full size, with wide apertures](full-size.md)
+- [Where the time goes](where-the-time-goes.md)
 - [persist: figures beside their aims](persist-figures.md)
 - [What `out=` costs, and an independent test of it](out-figures.md)

@@ -27,6 +27,11 @@ class Machine:
     def used(self, start_s: float, stop_s: float) -> dict[str, float]:
         return {name: np.ptp(np.interp([start_s, stop_s], self._times, each)) for name, each in self._totals.items()}
 
+    def sending_s(self, stop_s: float) -> float:
+        """What its bulk transfers need on its link. Moments with only a trickle of orders do not count."""
+        sent_s = np.diff(np.interp(np.arange(0, stop_s), self._times, self._totals["sent"])) / self._link_rate
+        return sent_s[sent_s > 0.1].sum()
+
     def shares(self, start_s: float, stop_s: float) -> list[float]:
         """Of its cores, of its link in each direction, and of its disk."""
         used = self.used(start_s, stop_s)
@@ -53,12 +58,9 @@ def percents(shares: Iterable[float]) -> list[str]:
 
 def print_limit(run: dict[str, Any], caller: Machine, link_rate: float) -> None:
     report = run["report"]
-    model_s = min(caller.used(0, run["wall_s"])["sent"], report["model_bytes"]) / link_rate
-    limits_s = model_s, run["ideal_s"], report["result_bytes"] / link_rate
+    limits_s = caller.sending_s(run["wall_s"]), run["ideal_s"], report["result_bytes"] / link_rate
     took_s = [report["phases_s"][phase] for phase in PHASES]
-    print_table(
-        ["Seconds", "Call", *PHASES], [["Took", run["wall_s"], *took_s], ["Limit", sum(limits_s), *limits_s]]
-    )
+    print_table(["Seconds", "Call", *PHASES], [["Took", run["wall_s"], *took_s], ["Limit", sum(limits_s), *limits_s]])
 
 
 def print_workers(report: dict[str, Any], nodes: list[dict[str, Any]]) -> None:
@@ -108,10 +110,9 @@ def main() -> None:
     print_table(["Milliseconds", "Median", "Slowest 1%", "Slowest"], rows)
     print_workers(run["report"], nodes)
 
-    # A stream's phases overlap, so each counts from the call, or from when its predecessor was over for most.
     spans_s = {
         "broadcast": (0.0, ends_s["broadcast"][1]),
-        "map": (min(ends_s["broadcast"][1], run["phases_s"]["broadcast"]), ends_s["map"][1]),
+        "map": (ends_s["broadcast"][0], ends_s["map"][1]),
         "reduce": (run["wall_s"] - run["phases_s"]["reduce"], ends_s["reduce"][1]),
     }
     rows = []
