@@ -71,6 +71,15 @@ def test_every_look_at_a_quick_job_is_of_the_items_that_it_names(cluster):
     assert job.result() == [*range(2000)]
 
 
+def test_work_shows_long_before_any_node_has_finished_its_span(cluster):
+    job = cluster.submit(lambda index: time.sleep(0.05) or np.full(9, index), operator.add, range(1 << 20))
+    try:
+        seen = wait_until(job.peek)
+    finally:
+        job.cancel()
+    assert seen.preview.tolist() == [sum(items_of(seen))] * 9
+
+
 def saving(folder, op, fold):
     (driver := Driver(folder, 16)).work._previews = Previews(op, fold)
     return driver.finish((0, 2), (4, 6), (8, 9))

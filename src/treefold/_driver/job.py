@@ -175,7 +175,7 @@ class Job(Outcome[Result]):
         return super().done()
 
     def peek(self) -> Preview | None:
-        """The sum so far, in `.preview`, of the items in `.ranges`. It changes nothing in the job.
+        """The sum so far, in `.preview`, of the items in `.ranges`. It changes no bit of the result.
 
         It is None until there is one, and once the job has ended. Without `checkpoint=`, it fetches each node's sums.
         """

@@ -1,6 +1,7 @@
-"""`job.peek()`. It only reads: the sections that the driver has, and the pieces that nodes say that they have."""
+"""`job.peek()`. It reads the sections that the driver has and the pieces that nodes have, and takes none away."""
 
 import contextlib
+import time
 from collections import deque
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -22,6 +23,8 @@ from treefold._report.preview import Preview
 from treefold._shipping.call.packed_job import PackedJob
 from treefold._values.collect import with_lists
 from treefold._values.window import densify
+
+FIRST_PIECES_S = 5.0
 
 
 class _Piece(NamedTuple):
@@ -73,6 +76,8 @@ class Peek:
         """In the items' order. A checkpoint has all but the last seconds' work, so its nodes are left alone."""
         here = self._merger.copies() if self._merger else {}
         has_saves = self._merger and self._merger.saved is not None
+        if not has_saves:
+            self._ask_for_pieces()
         wanted = [] if has_saves else ranges.union(piece.span for piece in self._pieces([(0, self._packed.count)]))
         reached = 0
         for span in [*here, (self._packed.count, self._packed.count)]:
@@ -81,6 +86,16 @@ class Peek:
                 self._spans.append(span)
                 yield here.pop(span)
             reached = span[1]
+
+    def _ask_for_pieces(self) -> None:
+        """The first time, it waits a little for those of the work that is done."""
+        if not (safekeeping := self._coordinator.safekeeping).is_watched:
+            safekeeping.is_watched, deadline = True, time.monotonic() + FIRST_PIECES_S
+            members = [each for each in [*self._coordinator.members.values()] if each.heard.work.items]
+            while time.monotonic() < deadline and not self._is_over:
+                if all(each.heard.pieces or not each.live for each in members):
+                    break
+                time.sleep(TICK_S)
 
     def _from_nodes(self, gap: Span, wanted: ranges.Ranges) -> Iterator[Any]:
         """Only pieces with a `wanted` item, or it would follow the job to its end."""

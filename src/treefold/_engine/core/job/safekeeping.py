@@ -27,6 +27,8 @@ SHORT_LIFE, SHORTEST_LIFE = 200, 40
 MOST_PARTS, MOST_PARTS_OF_A_SECTION = 32, 4
 SMALL_COPY, CHEAP_COPY = 1 / 4, 1 / 16
 """Beside the last round a node copies so much of the result, or for so much of the time that its loss would cost."""
+SHOWN_S, SHOWN_RATE = 1.0, 100e6
+"""A watched node makes a piece so often, and of so many bytes a second at most, since each costs it a further sum."""
 DRIVERS_SHARE = 1 / 4  # of its memory, for values that it cannot merge yet
 
 
@@ -41,17 +43,26 @@ class Safekeeping:
         self._look_at, self._was_final = -inf, False
         self.drivers_memory: float = inf
         self.is_on = False
+        self.is_watched = False
+        """Once `peek` has asked. A node's work is in no piece until a whole span is done, unless it is told."""
 
     def plan(self, link_rate: float, now: float) -> None:
         losses, reduction, members = self._losses, self._reduction, self._roster.members.values()
         if reduction.is_final != self._was_final:  # The last pieces have just come. The round's orders go out first.
             self._look_at, self._was_final = -inf, reduction.is_final
             return
-        if losses.life_s == inf or now < self._look_at or not (busy_s := sum(m.heard.work.busy_s for m in members)):
+        is_needless = losses.life_s == inf and not self.is_watched
+        if is_needless or now < self._look_at or not (busy_s := sum(m.heard.work.busy_s for m in members)):
             return
         self._look_at = now + max(LEAST_LOOK_S, LOOK_S_PER_NODE * len(self._roster.live))
         item_s = busy_s / max(sum(member.heard.work.items for member in members), 1)
         nbytes = max(member.heard.work.partial_bytes for member in members)
+        in_round = {*reduction.holders} if reduction.current else set()
+        shown_s = max(SHOWN_S, nbytes / SHOWN_RATE) if self.is_watched else inf
+        if self.is_watched and not self.is_on:
+            self._spares.keep_in_pieces(shown_s, in_round)
+        if losses.life_s == inf:
+            return
         # A broadcast's rate may be a busy moment's. No copy would then be tried, and so none would correct it.
         transfer_s = self._pieces.copy_s() or nbytes / max(link_rate, reduction.peak_rate)
         period_s = losses.period_s(transfer_s)
@@ -65,9 +76,8 @@ class Safekeeping:
         self._sections.least_items = floor_power_of_two(min(GRAIN_TRANSFERS * transfer_s, most_s) * cores / item_s)
         if not reduction.is_tiled:
             self._deliver_early(max(nbytes, *(m.heard.work.dense_bytes for m in members)), transfer_s)
-        in_round = {*reduction.holders} if reduction.current else set()
         # Even where none is copied, since only pieces can be delivered early.
-        self._spares.keep_in_pieces(inf if self._sections.cadence else min(period_s, most_s), in_round)
+        self._spares.keep_in_pieces(inf if self._sections.cadence else min(period_s, most_s, shown_s), in_round)
         is_dear = LEAST_TRANSFERS * transfer_s > MOST_AT_RISK_S
         if losses.life_s < (SHORT_LIFE if is_dear and losses.have_all_had_notice else SHORTEST_LIFE) * transfer_s:
             period_s = inf

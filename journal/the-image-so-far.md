@@ -1,0 +1,19 @@
+# The image so far
+
+**Problem.** With one slow early shot, `read_checkpoint` showed 8 of the 264 shots that were saved, and a job with no checkpoint showed nothing.
+
+**In a save.** Storing a preview with every save would add a sum and a write of the whole image. A reader can add the parts itself if `op` is a known sum, so only other ops pay, and only while the parts have a gap. No resume reads a preview, since it is not a subtree. An `op` that raises across a gap costs only the preview.
+
+**In a running job.**
+
+| Option | Result |
+|---|---|
+| Cut the job into sections, as a checkpoint does | Not built. One look would change how the whole job ends, and its `out=`. |
+| Only pull the pieces that nodes have | Built first. A node's piece is a whole span, so a job of 700 items on two nodes showed nothing until 396 were done. |
+| **Also have nodes make pieces, from the first look on** | The order that keeps work safe under churn. The same job showed within 24 items of its progress at every look. |
+
+With every job watched from its start, 498 of 500 seeds of the simulator kept every promise. The other two broke only that of one partial a node, which is the cost of a look.
+
+A pull for a piece that its node has merged away would wait for ever, so the caller's thread breaks it off. A paused node made one look take 1.5 s.
+
+The pulls go to the caller one after another, so 300 nodes with images of 400 MB would send it over 120 GB. That was not tried. A sum among the nodes would need a round for items that are no subtree. With a checkpoint no node is asked.
