@@ -36,6 +36,14 @@ def test_a_node_that_recovered_while_the_caller_was_paused_is_tried(workers):
     assert [member.heard.work.items for member in coordinator.members.values()] == [256, 0, 0, 0]
 
 
+def test_last_chances_do_not_try_every_failed_item_on_every_node():
+    """As for a mistyped path, where `fn` takes a moment to come to it."""
+    nodes = 8
+    everywhere = Fault("raise_always", "start", 0.0, None, tuple(range(nodes)), 0)
+    world, coordinator = play(healthy_job(nodes, 2, 1000, 1.0, "noisy"), everywhere, partial_bytes=8)
+    assert coordinator.attempts.fatal and len(world.mishaps["job0"]) < 30 * nodes
+
+
 @pytest.mark.parametrize("nodes", [4, 6])
 def test_merges_that_hang_on_several_nodes_do_not_double_the_wait_at_each(monkeypatch, nodes):
     """First seen in seed 53601. Every merge hangs, on one node from the start and on two more a little later."""
