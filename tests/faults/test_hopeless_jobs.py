@@ -1,5 +1,6 @@
 """A job that cannot finish says why, and only then."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -10,6 +11,7 @@ from stage import PHASES, SEED
 from traced_job import TracedJob, blend, this_host
 
 import treefold
+from tests.patience import long_patience
 from treefold._engine.core.timings import NO_NODES_S
 
 CRASHES = {
@@ -48,7 +50,7 @@ def test_an_item_does_not_return_to_the_node_where_it_crashed(tmp_path, rebalanc
         time.sleep(seconds[item])
         return item
 
-    with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+    with long_patience(), treefold.Cluster.local(nodes=2, workers=1) as cluster:
         options = {"rebalance": rebalance, "speculate": not rebalance}
         assert cluster.map_reduce(crash_on_the_first_node, treefold.add, range(16), **options) == 120
         assert sorted(node.worker_crashes for node in cluster.last_report.nodes) == [0, 1]
@@ -64,10 +66,12 @@ def test_a_merge_that_always_crashes_fails_by_name(stage, start, stop):
     stage.check_usable()
 
 
-def test_a_merge_that_crashes_on_one_node_only_is_no_error(stage):
+def test_a_merge_that_crashes_on_one_node_only_is_no_error(new_stage):
     def blend_elsewhere(left, right):
         return os.abort() if this_host() == SEED else blend(left, right)
 
+    with long_patience():  # A seed that was taken for silent would get no merge.
+        stage = new_stage()
     stage.start(TracedJob(whole=True, items=16), op=blend_elsewhere, rebalance=False)
     assert stage.node_report(stage.finish(), SEED).worker_crashes >= 2
 
@@ -98,8 +102,10 @@ def test_silence_is_waited_out_and_costs_no_resend(new_stage):
     assert stage.received()[stage.hosts].max() <= 1.1 * stage.job.model_bytes
 
 
-def test_a_timeout_bounds_the_wait_for_silent_nodes(new_stage):
-    stage = new_stage(nodes=2)
+@pytest.mark.parametrize("patience", [contextlib.nullcontext, long_patience], ids=["suspected", "excused by lag"])
+def test_a_timeout_bounds_the_wait_for_silent_nodes(new_stage, patience):
+    with patience():
+        stage = new_stage(nodes=2)
     for host in stage.hosts:
         stage.pause(host)
     stage.start(TracedJob(), timeout=5)
