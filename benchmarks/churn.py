@@ -25,6 +25,7 @@ import numpy as np
 
 import treefold
 from testbed import Testbed
+from testbed.bed import Undo
 from testbed.cluster import BedCluster
 
 CALLER = 0
@@ -47,6 +48,8 @@ class Setup:
     """The share of the items that is mapped when a single fault strikes."""
     life: float = 60.0
     lasting: int = 0
+    standby: int = 0
+    """So many successors start early and are cut off until their turn, so that a slow start shortens no life."""
     notice: float = 0.0
     slow_mbit: float = 5.0
     away_s: float = 30.0
@@ -90,6 +93,9 @@ class Trial:
         self.setup, self.bed, self.lost = setup, bed, list[int]()
         self.live, self._unused = list(range(1, setup.nodes + 1)), list(range(setup.nodes + 1, bed.hosts))
         self.nodes = BedCluster(bed, folder, workers=setup.workers, memory="4GB", hosts=self.live)
+        self._successors: dict[int, Undo] = {}
+        for _ in range(setup.standby):
+            self._start_a_successor()
         self.attempts: list[list[str]] = []
         """The item and the host of each."""
         self.evictions = ThreadPoolExecutor(bed.hosts)
@@ -101,6 +107,11 @@ class Trial:
     def _count(self, counter: socket.socket) -> None:
         while attempt := counter.recv(64):
             self.attempts.append(attempt.decode().split())
+
+    def _start_a_successor(self) -> None:
+        earlier, host = [*self.live, *self._successors], self._unused.pop(0)
+        self._successors[host] = self.bed.reset(host)
+        self.nodes.start_node(host, join=earlier[: self.setup.lasting] + earlier[-4:])
 
     def goes_on_for(self, seconds: float) -> bool:
         return bool(wait([self.call], max(seconds, 0)).not_done)
@@ -143,7 +154,8 @@ class Trial:
         """The oldest node that is not `lasting` goes, and one with a new address starts."""
         due, setup = time.monotonic(), self.setup
         while self._unused and self.goes_on_for((due := due + _gap_s(setup)) - time.monotonic()):
-            self.nodes.start_node(new := self._unused.pop(0), join=self.live[: setup.lasting] + self.live[-4:])
+            self._start_a_successor()
+            self._successors.pop(new := min(self._successors))()
             self.live.append(new)
             self.evict(self.live[setup.lasting])
 
@@ -165,7 +177,7 @@ def measure(setup: Setup) -> tuple[dict[str, object], treefold.Report]:
     newcomers = int(setup.limit_s / _gap_s(setup)) * (setup.fault == "replaced")
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        bed = stack.enter_context(Testbed(1 + setup.nodes + newcomers, setup.mbit))
+        bed = stack.enter_context(Testbed(1 + setup.nodes + setup.standby + newcomers, setup.mbit))
         counter = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
         counter.bind(f"{folder}/attempts")
         stack.callback(counter.shutdown, socket.SHUT_RD)

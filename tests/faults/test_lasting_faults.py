@@ -12,7 +12,7 @@ from treefold._engine.core import hope
 
 @pytest.mark.parametrize("mbit", [1000, 20], ids=["by_spare_copies", "by_early_delivery"])
 def test_a_job_ends_on_nodes_that_live_shorter_than_it(mbit):
-    setup = Setup("replaced", nodes=3, mbit=mbit, ideal_s=16, item_s=0.25, life=15, model_mb=1, limit_s=120)
+    setup = Setup("replaced", nodes=3, mbit=mbit, ideal_s=16, item_s=0.25, life=15, model_mb=1, limit_s=120, standby=3)
     figures, report = measure(setup)
     assert figures["outcome"] == "right" and figures["losses"] >= 3
     assert mbit == 1000 or report.driver_partial_bytes_received > 2 * report.result_bytes
