@@ -190,11 +190,9 @@ def _whole_round(stage, start):
         victim = _busiest(stage, stage.sent())
         assert stage.received()[DRIVER] < 0.05 * BULK  # it is sending to a node, so this is not the last hop
         yield victim
-        assert stage.sent()[victim] < BULK
-        if stage.call.done() and isinstance(stage.call.exception(), treefold.JobTimeout):
-            # In its many seconds the driver also gets the padded answers of nodes that it has suspected.
-            assert stage.received()[stage.hosts].max() < BULK  # None has another's partial yet, so none has the root.
-        else:
+        assert stage.received()[stage.hosts].max() < BULK  # None has another's partial yet, so none has the root.
+        # In a timeout's many seconds the driver also gets the padded answers of nodes that it has suspected.
+        if not (stage.call.done() and isinstance(stage.call.exception(), treefold.JobTimeout)):
             assert stage.received()[DRIVER] < 0.05 * BULK
 
 

@@ -1,42 +1,27 @@
 """How often an item is tried, and that its attempts take turns."""
 
-import contextlib
 import operator
 import os
 import signal
 import subprocess
 import time
 from collections import Counter
-from pathlib import Path
 
 import psutil
 import pytest
+from call_log import Log, fail, start_of
 
 import treefold
+from tests.patience import long_patience
 
 BAD = 777
 
 
-def fail(how):
-    if how is treefold.WorkerCrashed:
-        os._exit(3)
-    raise how("no luck")
-
-
-class Log:
-    """A line for each call of fn, from any process."""
-
-    def __init__(self, path):
-        self.path = path
-        path.touch()
-
-    def note(self, item):
-        with self.path.open("a") as file:
-            file.write(f"{item} {os.getppid()} {os.getpid()}\n")
-
-    def calls(self, item=None):
-        rows = [tuple(map(int, line.split())) for line in self.path.read_text().splitlines()]
-        return [row for row in rows if item in (None, row[0])]
+@pytest.fixture(scope="module", autouse=True)
+def _no_node_is_suspected():
+    """Only workers fail here. The items of a node that was taken for silent would rightly be tried more often."""
+    with long_patience():
+        yield
 
 
 @pytest.fixture
@@ -104,17 +89,22 @@ def test_a_slow_item_runs_once_unless_it_may_be_raced(log):
         time.sleep(5 if item == 0 else 0.01)
         return item
 
+    def raced(item):
+        """Neither attempt at item 0 ends before the first has seen the second."""
+        is_first = len(log.calls(0)) == 1
+        log.note(item)
+        while item == 0 and not seen.exists():
+            if is_first and len(log.calls(0)) > 2:
+                seen.touch()
+            time.sleep(0.01)
+        return item
+
+    seen = log.path.with_name("seen")
     with treefold.Cluster.local(nodes=2, workers=1) as cluster:
         assert cluster.map_reduce(fn, operator.add, range(8)) == 28
         assert Counter(item for item, _, _ in log.calls()) == Counter(range(8))
-        assert cluster.map_reduce(fn, operator.add, range(8), speculate=True) == 28
+        assert cluster.map_reduce(raced, operator.add, range(8), speculate=True) == 28
         assert len(log.calls(0)) == 3
-
-
-def start_of(pid):
-    """It tells a process, even a zombie, from a later one with its id."""
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
 
 
 def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is_not(log):
@@ -126,9 +116,11 @@ def test_an_item_that_hangs_is_stopped_before_it_is_moved_and_one_that_writes_is
             assert start_of(pid) != log.path.with_name(f"began {pid}").read_text(), log.calls()
         if item == 5 and not earlier:
             time.sleep(1000)
-        for _ in range(70 * (item == 7)):
+        steps = 0
+        while item == 7 and (steps < 70 or len(log.calls(5)) < 2):
             log.path.with_name("wavefield").write_text("step")
             time.sleep(0.5)
+            steps += 1
         return item
 
     with treefold.Cluster.local(nodes=2, workers=2) as cluster:
