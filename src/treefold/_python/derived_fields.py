@@ -12,8 +12,13 @@ from treefold._python.mentions import mentions, names_in
 @functools.lru_cache(maxsize=1024)
 def derived_fields(kind: type) -> frozenset[str]:
     """Those that a method which returns an answer assigns, and that no method which needs an argument does."""
-    codes = (each.__code__ for each in _methods(kind) if mentions(each.__code__).assigned)
-    return frozenset().union(*map(_assigned_to_self, filter(_returns_an_answer, codes))) - given_fields(kind)
+    return frozenset().union(*(_derived_by(each.__code__) for each in _methods(kind))) - given_fields(kind)
+
+
+@functools.lru_cache(maxsize=16384)
+def _derived_by(code: types.CodeType) -> frozenset[str]:
+    """Hundreds of classes may inherit a method, and to read it takes milliseconds."""
+    return frozenset(_assigned_to_self(code) if mentions(code).assigned and _returns_an_answer(code) else ())
 
 
 @functools.lru_cache(maxsize=1024)
