@@ -67,7 +67,7 @@ class Server:
             f"-dir={self._folder} -ip=127.0.0.1 -s3 -s3.config=s3.json -master.volumeSizeLimitMB=256 -volume.max=40"
         )
         with open(self._folder / "log", "a") as log:
-            command = [self._weed, "server", *options.split()]
+            command = [self._weed, "server", "-master.telemetry=false", *options.split()]
             self._process = subprocess.Popen(command, cwd=self._folder, stdout=log, stderr=log)
 
     def wait(self):

@@ -17,6 +17,7 @@ _PARTS = {
     "builtins": ["slice", "range", "bytearray"],
     "datetime": ["datetime", "time", "timedelta", "timezone"],
     "zoneinfo": ["ZoneInfo"],
+    "pytz": ["BaseTzInfo"],
     "numpy": ["ndarray", "dtype", "generic"],
     "pandas": ["Timestamp", "Timedelta", "Period", "Interval"],
     "pandas._libs.internals": ["BlockPlacement"],
@@ -34,6 +35,7 @@ _PARTS = {
 """What those may hold. Nothing here reads a file, so an array of xarray's that is not loaded yet is refused."""
 _BUILDERS = re.compile(
     r"builtins:dict|copyreg:(__newobj__|_reconstructor)|numpy\._?core\.multiarray:_reconstruct|zoneinfo:ZoneInfo\._unpickle"
+    r"|pytz:_(p|UTC)"
     r"|pandas[\w.]*:(NA|_new_\w*Index|_*(pyx_|nat_|timedelta_)?unpickle\w*)"
     r"|pyarrow\.lib:(_restore_array|chunked_array|py_buffer|type_for_alias)"
     r"|treefold\._libraries\.data_frames:(_polars_series|with_shared_blocks)"
