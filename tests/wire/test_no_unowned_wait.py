@@ -55,7 +55,7 @@ def test_a_mistyped_shape_is_refused_after_the_first_items(cluster, bystander, s
     job = cluster.submit(lambda _: time.sleep(0.1) or window, operator.add, range(10_000))
     with pytest.raises(treefold.OutOfMemory, match="Window"):
         job.result()
-    assert job.report.rounds == 0 and sum(node.items_mapped for node in job.report.nodes) < 800
+    assert job.report.rounds == 0 and sum(node.items_mapped for node in job.report.nodes) < 400
 
 
 @pytest.mark.parametrize(
