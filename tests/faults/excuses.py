@@ -9,7 +9,7 @@ from threading import get_native_id
 from unittest import mock
 
 from treefold._engine.core.job.health import Health
-from treefold._engine.core.timings import LAPSE_S
+from treefold._engine.core.timings import LAPSE_S, MOST_PATIENCE_S
 
 
 def threads_of(pid):
@@ -56,6 +56,11 @@ def excuse_stalls(stage):
         return math.inf if is_stalled and (host,) not in trace.read("struck") else real(health, member)
 
     stage.cluster.driver.run(lambda: mock.patch.object(Health, "_excused_s", excused_s).start())
+
+
+def suspecting_no_node():
+    """For a driver in this process, until the test is ready for its fault."""
+    return mock.patch.object(Health, "_excused_s", lambda *_: MOST_PATIENCE_S)
 
 
 def let_no_lag_excuse(stage, host):

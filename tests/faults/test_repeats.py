@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from excuses import suspecting_no_node
 
 import treefold
 from tests.answers.test_imap import wait_until
@@ -47,7 +48,9 @@ TEXT = "whole"
 
 @pytest.fixture
 def cluster():
+    """A node that takes a second to answer sits out the first job, so that is an earlier one."""
     with treefold.Cluster.local(nodes=2, workers=1) as cluster:
+        wait_until(lambda: len(cluster.map_reduce(lambda _: {os.getppid()}, operator.or_, [0, 1], rebalance=False)) > 1)
         yield cluster
 
 
@@ -70,8 +73,9 @@ def overtaken_by_a_returning_node(cluster, folder, in_the_repeat):
             (folder / "shot").write_text("whole")
         return bytes(1_000_000)
 
-    job = cluster.submit(fn, operator.add, range(2), rebalance=False)
-    wait_until(lambda: any(each["items_done"] for node in cluster.status() for each in node.get("jobs", ())))
+    with suspecting_no_node():
+        job = cluster.submit(fn, operator.add, range(2), rebalance=False)
+        wait_until(lambda: any(each["items_done"] for node in cluster.status() for each in node.get("jobs", ())))
     node_of(folder, 0, 0).suspend()
     (folder / "paused").touch()
     assert job.result() == bytes(2_000_000)
@@ -365,7 +369,8 @@ def test_a_repair_that_is_called_off_leaves_no_output_removed(cluster, tmp_path,
         (tmp_path / "shot").write_text("whole")
         return item
 
-    values = cluster.persist(fn, [7])
+    with suspecting_no_node():
+        values = cluster.persist(fn, [7])
     node_of(tmp_path, 7, 0).suspend()
     assert values[0] == 7
     assert (tmp_path / "shot").read_text() == "whole"
@@ -381,7 +386,8 @@ def test_a_repair_that_is_called_off_ends_its_items(cluster, tmp_path, ending):
             file.write("whole")
         return item
 
-    values = cluster.persist(fn, [7])
+    with suspecting_no_node():
+        values = cluster.persist(fn, [7])
     node_of(tmp_path, 7, 0).suspend()
     if ending == "its value has come":
         assert values[0] == 7

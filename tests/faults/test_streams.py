@@ -13,7 +13,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from excuses import excuse_stalls, family, wants_the_processor
+from excuses import family, wants_the_processor
 from stage import BULK, DRIVER, MBIT
 from streamed_job import APERTURE, ROWS, StreamedJob, read_rows
 from traced_job import Trace, wait_until
@@ -21,6 +21,7 @@ from traced_job import Trace, wait_until
 import treefold
 from testbed.cluster import BedCluster, connection
 from testbed.driver import kept
+from tests.patience import long_patience
 from treefold._driver.run import Run
 
 SHORT = BULK // 4
@@ -63,8 +64,9 @@ def mapping_early(stage, job, **options):
 
 
 @pytest.mark.parametrize("is_backwards", [False, True])
-def test_items_run_while_the_model_travels_once(stage, is_backwards):
-    excuse_stalls(stage)
+def test_items_run_while_the_model_travels_once(new_stage, is_backwards):
+    with long_patience():  # or the children of a relay that is stalled would turn to the driver
+        stage = new_stage()
     with mapping_early(stage, StreamedJob(is_backwards=is_backwards)):
         pass
     report = stage.finish()
@@ -286,7 +288,8 @@ def test_other_ways_to_reach_its_memory(new_stage):
 def test_a_caller_behind_a_gateway(testbed, tmp_path):
     bed, job = testbed(4, MBIT), StreamedJob(is_backwards=True, item_s=0, nbytes=BULK // 2)
     bed.cut(DRIVER, 1), bed.cut(DRIVER, 2)
-    nodes, trace = BedCluster(bed, tmp_path, hosts=[1, 2], head=3), Trace(tmp_path)
+    with long_patience():
+        nodes, trace = BedCluster(bed, tmp_path, hosts=[1, 2], head=3), Trace(tmp_path)
     with held_back(nodes, trace):
         call = nodes.submit(job.run, trace)
         wait_until(lambda: trace.has("finished") or call.done())

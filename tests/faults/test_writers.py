@@ -32,7 +32,8 @@ def hold(event, arguments, files=[], folder=os.path.dirname(__file__)):
         else:
             os.symlink("it wrote", f"{folder}/woke")
 
-sys.addaudithook(hold)
+if os.uname().nodename != "host0":  # The driver stages for a node that is late.
+    sys.addaudithook(hold)
 """
 """The first node to reach its fourth file waits there, after every check. With three lanes it has finished a box."""
 
