@@ -2,7 +2,7 @@
 
 **Problem.** CI refused the test of a flapping node, and that of a stream which fills the caller's link. Its host takes up to half of the processors.
 
-**Method.** We read each test for races, and ran 9 to 16 at once on six cores, with the margin of each comparison logged. Some runs also paused one of each test's processes every 3 s, for 1 to 2 s.
+**Method.** We read each test for races, and ran 9 to 16 at once on six cores, with the margin of each comparison logged. Some runs also paused one of each test's processes every 2 or 3 s, for 1 to 2 s.
 
 ## Causes
 
@@ -19,9 +19,35 @@
 | A node that comes back | The job could end before the node was heard again. | The gate opens after that. |
 | Those of persisted values | They found holders by `status()`, which leaves out a node that takes 2 s to answer. | They ask until each running node has answered. |
 | Races under `speculate=True` | The loser's node was taken for silent, and its worker wrote on to an open file, [as it may on a local node](../docs/failures.md#leases). | They pause no node, and so get the long patience. |
+| Repeats | A node that was stalled before the fault was suspected, or sat out the cluster's first job. | An earlier job has had both nodes, and none is suspected until the fault. |
+| A stream travels once | A stalled relay's children rightly turned to the driver. | The long patience |
+| A lost writer | The test held the first process to stage a chunk, which was the driver when a node was stalled. | Only nodes are held. |
 | Errors in the driver end their job | Timeouts of 20 s, which only ended a hang | They are gone. What they implied is asserted: few items were mapped, and the error is no later verdict. |
 | A long item begins early | It counted items on both nodes, and one may begin a second later. | It counts on the item's own node or worker. |
 | The test bed pauses a host | Other threads run on until one has taken the signal. | The test waits until all have stopped. |
+
+With 16 tests at once, the old test of early mapping failed 12 of 13 runs, with up to 18 MB for a limit of 10. That copy already had the searches in turn, so they alone do not mend it.
+The new one passed 13 of 13. In the 12 that were traced, the last node began by 5.4 to 6.0 MB, after 3 to 9 s.
+
+## The new tests can fail
+
+| Planted bug | Fails |
+|---|---|
+| No node counts as flapping | The flapping node |
+| Only one node maps early, or answers wait for the stream | Early mapping, with 20.5 and 14.9 MB |
+| A round keeps the cells of a lost attempt | Both kills in mid-round |
+| The driver does not notice its own pause | Five of six stalls of the driver |
+| A node's loop sleeps for 3.5 s, and says nothing | Items that hold the GIL, and the lost node's items if only one node sleeps |
+| Remembered costs are ignored | The long item |
+| A shape is checked after 500 items | The mistyped shape. It passed our first limit of 800 items, which is now 400. |
+
+The other changes add a wait or a patience and keep their assertions. They were not tried with a planted bug.
+
+## Still open
+
+- Under pauses, one repeat was not told within 60 s that its first node was back (`test_one_on_a_paused_node_holds_up_no_call`). The caller had been paused as the node woke. 153 runs of that shape, most with pauses, did not show it again.
+- `test_saturated_cores_and_links` has all nodes on one core, and fails if the host takes that core for 1.5 s. No excuse fits, since starved nodes are its subject. It never failed here.
+- On a very slow machine the flapping node could still sit out for a slow link, since both verdicts wait for as long as its work would take again.
 
 ## Wrong guesses
 
