@@ -118,6 +118,16 @@ def test_up_prints_how_to_connect_and_status_shows_the_cluster(monkeypatch, caps
     wait_until(lambda: not any(map(is_running, pids)))
 
 
+def test_up_ends_whichever_of_its_threads_takes_the_signal():
+    """Any may, after Ctrl-Z. A signal to a thread's id is for the whole process, and that thread is asked first."""
+    with started("up", "--workers=1") as launcher:
+        launcher.stdout.readline()
+        process = psutil.Process(launcher.pid)
+        wait_until(lambda: process.status() == psutil.STATUS_SLEEPING)
+        os.kill(next(each.id for each in process.threads() if each.id != launcher.pid), signal.SIGTERM)
+        assert launcher.wait() == 0
+
+
 def test_a_node_stops_cleanly_on_sigterm_and_its_job_goes_on(monkeypatch, tmp_path):
     monkeypatch.setenv("TREEFOLD_KEY", "k" * 32)
     node = ["node", "--listen", "127.0.0.1:0", "--workers", "1"]

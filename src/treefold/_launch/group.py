@@ -73,7 +73,7 @@ class NodeGroup:
     def wait(self) -> None:
         """Block until no node is left."""
         while running := self.running():
-            running[0].ended.wait()
+            running[0].ended.wait(0.25)  # A signal that another thread has taken does not wake this one.
 
     def close(self) -> None:
         if os.getpid() != self._owner_pid:  # a forked child's exit handlers must leave its parent's nodes alone
