@@ -4,6 +4,7 @@
 
 **Method.** Nine or ten tests ran at once on six cores. A script paused one process of each test for 0.3 to 2.2 s, first every 3.5 s and later every 1.3 s. From the second round on it also paused six a second for up to 0.15 s.
 pytest's hook for passing asserts logged the margins. That found few of the races below, since a pause seldom meets a short window. Most were found by reading.
+A pause of one node just as each job begins found three in 97 tests at once.
 
 ## The product
 
@@ -27,6 +28,9 @@ Before that, a log had two lost nodes in place of one, and a flood of jobs had a
 | Wide items make up for their wait | Three items and a new worker took under 3 s | Other items may go first only once that time is over. | The wait is forgotten. |
 | Waiting jobs fail with the first | 400 failed within 20 s. The test took up to 35. | The deadline is gone. A job that waits its turn never ends, as before. | |
 | Each worker uploads the model once | The second worker started within 1.2 s | The first waits for it. | |
+| A job keeps to one model of GPU | Both nodes had named their models before the job's end. It failed once. | Its items wait for that. | |
+| Two callers get their own packages | The second node started the caller's Python almost as soon as the first | It waits until both take part. | |
+| Scattered pieces are gathered; a balancer leads to another node | Every node answered a first job's question within 1 s | An earlier job asks it. | |
 | A table of jobs by priority | The test's own process had pinged within 1.5 s | It reads a table in which no caller is silent. | |
 | Three with `free_address` | No other test was given the port | A closed connection holds it for a minute. | |
 | Programs count too; fewer items at once; freed memory is given back | The node had a core while items grew | They are [paced](steady-engine-tests.md#items-that-outgrow-a-node). | The node stops no task. The third needs it to ignore its promises too. |

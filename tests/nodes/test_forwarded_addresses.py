@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import treefold
-from tests.memory.gauge import wait_until
+from tests.memory.gauge import meet_all_nodes, wait_until
 from tests.nodes.test_head import command
 from tests.nodes.test_membership import answering, start, wait_until_listed  # noqa: F401 (a fixture)
 from tests.sharing.gates import Gates
@@ -89,6 +89,7 @@ def test_a_node_is_not_taken_for_dead_when_a_balancer_leads_to_another(nodes, tm
         return item
 
     with Forwarder(nodes) as balancer, treefold.Cluster(balancer.address, min_nodes=len(nodes)) as cluster:
+        meet_all_nodes(cluster)
         job = cluster.submit(wait, operator.add, range(len(nodes)), rebalance=False)
         wait_until(lambda: len([*tmp_path.iterdir()]) == len(nodes))
         balancer.break_connections()

@@ -18,6 +18,8 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
+from tests.sharing.gates import Gates
+from treefold._engine.core.job.kinds import Kinds
 from treefold._launch.local import LocalNodes, NodeGroup, local_launches
 from treefold._system import gpus
 
@@ -134,8 +136,16 @@ def test_a_job_with_gpus_keeps_to_one_model_of_them(monkeypatch, tmp_path, start
     monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
     cluster = start("0", "1", "", workers=1)
 
+    def decide(kinds, now, real=Kinds.decide):
+        if (may_start := real(kinds, now)) and kinds.warning():  # The job could end before a node has said what it is.
+            gates.open_all()
+        return may_start
+
+    gates = Gates(tmp_path)
+    monkeypatch.setattr(Kinds, "decide", decide)
+
     def seen(item):
-        time.sleep(0.05)
+        gates.enter(item)
         return {os.environ["CUDA_VISIBLE_DEVICES"]}
 
     with pytest.warns(match=r"sat the job out.*: 1 of kind [^;]*GPU Model [01], [^;]*$"):

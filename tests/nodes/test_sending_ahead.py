@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.memory.gauge import meet_all_nodes
 from treefold._engine.core.job.assignment import Assignment
 from treefold._engine.core.job.reduction import Reduction
 from treefold._engine.core.job.roster import Roster
@@ -34,6 +35,7 @@ def with_a_side(item):
 @pytest.fixture(scope="module")
 def cluster():
     with treefold.Cluster.local(3, 2, "2GB") as cluster:
+        meet_all_nodes(cluster)
         yield cluster
 
 

@@ -28,6 +28,8 @@ def test_two_callers_get_their_own_packages_and_the_trees_bits(site, tmp_path):
     for name, version in (("ana", 1), ("ben", 2)):
         caller = site.caller(Environment(tmp_path / name, wavelib=version, numpy=version))
         assert caller("call(where)") == {(str(tmp_path / name), sys.version, version)}
+        while caller("call(abs, max), len(cluster.last_report.nodes)") == (3, 1):  # One has yet to start that Python.
+            pass
         assert caller(
             "call(image, np.add, 37).tobytes() == treefold.serial_map_reduce(image, np.add, range(37)).tobytes()"
         )
