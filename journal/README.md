@@ -128,6 +128,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [One abi3 wheel, and a build without C where nodes cannot run](installing.md)
 - [Progress that costs nothing, and a report that names one cause](showing-a-job.md)
 - [Why is my job slow?](why-is-my-job-slow.md)
+- [Looking inside a job: a failed item, stacks, and a live page](looking-inside-a-job.md)
 
 ## The code
 
