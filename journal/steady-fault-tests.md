@@ -50,11 +50,12 @@ A worker's imports are still part of a life.
 
 | Test | Race | Change |
 |---|---|---|
-| Those that count attempts or crashes | A stalled node was suspected, and its item rightly ran once more. This was the one failure. | They stop no node, so they get `long_patience`. |
+| Those that count attempts or crashes | A stalled node was suspected, and its item rightly ran once more. This was that one failure. | They stop no node, so they get `long_patience`. |
 | A slow item is raced | The copy had to begin within the item's 5 s, but waits four times the longest task. | Neither attempt ends before the first has seen the second. |
 | An item that hangs is stopped | Its neighbour had to outlast the stop, with 5 s to spare, or the allowance grew to 350 s. | The neighbour also waits for the repeat. |
 | A node is resumed once it is missed, in admission | The job needs no node that has not answered, and lag could excuse the silence until its end. | Its items wait at the gate. |
 | The last hop's victim | Two looks in a row could see the same counters, and pick the wrong node. | The second waits for 2 MB more. |
+| Nodes hand over without their caller | It counted all repeats, and a stall of 2 s before the fault made four or five in 4 of 6 runs. | It counts those after the caller's return, since only the caller hands out items. |
 | A timeout names silent nodes | The message did so only once they were suspected. | It also does while none has answered. |
 
 The workers of `test_attempts.py` no longer import pytest.

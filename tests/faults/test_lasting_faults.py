@@ -30,7 +30,8 @@ def test_nodes_hand_over_while_their_caller_is_cut_off():
     setup = Setup("caller-away", nodes=3, ideal_s=8, item_s=0.25, at=0.6, notice=30, away_s=12, limit_s=120)
     figures, _ = measure(setup)
     assert (figures["outcome"], figures["losses"]) == ("right", 1)
-    assert figures["mapped_again"] <= setup.workers
+    # Only the caller hands out items. Earlier repeats are those of a node that it had suspected before it was cut off.
+    assert figures["mapped_again_on_return"] <= setup.workers
 
 
 def test_a_caller_that_reaches_no_node_waits_with_or_without_a_network(stage):
