@@ -33,6 +33,10 @@ Python's audit hook does not see h5py, netCDF or `cp`, so the script runs under 
 
 One more came from reading the rules again: `imap` has no save to compare, and its items may read a file that the script has replaced. A restart is stopped there, which is needless if the file is only an old result.
 
+A script that counted its results with `glob`, to skip those turns, ended with other bits and status 0. Its first calls replayed, and it opened none of the files.
+So a listing now counts as a look at each file that it could show, and so does a look at a file that has gone. The tracer sees a folder being opened, but every import does that to the script's own.
+An audit hook therefore reports the listings, with their patterns. It misses those of compiled code and of other programs.
+
 A failure of the store was at first an exception in the script, which would have ended a run of days and freed its saves. It now ends only the attempt.
 
 A stop is a kill and not an exception, which a script could catch. Each of the main thread's calls has a folder by its number, so that a difference can be told from a new call.
