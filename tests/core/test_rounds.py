@@ -129,6 +129,12 @@ def test_a_fast_link_gets_larger_chunks_but_still_several_periods():
     assert [stripe_bytes(20_000_000, 8, 1 << 33, rate) >> 10 for rate in rates] == [64, 64, 128, 512, 512]
 
 
+def test_a_deep_tree_on_a_slow_link_gets_smaller_chunks():
+    cases = (100, 62.5e6), (1000, 62.5e6), (1000, 1250e6), (1000, None)
+    sizes = [stripe_bytes(400_000_000, pieces, 1 << 33, rate) >> 10 for pieces, rate in cases]
+    assert sizes == [1024, 256, 1024, 1024]
+
+
 def test_only_a_shallow_tree_with_room_for_their_buffers_gets_large_chunks():
     assert [stripe_bytes(400_000_000, pieces, 1 << 37) >> 20 for pieces in (3, 7, 16, 300)] == [4, 2, 1, 1]
     assert [stripe_bytes(400_000_000, 3, gib << 30) >> 20 for gib in (2, 4, 8)] == [1, 2, 4]

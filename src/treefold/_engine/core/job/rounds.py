@@ -21,6 +21,7 @@ BUFFER_CHUNKS, BUFFER_SHARE = 64, 1 / 32  # of a node's memory
 LEAST_WEIGHT = 1 / 64  # each chunk costs something, however few of its bytes travel
 LEAST_SCALE = 1 / 2  # the driver gets the blank chunks too
 MANY_LIGHT, CHUNK_BYTES_FOR_MANY = 128, 256 << 10  # a round of so many light pieces waits for processors, not links
+DEEP_PIECES = 256  # so deep a tree takes seconds to fill with the usual chunks (journal/where-the-time-goes.md)
 LIGHT_OPERAND, LIGHT_LOAD = 1 / 16, 1 / 2
 """In results. A merge is shared out only beyond either, since that doubles the peers of every merge above it."""
 LIGHT_TIMES_MEAN = 2
@@ -47,7 +48,10 @@ def stripe_bytes(dense_bytes: int, pieces: int, least_memory: int, link_rate: fl
     if large >= 2 * MOST_CHUNK_BYTES and not (link_rate and link_rate < SLOW_LINK_RATE):
         return floor_power_of_two(large)
     brief = min((link_rate or 0) * LEAST_CHUNK_S, for_one_period / LEAST_PERIODS, room / LEAST_CHUNKS)
-    return min(max(floor_power_of_two(max(dense_bytes / 256, brief)), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
+    wanted = dense_bytes / 256
+    if link_rate and pieces >= DEEP_PIECES:
+        wanted = min(wanted, max(dense_bytes / 1024, CHUNK_BYTES_FOR_MANY))
+    return min(max(floor_power_of_two(max(wanted, brief)), LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
 
 
 def stripe_period(pieces: int, chunks: int) -> int:
