@@ -9,7 +9,7 @@ import pytest
 from treefold._engine.wire.lag import PRETENDED_LAG
 
 FOLDERS = {"answers", "checkpoints", "memory", "report", "sharing", "storage", "usercode"}
-ALWAYS_PATIENT = {"launch", "memory", "nodes", "sharing"}
+ALWAYS_PATIENT = {*FOLDERS, "launch", "nodes"}
 """A death shows without any silence. The few tests there that are about silence use the fixture `usual_patience`."""
 INJECTS_FAULTS = re.compile(r"SIGSTOP|SIGKILL|(kill|killpg|suspend|terminate)\(|\.pids\b|[Tt]estbed|LocalNodes|Altered")
 LONGEST_S = 900
@@ -28,8 +28,7 @@ def is_free_of_faults(test_file):
 
 
 def is_patient(test_file):
-    names_its_exceptions = test_file.parent.name in FOLDERS and "usual_patience" in test_file.read_text()
-    return test_file.parent.name in ALWAYS_PATIENT or names_its_exceptions or is_free_of_faults(test_file)
+    return test_file.parent.name in ALWAYS_PATIENT or test_file.name == "test_wire_bytes.py"
 
 
 @functools.cache

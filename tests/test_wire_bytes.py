@@ -165,7 +165,7 @@ def test_a_model_that_only_workers_name_leaves_the_driver_once(sixteen):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_such_a_model_goes_on_from_the_driver_if_its_relay_fails(testbed, tmp_path, fault):
+def test_such_a_model_goes_on_from_the_driver_if_its_relay_fails(testbed, tmp_path, fault, usual_patience):
     nodes = BedCluster(bed := testbed(4, mbit=200), tmp_path)
     with Meter(bed) as links:
         job = nodes.submit(sum_by_name)

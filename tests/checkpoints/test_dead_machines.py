@@ -50,7 +50,7 @@ def test_saved_items_outputs_outlast_a_power_cut(tmp_path, how):
         assert subprocess.check_output(command) == b"8 40000\n"
 
 
-def test_a_restart_first_stops_the_job_of_a_caller_whose_machine_has_died(testbed, tmp_path):
+def test_a_restart_first_stops_the_job_of_a_caller_whose_machine_has_died(testbed, tmp_path, usual_patience):
     def call():
         def migrate(shot):
             """It counts the earlier attempts that are still running."""

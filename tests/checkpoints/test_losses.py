@@ -254,7 +254,9 @@ def test_the_report_counts_what_a_merge_on_a_worker_moves(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("ending", ["result", "submitted", "timeout", "callback's error"])
-def test_progress_and_the_timeout_go_on_while_a_resuming_call_waits_for_a_node(tmp_path, start_node, ending):
+def test_progress_and_the_timeout_go_on_while_a_resuming_call_waits_for_a_node(
+    tmp_path, start_node, ending, usual_patience
+):
     (first, _), (second, send) = start_node(), start_node()
     (shots := tmp_path / "shots").write_text("7")
     waits = []

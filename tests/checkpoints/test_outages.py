@@ -74,7 +74,9 @@ def test_a_bad_item_does_not_wait_for_a_node_that_another_job_has(tmp_path, node
 @pytest.mark.parametrize(
     ("fault", "error"), [(signal.SIGSTOP, treefold.JobTimeout), (signal.SIGKILL, treefold.NoNodesLeft)]
 )
-def test_a_resuming_call_gives_up_on_nodes_that_have_gone_and_not_on_silent_ones(tmp_path, monkeypatch, fault, error):
+def test_a_resuming_call_gives_up_on_nodes_that_have_gone_and_not_on_silent_ones(
+    tmp_path, monkeypatch, fault, error, usual_patience
+):
     def call(**options):
         return node.cluster.map_reduce(
             lambda item: item * int(gain.read_text()), operator.add, range(4), checkpoint=tmp_path / "saved", **options
@@ -95,7 +97,7 @@ def test_a_resuming_call_gives_up_on_nodes_that_have_gone_and_not_on_silent_ones
                 os.kill(node.pid, signal.SIGCONT)
 
 
-def test_a_resuming_call_turns_from_a_paused_node_to_another_for_a_digest(tmp_path, monkeypatch):
+def test_a_resuming_call_turns_from_a_paused_node_to_another_for_a_digest(tmp_path, monkeypatch, usual_patience):
     def fn(item):
         return (tmp_path / f"out{item}").write_text("image")
 

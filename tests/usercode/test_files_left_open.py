@@ -916,7 +916,7 @@ def test_it_loses_nothing_wherever_it_is_given_up(tmp_path, folder, write):
         assert {*written(folder)} == {*range(41 if write is in_a_thread else 40)}
 
 
-def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, folder, caplog):
+def test_a_node_that_is_paused_over_the_jobs_end_has_lost_nothing(tmp_path, folder, caplog, usual_patience):
     def write(item):
         node = psutil.Process().parent().ppid()
         if len([*tmp_path.glob(f"done * {node}")]) == 2:

@@ -64,7 +64,7 @@ def test_a_map_that_is_larger_than_the_node(tmp_path):
         assert cluster.submit(lambda i: survey[-i] + 1, operator.add, range(9)).result() == 9
 
 
-def test_such_a_map_while_the_node_is_paused(tmp_path):
+def test_such_a_map_while_the_node_is_paused(tmp_path, usual_patience):
     with open(tmp_path / "survey", "wb") as file:
         file.truncate(600_000_000)
     survey = np.memmap(tmp_path / "survey", "f4", "r")
@@ -77,7 +77,7 @@ def test_such_a_map_while_the_node_is_paused(tmp_path):
         assert job.result() == 9
 
 
-def test_maps_that_are_too_large_only_together_wait_for_the_paused_node(tmp_path):
+def test_maps_that_are_too_large_only_together_wait_for_the_paused_node(tmp_path, usual_patience):
     for name in "ab":
         with open(tmp_path / name, "wb") as file:
             file.truncate(300_000_000)
