@@ -82,4 +82,5 @@ Two scripts paused processes for one to two seconds: any that was running, in 1,
 | 15 of nodes' kinds and of programs' builds | A bug, which depended on the tests' order. Once a process had started local nodes with another `PATH`, it sent its own to every cluster for good. Those tests' nodes then lost the programs on theirs. | It does so only while those local nodes live. |
 | A newer node compiles Devito's kernels for an older kind | It had passed without checking that. Its two stand-ins for gcc had different texts, so the newer node sat out. | They have one text, and no node may sit out. |
 | Two of nodes' kinds, and three of other runs' workers | A node that the test had not touched went silent. Their files also kill something, and so had the default patience. | All files of those folders have the long one. Tests that wait for a verdict on a paused node ask for `usual_patience`. |
+| A stand-in that was lost with its node | It counted on three equal shares, but a node that answers half a second late is dealt none, whatever the patience. | It finds the first node's share from the items that have begun. Other tests with `rebalance=False` may count on the same. |
 | Two of the bytes on each link | A stalled node is a slow link, so others are fed around it, which costs bytes. | The file has the long patience, which excuses only silence. With a sixth of each node's time gone, both still fail. |

@@ -61,12 +61,16 @@ def test_a_stand_in_that_was_lost_with_its_node_is_not_listed(tmp_path, wrap, op
             raise ValueError("a garbled read")
         while item == 1 and not (tmp_path / "killed").exists():
             time.sleep(0.01)
+        if item > 1:
+            (tmp_path / f"begun {item}").touch()
         if item in (7, 23):  # The last one's stand-in counts before the loss, on a node that survives.
             raise ValueError("a dead shot")
         return wrap(0)
 
     def kill_its_node(progress):
-        if progress.items_done >= 17 and (tmp_path / "garbled").exists() and not (tmp_path / "killed").exists():
+        """Once item 0 and the other nodes' items count. A node that answers late is dealt none."""
+        others = min((int(each.name.split()[1]) for each in tmp_path.glob("begun *")), default=0)
+        if progress.items_done >= 1 + 24 - others and not (tmp_path / "killed").exists():
             psutil.Process(int((tmp_path / "garbled").read_text())).parent().send_signal(signal.SIGKILL)
             (tmp_path / "killed").touch()
 
