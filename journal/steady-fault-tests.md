@@ -56,6 +56,7 @@ A worker's imports are still part of a life.
 | A node is resumed once it is missed, in admission | The job needs no node that has not answered, and lag could excuse the silence until its end. | Its items wait at the gate. |
 | The last hop's victim | Two looks in a row could see the same counters, and pick the wrong node. | The second waits for 2 MB more. |
 | Nodes hand over without their caller | It counted all repeats, and a stall of 2 s before the fault made four or five in 4 of 6 runs. | It counts those after the caller's return, since only the caller hands out items. |
+| A link that crawls | A sound node that stalled twice in 10 s was set aside too, in 6 of 20 runs with a stall every 1.5 or 2 s. | It stops no node, so it gets `long_patience`. |
 | A timeout names silent nodes | The message did so only once they were suspected. | It also does while none has answered. |
 
 The workers of `test_attempts.py` no longer import pytest.

@@ -7,6 +7,7 @@ from stage import DRIVER, PHASES
 
 from benchmarks.churn import Setup, measure
 from testbed.bed import ROUTER_ADDRESS
+from tests.patience import long_patience
 from treefold._engine.core import hope
 
 
@@ -20,7 +21,8 @@ def test_a_job_ends_on_nodes_that_live_shorter_than_it(mbit):
 
 def test_a_node_whose_link_crawls_is_set_aside_and_named():
     setup = Setup("slow-link", nodes=4, ideal_s=2, item_s=0.5, partial_mb=40, slow_mbit=2, limit_s=120)
-    figures, report = measure(setup)  # its partial would take 160 s
+    with long_patience():  # A sound node that stalled twice would rightly be set aside too.
+        figures, report = measure(setup)  # its partial would take 160 s
     assert figures["outcome"] == "right"
     (slow,) = (node for node in report.nodes if node.outcome != "ok")
     assert slow.address.endswith(".3:7420") and slow.address in str(report)
