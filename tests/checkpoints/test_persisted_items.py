@@ -66,7 +66,7 @@ records = cluster.persist(lambda shot: np.random.default_rng(shot).normal(size=1
 operators = cluster.persist(lambda shot: np.random.default_rng(-shot % 97).normal(size=100), range(64), live=True)
 model, resumed = np.zeros(100), []
 for step in range(3):
-    def watch(progress):
+    def watch(progress, step=step):  # It may still be called once the next step has begun.
         if step == 1 and sys.argv[1] == "dies" and progress.items_saved:
             os.kill(os.getpid(), 9)
     gradient = lambda row: row[1] * (row[1] * model - row[0])
