@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from treefold._engine.core.form import KEEPS_OTHER_NANS
 from treefold._engine.core.timings import START_PYTHON_S
 from treefold._engine.node.footprint import charged_bytes
-from treefold._engine.node.starting import command_for, for_workers
+from treefold._engine.node.starting import command_for, for_workers, nodes_variables
 from treefold._engine.partials.fingerprints import fingerprints, nans_fingerprint
 from treefold._engine.wire.protocol import (
     VERSION,
@@ -63,7 +63,7 @@ class Python:
         return _THEN_RUN * bool(self.changes) + command_for(self.executable, module)
 
     def environment(self) -> dict[bytes, bytes]:
-        return for_workers(self._changed({**os.environb}))
+        return for_workers(self._changed({**nodes_variables()}))
 
     def versions(self, more_folders: Iterable[bytes] = (), owners: Iterable[str] = ()) -> dict[str, str]:
         """On its path and then in `more_folders`, as a worker looks. The caller has those `owners` for them."""

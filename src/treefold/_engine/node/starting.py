@@ -20,6 +20,12 @@ class Started(NamedTuple):
 
 started_early: list[Started] = []
 """A zygote of the node's own Python, until the node takes it."""
+_of_the_first: dict[bytes, bytes] = {}
+
+
+def nodes_variables() -> Mapping[bytes, bytes]:
+    """As its first zygote got them. Later imports set more, and a checkpoint compares them with a worker's."""
+    return _of_the_first or os.environb
 
 
 def command_for(executable: str, module: str) -> list[str]:
@@ -53,7 +59,8 @@ def start_zygote(command: list[str], environment: dict[bytes, bytes], *arguments
 def with_an_early_zygote() -> Iterator[None]:
     """It is ended if the node fails before it has taken it."""
     raise_descriptor_limit()
-    started_early.append(start_zygote(command_for(sys.executable, "zygote"), for_workers(os.environb)))
+    _of_the_first.update(os.environb)
+    started_early.append(start_zygote(command_for(sys.executable, "zygote"), for_workers(_of_the_first)))
     try:
         yield
     finally:
