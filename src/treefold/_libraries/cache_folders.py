@@ -8,6 +8,8 @@ VARIABLES = (
     *("HOME", "XDG_CACHE_HOME", "PYTHONPYCACHEPREFIX", "NUMBA_CACHE_DIR", "JAX_COMPILATION_CACHE_DIR", "MPLCONFIGDIR"),
     *("TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "CUPY_CACHE_DIR", "CUDA_CACHE_PATH", "HF_HOME"),
 )
+SET_FROM_TMPDIR = "TORCHINDUCTOR_CACHE_DIR"
+"""The first of torch's optimisers sets it, to a folder in a `$TMPDIR` that the next run may not have."""
 _AT_HOME = (".cache", ".cupy", ".nv", ".triton", ".astropy")
 DEVITOS = ("devito-jitcache-uid", "devito-codepy-uid")
 _IN_TEMP_FOLDERS = (*DEVITOS, "torchinductor_")

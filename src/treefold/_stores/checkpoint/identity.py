@@ -14,6 +14,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 from treefold._errors import EnvironmentMismatch
+from treefold._libraries.cache_folders import SET_FROM_TMPDIR
 from treefold._python.containers import children_of, container_kind
 from treefold._report.output import logging_levels
 from treefold._shipping.pack.code import Shipment
@@ -179,7 +180,7 @@ class Identity:
                     *(content for _, content in file.libraries),
                 ]
             case "variable":
-                value = capture_variables([name]).get(name)
+                value = None if name == SET_FROM_TMPDIR else capture_variables([name]).get(name)
             case "arguments":
                 value = self._arguments
             case "levels":
