@@ -121,7 +121,7 @@ The slowest 1% of 100 callers' calls under losses were not timed, since the mach
 
 ## Questions for separate machines
 
-None of these has been run. Save each call's report with `--reports`, and destroy the machines from outside.
+[Where the time goes](where-the-time-goes.md) has the answers. Save each call's report with `--reports`, and destroy the machines from outside.
 
 | Question | Script | What answers it |
 |---|---|---|
