@@ -29,7 +29,8 @@ sys.exit(treefold.__main__.main())
 """
 
 # Slurm's limits are whole minutes, and the notice of a 1-minute job is too short for a busy machine to start a node in.
-FIVE_MINUTES_NOTICE = "adapter.BatchJob.notices_left = lambda job, now: (job.ends_at - now) / 300"
+# With the 5 s, a limit of five minutes is reached only if the time that a job has used counts.
+FIVE_MINUTES_NOTICE = "adapter.BatchJob.notices_left = lambda job, now: (job.ends_at - now + 5) / 300"
 # After each look, it leaves a file for each job whose node it has seen.
 NOTES_WHO_JOINED = """
 def look(self, real=adapter.Adapter._look):
