@@ -49,6 +49,18 @@ def test_the_one_slow_item_is_named_with_its_node_and_its_age(site, tmp_path, ha
     site.shows(rf"^ENDED JOB.*\n{job.id} +line 7 .* 40 .* ago +succeeded\n$", "--job", "line 7")
 
 
+def test_a_slow_item_is_named_in_a_task_of_any_length(site, tmp_path):
+    """The job looks for writes, as by default. Items behind it in its task are not done, so no count is checked."""
+    cluster, gates = site.connect(), Gates(tmp_path)
+    gates.open({*range(40)} - {17})
+    job = submit(cluster, gates, 40)
+    site.shows(
+        rf"(?s)Time left  unknown, since item 17 has run.*\nitem 17 +{cluster.address} +[\d.]+ s", "--job", job.id
+    )
+    gates.open_all()
+    assert job.result() == 780
+
+
 def test_a_job_that_waits_for_cores_is_told_who_has_them_and_later_its_time_left(site, tmp_path, monkeypatch):
     monkeypatch.setenv("LOGNAME", "ana")
     submit(site.connect(), anas := Gates(tmp_path / "ana"), 2)
