@@ -98,8 +98,6 @@ class Trial:
             self._start_a_successor()
         self.attempts: list[list[str]] = []
         """The item and the host of each."""
-        self.attempts_before_return = 0
-        """Those that had ended when a caller that was cut off came back."""
         self.evictions = ThreadPoolExecutor(bed.hosts)
         threading.Thread(target=self._count, args=[counter], daemon=True).start()
         self.nodes.run(_call, replace(setup, ideal_s=0.1, item_s=0.1, checkpoint=0), folder)
@@ -150,7 +148,6 @@ class Trial:
         for host in self.live[1::2] if self.setup.notice else ():
             self.evict(host)
         self.goes_on_for(self.setup.away_s)
-        self.attempts_before_return = len(self.attempts)
         undo()
 
     def keep_replacing(self) -> None:
@@ -198,8 +195,6 @@ def measure(setup: Setup) -> tuple[dict[str, object], treefold.Report]:
         "redone_s": [wasted[bed.hostname(host)] * setup.item_s / setup.workers for host in trial.lost],
         "load": round(os.getloadavg()[0], 1),
     }
-    if before := trial.attempts[: trial.attempts_before_return]:
-        figures["mapped_again_on_return"] = wasted.total() - (len(before) - len(dict(before)))
     return {name: value for name, value in asdict(setup).items() if value != getattr(Setup, name)} | figures, report
 
 

@@ -3,10 +3,12 @@
 from concurrent.futures import wait
 
 import pytest
+from excuses import suspecting_no_node
 from stage import DRIVER, PHASES
 
-from benchmarks.churn import Setup, measure
+from benchmarks.churn import Setup, Trial, measure
 from testbed.bed import ROUTER_ADDRESS
+from testbed.driver import kept
 from tests.patience import long_patience
 from treefold._engine.core import hope
 
@@ -28,12 +30,23 @@ def test_a_node_whose_link_crawls_is_set_aside_and_named():
     assert slow.address.endswith(".3:7420") and slow.address in str(report)
 
 
-def test_nodes_hand_over_while_their_caller_is_cut_off():
+def test_nodes_hand_over_while_their_caller_is_cut_off(monkeypatch):
+    """No node is suspected before the cut, since its items would rightly be mapped again."""
+
+    def wait_until_due(trial, real=Trial.wait_until_due):
+        trial.nodes.driver.run(lambda: kept().setdefault("excuse", suspecting_no_node()).start() and None)
+        real(trial)
+
+    def evict(trial, host, real=Trial.evict):
+        real(trial, host)
+        trial.nodes.driver.run(lambda: kept().pop("excuse").stop())
+
+    monkeypatch.setattr(Trial, "wait_until_due", wait_until_due)
+    monkeypatch.setattr(Trial, "evict", evict)
     setup = Setup("caller-away", nodes=3, ideal_s=8, item_s=0.25, at=0.6, notice=30, away_s=12, limit_s=120)
     figures, _ = measure(setup)
     assert (figures["outcome"], figures["losses"]) == ("right", 1)
-    # Only the caller hands out items. Earlier repeats are those of a node that it had suspected before it was cut off.
-    assert figures["mapped_again_on_return"] <= setup.workers
+    assert figures["mapped_again"] <= setup.workers
 
 
 def test_a_caller_that_reaches_no_node_waits_with_or_without_a_network(stage):
