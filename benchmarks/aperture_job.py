@@ -141,7 +141,7 @@ def main() -> None:
     option("--aperture", type=float, default=0.2, help="the widest, of each side; the narrowest has a quarter (0.2)")
     option("--seed", type=positive, default=1, help="of the first model; nodes keep a model that they have seen (1)")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
-    option("--reports", type=Path, metavar="FOLDER", help="save each run there, for benchmarks.phases")
+    option("--reports", type=Path, metavar="FOLDER", help="save each run there, for benchmarks.breakdown")
     option("--small-calls", type=positive, default=200, help="to time after each run, with --reports (200)")
     args = parser.parse_args()
     with treefold.Cluster(args.cluster, min_nodes=args.nodes, connect_timeout=300) as cluster:

@@ -17,7 +17,7 @@ Links were capped at 500 Mbit/s. They are tunnels that use the machines' own cor
 With bare TCP on all links at once, the median machine received 475 Mbit/s. A tenth had over 496, a tenth under 366, and the slowest 255.
 
 The job is `python -m benchmarks.aperture_job`: a smooth 2 GB model, 1.2 million uneven shots and a 400 MB image. Each iteration changes every cell of the model.
-Every answer in this file was checked, cell by cell. `python -m benchmarks.phases` prints the tables, from the job's report and four samples a second of each machine.
+Every answer in this file was checked, cell by cell. `python -m benchmarks.breakdown` prints the tables, from the job's report and four samples a second of each machine.
 
 **The limit** is the sum of three times, at 496 Mbit/s: the compressed model once over the caller's link, the shots' sleep shared evenly among 9,600 workers, and the image once over that link.
 A plain call cannot overlap them. A stream can, so its limit is the shots' 108.8 s.

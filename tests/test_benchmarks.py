@@ -5,6 +5,7 @@ import json
 import os
 import re
 import secrets
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -14,6 +15,7 @@ import pytest
 
 import treefold
 from benchmarks import untuned
+from benchmarks.breakdown.sample import COLUMNS
 from benchmarks.same import same
 from tests.patience import long_patience
 from tests.ranks.mpis import variables_for
@@ -130,6 +132,38 @@ def test_aperture_job():
     size, key = "--model-mb 4 --shots 201 --seconds 0", secrets.token_hex(32)
     with contextlib.closing(LocalNodes(2, 1, None, key)) as nodes:
         assert run(f"-m benchmarks.aperture_job {nodes.address} 2 {size}", TREEFOLD_KEY=key).count("is right") == 2
+
+
+def test_breakdown(tmp_path):
+    """Two cores, of which workers use one, and a link that sends at half of its rate."""
+    (tmp_path / "host").write_text("".join(f"{t} {2 * t} {t} 0 0 {t} {t * 500_000} 0 0\n" for t in range(20)))
+    steps = ("broadcast", 0.0, 2.0), ("map", 2.0, 8.0), ("reduce", 8.0, 10.0)
+    timeline = [{"kind": kind, "start_s": start, "stop_s": stop} for kind, start, stop in steps]
+    node = dict.fromkeys(("partial_bytes_sent", "partial_bytes_received", "model_bytes_sent", "items_mapped"), 0)
+    node |= {"address": "host:1", "outcome": "ok", "note": "", "workers": 2, "busy_s": 10.0, "timeline": timeline}
+    phases_s = {"prepare": 0.0} | {kind: stop - start for kind, start, stop in steps}
+    times = {"wall_s": 10.0, "phases_s": phases_s}
+    report = times | {"result_bytes": 1_000_000, "nodes": [node | {"idle_s": {"no items left": 2.0}}]}
+    whole = times | {"called_at": 1, "ideal_s": 3.0, "requests_s": {}, "report": report}
+    (tmp_path / "run.json").write_text(json.dumps(whole))
+    tables = run(f"-m benchmarks.breakdown {tmp_path}/run.json {tmp_path}/{{}} host --mbit 8").splitlines()
+    assert "| Limit | 8.5 | 4.5 | 3.0 | 1.0 |" in tables
+    assert "| Waiting: no items left | 1.0 | 10% |" in tables
+    assert "| Nodes, map | 50% | 0% | 0% | 0% | 50% | 50% | 0% | 0% |" in tables
+
+
+def test_links():
+    with socket.create_server(("", 0)) as probe:
+        port = probe.getsockname()[1]
+    assert re.match(r"\d+ Mbit/s", run(f"-m benchmarks.breakdown.links 0 127.0.0.1 --seconds 0.2 --port {port}"))
+
+
+def test_sample():
+    command = [sys.executable, "-m", "benchmarks.breakdown.sample", "lo", str(os.getpid())]
+    with subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE) as sampler:
+        numbers = [*map(float, sampler.stdout.readline().split())]
+        sampler.kill()
+    assert dict(zip(COLUMNS, numbers, strict=True))["node"] > 0
 
 
 def test_scale_driver():

@@ -15,7 +15,7 @@ PERIOD_S, SAMPLES_A_SEARCH = 0.25, 8
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.phases.sample", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.breakdown.sample", description=__doc__)
     parser.add_argument("interface", help="the one that the node's traffic uses")
     parser.add_argument("node", type=int, nargs="?", help="the process of this machine's node, if it has one")
     args = parser.parse_args()
@@ -31,7 +31,7 @@ def main() -> None:
         cores, link = psutil.cpu_times(), psutil.net_io_counters(pernic=True)[args.interface]
         node_s = used_s.get(args.node, 0)
         seconds = time.time(), sum(cores), cores.idle + cores.iowait, cores.steal, node_s, sum(used_s.values()) - node_s
-        disk_s = max(disk.busy_time for disk in psutil.disk_io_counters(perdisk=True).values()) / 1000
+        disk_s = max((disk.busy_time for disk in psutil.disk_io_counters(perdisk=True).values()), default=0) / 1000
         print(*(f"{each:.2f}" for each in seconds), link.bytes_sent, link.bytes_recv, disk_s, flush=True)
         time.sleep(PERIOD_S)
 

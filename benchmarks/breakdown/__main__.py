@@ -11,8 +11,8 @@ from typing import Any
 
 import numpy as np
 
+from benchmarks.breakdown.sample import COLUMNS
 from benchmarks.job import MB
-from benchmarks.phases.sample import COLUMNS
 
 PHASES = {"broadcast": ["broadcast"], "map": ["map", "redo"], "reduce": ["reduce"]}
 USES = ("workers", "node", "other", "stolen", "idle", "sent", "received", "disk")
@@ -89,12 +89,12 @@ def print_last(nodes: list[dict[str, Any]], machines: dict[str, Machine], phase:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.phases", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.breakdown", description=__doc__)
     option = parser.add_argument
     option("run", type=Path, help="a file from --reports")
     option("samples", help="the path of each machine's samples, with {} for its host's name")
     option("caller", help="the name of the caller's host")
-    option("--mbit", type=float, required=True, help="as benchmarks.phases.links measured it")
+    option("--mbit", type=float, required=True, help="as benchmarks.breakdown.links measured it")
     args = parser.parse_args()
     run, link_rate = json.loads(args.run.read_text()), args.mbit * 1e6 / 8
 

@@ -9,7 +9,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-WARM_UP_S = 3
+WARM_UP_SHARE = 3 / 8
 
 
 def serve(listener: socket.socket) -> None:
@@ -24,7 +24,7 @@ def serve(listener: socket.socket) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.phases.links", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.breakdown.links", description=__doc__)
     parser.add_argument("start", type=float, help="a Unix time by which all machines run this")
     parser.add_argument("sources", nargs="+", metavar="HOST")
     parser.add_argument("--seconds", type=float, default=8, help="(8)")
@@ -34,12 +34,13 @@ def main() -> None:
     def receive(host: str) -> int:
         counted, room = 0, bytearray(1 << 20)
         with socket.create_connection((host, args.port), timeout=30) as connection:
-            while (now := time.time() - args.start - WARM_UP_S) < args.seconds:
+            while (now := time.time() - start - WARM_UP_SHARE * args.seconds) < args.seconds:
                 counted += connection.recv_into(room) * (now > 0)
         return counted
 
     threading.Thread(target=serve, args=[socket.create_server(("", args.port))], daemon=True).start()
-    time.sleep(args.start - time.time())
+    time.sleep(max(args.start - time.time(), 0))
+    start = time.time()
     with ThreadPoolExecutor(len(args.sources)) as pool:
         print(f"{sum(pool.map(receive, args.sources)) * 8e-6 / args.seconds:.0f} Mbit/s received")
     time.sleep(1)  # others may still be reading
