@@ -61,3 +61,14 @@ A worker gets its next task only after its node has heard of the last, and that 
 
 `python -m benchmarks.crowd --users 100 --busy-users 4 --environments 2 --faults kill --large-waves 2 --seconds 30`, three runs at 7bbe5384 on a quiet machine of 32 cores.
 Workers were 92.6, 95.0 and 95.0% busy, for an aim of 95. The slowest 1% took 2.56, 2.13 and 1.86 times an equal share, so the median misses the aim of 2. The worst were always calls of 16 items. All 722 results had the tree's bits.
+
+## The rules for small calls
+
+A call goes only to as many nodes as can begin all its items at once, if that leaves out half of the nodes and at least eight. It prefers nodes that have lately had cores free,
+and then those of your last small call, which have its inputs and workers. Its report lists only the nodes that it went to.
+
+All the others join if one of those fails, is crowded, takes 0.1 s to answer, or finishes nothing for 10 s. So the call still ends on any survivor.
+A `Cluster`'s first call goes to every node. So does any on [nodes that differ](../docs/running-on-a-cluster.md#nodes-that-differ), with `checkpoint=` or `speculate=True`, or with 1 MiB of inputs beside another small call of yours.
+
+If the items of an `fn` took under 1 ms each in its last call, a node begins the next call on only as many workers as make it faster. The others join after 25 ms.
+If the call also has as many items as the last, and those were short, each worker gets its share in one task. If they turn out to be long, it hands back the rest after about 0.1 s.

@@ -128,3 +128,7 @@ The slowest 1% of 100 callers' calls under losses were not timed, since the mach
 | Do living pairs time out when the trees are planned again? | `benchmarks.target_job --cluster HOST:PORT --nodes 100 --shots 20000 --seed N`, with a new seed for each run. Destroy five machines in the broadcast, with and without `Relays.excuses_a_time_out`. | A relay with a third child has a `model_bytes_sent` well above the model's size. |
 | Does one driver keep up with 1,000 nodes under evictions? | `benchmarks.target_job --cluster HOST:PORT --nodes 1000 --runs 10`, on 250 machines of four nodes, replacing one every 36 s | The driver's processor time, and nodes that are reported silent but were not destroyed |
 | What does the main job cost on 300 machines? | `benchmarks.aperture_job HOST:PORT 300`, healthy and with 30 destroyed, several times with other victims | Its floors, against 0.6 and 0.85 |
+
+## Replicas in the last round
+
+Once a job has lost a node, a node's last partials are copied during the final round, if that is much quicker than their longest item.

@@ -78,3 +78,7 @@ Handlers are set only under `treefold run` and only by a call with a checkpoint,
 They are strict, so a low job can starve. Ageing would bound that, but then no job could be sure to stay in the background, and the rate would be one more constant.
 A node applies its rule for users' shares to each priority, counting only that one and those above it. Otherwise an urgent job would get only 2/n of the nodes.
 `treefold cancel` fails the job on each node. A status already carries a failure until the driver has heard it, and the cores are free even if the driver is paused.
+
+## What a leaving node gives up
+
+After 10 s the node gives up what is quicker to map again than to send. If the caller is silent, the node hands over to one of four others that the job has named, or else waits a minute. It hands nothing over if the caller lacks any of its items' output, and those items are then mapped again.

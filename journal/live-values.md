@@ -115,3 +115,7 @@ It broke `no_hang` for three calls, two of which had no live values. Two nodes h
 - Live values made from a `Persisted`, or in groups of ranks. Both are refused. The first needs the parents' parcels in each reading task.
 - `treefold status` does not list live values. They show as their workers' memory.
 - A node takes a warm worker's memory for reusable heap. With live values it is not, so a node that is nearly full stops a task and builds again, where it should have waited.
+
+## When an item moves
+
+An item moves only if its wait would take longer than its state took to build. It returns to a node only if that takes longer than to send a further partial.

@@ -132,3 +132,18 @@ the memory is back. That also loses less work than stopping it did. After a seco
 
 The overshoot itself did not come again in 78 runs of the old code, so these are causes that were seen and removed, and no proof. The two changes were not
 measured apart. A late tick remains: only a cgroup could bound that.
+
+## The order of a node's steps
+
+A node learns what a job's tasks need by measuring its workers. To stay within its limit it does these things, in order:
+
+1. Drops cached inputs, then ends idle workers.
+2. Merges what can be merged.
+3. Moves to disk the partials that wait for slow items, and those of a caller who has gone silent.
+4. Runs fewer items at once. With one at a time, any partial may go to disk.
+5. Stops the task that is furthest beyond its estimate, and runs it again when there is more room. This also replaces a
+   worker that leaks. Other workers that are growing are paused until its memory is back, for at most a second.
+
+If a repeated call's items need under half of what the last call's did, the node runs more at once as soon as it has finished as many items as it has workers.
+
+A small node gives buffers for arriving inputs at most an eighth of what the job leaves free, and those for the reduction a thirty-second of its memory.

@@ -33,3 +33,15 @@ We first read `%L`, but it prints `INVALID` both below zero and above a year. Th
 Dask sizes a cluster by its tasks, and `adaptive_target` counts those that no worker can run. So each wanted core is a task that asks for a resource which no worker has.
 Tasks that return would teach Dask that they take no time, and ones that block would take the threads that `workers=` leaves to others. Calling `scale` needs the cluster's object, and fights its `adapt`. These three were not built.
 A local cluster grows from no worker to its maximum of three within one call, and shrinks after `close`. It does not shrink between calls, since the nodes hold their threads.
+
+## The waits of `up --adapt`
+
+| When | It |
+|---|---|
+| A node has 10 minutes left, or half of a limit under 20 | Asks for its successor, beyond MAX if need be, and drains it once that has joined |
+| No successor has started in half of that time | Drains up to half of the running nodes to make room. The others keep their work. |
+| A Slurm job ends before its node joins | Shows its last lines, and tries again after 5 s, doubling to 5 minutes |
+| A Slurm job is suspended or held, or its node is silent for 30 s | Asks for another. Up to MAX such jobs do not count towards MAX. |
+| A node [cannot serve](../docs/nodes-that-differ.md) any call whose items wait | Asks for another in the same way, and drains it after 30 s |
+| A node that has started is silent for 5 minutes | Cancels its job |
+| A Slurm command fails, or takes 2 minutes | Says so, and tries again |

@@ -69,3 +69,10 @@ Placing a parcel on the node's loop, and not in a thread, took the nodes' share 
 
 A recipe is kept for as long as any descendant lives, so the caller's disk grows with the chain. Second copies take no account of racks.
 A move is priced by the link rate of an earlier broadcast, or 1 Gbit/s, and as if the thief had no copy yet.
+
+## When a chain's values are copied
+
+A long chain of `persist` calls would be slow to repair. So values get a second copy on another node, in the background, once their repair would take 8 calls, or 3 calls that took 8 times as long as the copy will.
+Repairs start from there, so those two copies stay after `release()` until a later link has its own. A repair's values are copied by the same rule, so it keeps its progress through further losses, unless both copies go at once. On a single node nothing is copied.
+
+`imap` moves persisted values if a node maps more slowly than it sends.

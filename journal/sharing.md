@@ -115,3 +115,11 @@ All free memory would be simpler, but an inversion on a laptop would then fill t
 A node took a reset for the caller's death after 2 s, so four seconds of a firewall's resets threw away everything mapped. Keeping the partials for a day, as
 for silence, would fill disks with the work of every killed script. The job now stops mapping after 2 s, and is kept for as long as it had run:
 the wait is never worth more than the work that it could save.
+
+## Further rules of the schedule
+
+- Among three callers or more, a short call goes first while its caller has had less than its share.
+- A job adds quieter nodes if its own are crowded.
+- While a node empties for items with many threads, only short items start there.
+- A small job usually gets in at once. A job that has had nothing to run on a node for 5 s makes room there, by moving its inputs to disk.
+- Jobs from `submit` with large inputs send them in turn, so that one job maps while the next one's travel. A job of higher priority, or with much smaller inputs, does not wait for that.

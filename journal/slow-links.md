@@ -86,3 +86,9 @@ Now a node that has fetched for two minutes, and would need as long again, gets 
 The seed ends after 265 s, where it had passed 900 s. The other nodes keep their sources, since to stop them would slow every caller whose own link is the slow one.
 
 Items' pages have no such rule. With `rebalance=False`, a node whose 32 pages took 13 s each held a job for 431 s.
+
+## The waits before a node sits out
+
+If nothing shows which end of a link is slow, the job guesses after 30 s, where that costs under a third of the wait.
+
+Nodes that still lack the inputs after two minutes each in turn try the caller as their source. Once others have been idle for as long, they sit out until they have the inputs, and their items move. If they outnumber those, the job first waits for as long as the items would take there.

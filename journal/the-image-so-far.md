@@ -17,3 +17,11 @@ With every job watched from its start, 498 of 500 seeds of the simulator kept ev
 A pull for a piece that its node has merged away would wait for ever, so the caller's thread breaks it off. A paused node made one look take 1.5 s.
 
 The pulls go to the caller one after another, so 300 nodes with images of 400 MB would send it over 120 GB. That was not tried. A sum among the nodes would need a round for items that are no subtree. With a checkpoint no node is asked.
+
+## What a look does
+
+For `operator.add`, `np.add` and `treefold.add` on plain data, the reader adds up the saved parts. For any other `op`, a save with a gap applies it in the caller and stores one more image.
+If that raises, or the call has a `setup` that `op` may need, `ranges` has only `items`.
+
+`peek` applies `op` in the caller too. With a checkpoint it uses what the caller has. Otherwise it fetches each node's partial sums in turn, and leaves out a node that does not answer. That is several images a node, so give a job on many nodes a checkpoint.
+From the first `peek` on, nodes add up their finished items every second, or every 4 s for an image of 400 MB. They begin with their next item, so the first look may have little, and the job's last round may carry a few more images.
