@@ -163,8 +163,8 @@ def survive(site: SubmittingBed, args: argparse.Namespace) -> None:
     expected = subprocess.check_output(serial, cwd=site.folder, text=True).splitlines()[-1]
     store = ["--store", site.start_s3(args.weed)] if args.weed else []
     run = site.treefold("submit", *store, "script.py", str(args.iterations), str(args.item_s)).strip()
-    share = args.iterations // (len(FAULTS) + 1)
-    for turn, fault in enumerate(draws.sample(FAULTS, len(FAULTS))):
+    share = args.iterations // (len(args.faults) + 1)
+    for turn, fault in enumerate(draws.sample(args.faults, len(args.faults))):
         calls = turn * share + draws.randint(1, max(share - 1, 1))
         site.log_once(run, lambda log: of_the_last_attempt(log).count("call\n") >= calls)  # noqa: B023
         time.sleep(draws.uniform(0, 4 * args.item_s))
@@ -186,6 +186,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--program", choices=PROGRAMS, default="inversion")
+    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=FAULTS)
     parser.add_argument("--iterations", type=int, default=20)
     parser.add_argument("--item-s", type=float, default=0.5)
     parser.add_argument("--nodes", type=int, default=3)

@@ -5,7 +5,6 @@ import json
 import os
 import re
 import secrets
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -48,6 +47,7 @@ ON_THE_TEST_BED = [
     "persist.phases --nodes 1 --shots 2 --aperture 1 --iterations 1",
     "programs --systems treefold --workers 2 --most-items 8 --runs 1",
     "storage --layout 2x1 --gb 0.02 --memory 1GB --seconds 0 --ways out tiles --runs 1",
+    "submitted --iterations 2 --item-s 0 --nodes 1 --faults",
     "timeline --layout 2x1 --model-mb 4 --result-mb 1 --items 4 --runs 1",
 ]
 
@@ -153,8 +153,7 @@ def test_breakdown(tmp_path):
 
 
 def test_links():
-    with socket.create_server(("", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = 7419  # below those that the kernel hands out, so that no other test takes it
     assert re.match(r"\d+ Mbit/s", run(f"-m benchmarks.breakdown.links 0 127.0.0.1 --seconds 0.2 --port {port}"))
 
 

@@ -73,7 +73,7 @@ def other_shell():
     """Its nodes lack `$SHELL_ONLY`, and have `$NODE_ONLY`."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("NODE_ONLY", "the node's")
-        patch.setattr("treefold._driver.cluster.note_inheritance", lambda: None)
+        patch.setattr("treefold._driver.cluster.noting_inheritance", contextlib.nullcontext)
         cluster = treefold.Cluster.local(1, 1)
     with cluster:
         yield cluster
