@@ -37,6 +37,12 @@ A script that counted its results with `glob`, to skip those turns, ended with o
 So a listing now counts as a look at each file that it could show, and so does a look at a file that has gone. The tracer sees a folder being opened, but every import does that to the script's own.
 An audit hook therefore reports the listings, with their patterns. It misses those of compiled code and of other programs.
 
+A tester then found two more wrong answers, and a loss:
+
+- A script listed its items' outputs to skip finished shots. The tracer never sees items write, so each attempt now notes a digest of each listing, and a restart must be shown the same. The script's own files are left out, since the rule above judges those.
+- `persist` was spared the stop at a replaced file, since later calls compare its values. A script that fetched them itself got those of the overwritten file. It is now stopped like `imap`, which is needless more often.
+- `os.makedirs("results")` raised in a restart, which ended the run and freed its saves. A restart that fails now keeps them. To let that call pass, the tracer would have to answer for the kernel, which was not built.
+
 A failure of the store was at first an exception in the script, which would have ended a run of days and freed its saves. It now ends only the attempt.
 
 A stop is a kill and not an exception, which a script could catch. Each of the main thread's calls has a folder by its number, so that a difference can be told from a new call.

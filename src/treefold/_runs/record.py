@@ -108,7 +108,8 @@ class Record:
 
     def close(self, row: RunRow) -> None:
         """Once it has ended. It may be repeated, as for a driver that has woken since."""
-        if row.state != "stopped":
+        # A restart may have failed only for what an earlier attempt had left.
+        if not (row.state == "stopped" or (row.state == "failed" and row.attempt > 1)):
             for name in ("calls", "files", "beats"):
                 with contextlib.suppress(OSError):  # That driver is still writing, and will come here too.
                     (self.store / name).clear()
