@@ -1,5 +1,6 @@
 """A sum over captured tensors has the loop's gradient, with the same bits however it is computed."""
 
+import gc
 import operator
 
 import numpy as np
@@ -7,6 +8,8 @@ import pytest
 from serial_loop import loop
 
 import treefold
+from treefold._libraries import autograd
+from treefold._python import references
 
 torch = pytest.importorskip("torch")
 ITEMS = range(7)
@@ -209,3 +212,23 @@ def test_so_does_one_inside_fn_that_needs_the_callers_graph(cluster):
         cluster.map_reduce(lambda shot: torch.autograd.grad((v + theta).sum(), theta)[0], operator.add, ITEMS)
     with pytest.raises(treefold.NotSerializable, match="would lose the graph"):
         cluster.map_reduce(lambda item: torch.autograd.grad((v + item).sum(), item)[0], operator.add, [theta])
+
+
+def test_a_sent_leaf_may_be_collected_at_any_moment():
+    thresholds = gc.get_threshold()
+    try:
+        for allocations in range(1, 40):
+            gc.disable()
+            gc.collect(0)
+            sent, held = autograd._SentLeaves(), model()
+            sent.other_references, cycle = references.other_references, [model()]
+            cycle.append(cycle)
+            sent.add(held)
+            sent.add(cycle[0])
+            del cycle
+            gc.set_threshold(gc.get_count()[0] + allocations)
+            gc.enable()
+            assert any(each is held for each in sent._held())
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.enable()

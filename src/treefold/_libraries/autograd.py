@@ -35,7 +35,7 @@ class _SentLeaves:
 
     def _held(self) -> list[Any]:
         """Not those that only older cuts hold, or each call's result would keep all earlier models alive."""
-        leaves = dict(self._leaves)
+        leaves = dict(self._leaves.items())  # One may be collected between its key and its look-up.
         leaves[0] = sys.modules["torch"].zeros((), requires_grad=True)  # Nothing else holds this one.
         graph = junction_of([*leaves.values()])  # In some releases, a tensor's graphs have one reference to it.
         counts = {key: self.other_references(leaves, key) for key in leaves}
