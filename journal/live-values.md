@@ -103,7 +103,7 @@ They are milliseconds an iteration, of two calls: the medians and ranges of thre
 | Kirchhoff | 31 (24 to 34) | 303 (221 to 337) | 492 (410 to 799) | 1.7. With the filter for good, it was 6.9. |
 
 The aim of half of Dask's overhead is missed. Nothing is built or compiled again, and what is left is mostly a call's fixed cost: on that machine a plain call of 12 trivial items took 139 ms, and one over live values about 145 ms beyond its math.
-A job is still packed, loaded, checked and unloaded in each call. On 32 idle cores at `caae00b2`, an iteration took 0.48 s with Kirchhoff for Dask's 0.26, and 0.56 with SuperLU for 0.46. Both miss the aim of half of Dask's overhead.
+A job is still packed, loaded, checked and unloaded in each call. On 32 idle cores at `caae00b2`, an iteration took 0.48 s with Kirchhoff for Dask's 0.26, and 0.56 with SuperLU for 0.46. At `d5c67735`, with six workers, it was 0.36 for 0.20 and 0.49 for 0.39, of which the math took 0.02 and 0.18. All miss the aim of half of Dask's overhead.
 
 ## Under faults
 
