@@ -110,6 +110,19 @@ def test_only_equal_lists_have_equal_digests(count):
     assert len(set(first)) == len(first)
 
 
+@pytest.mark.parametrize("count", [1, 20])
+def test_a_copy_of_a_dtype_counts_as_numpys_own(count):
+    """A kernel gives numpy's own in the run in which numba compiles it, and a copy in those that load it."""
+
+    def of(dtype):
+        return digest([np.zeros(3, dtype) for _ in range(count)])
+
+    for dtype in map(np.dtype, "?iLfdD"):
+        assert of(copy.deepcopy(dtype)) == of(dtype)
+    others = ["<i4", ">i4", np.dtype("<i4", metadata={"unit": "m"}), ("<i4", [("low", "<i2"), ("high", "<i2")])]
+    assert len({*map(of, others)}) == len(others)
+
+
 @pytest.mark.parametrize("count", [3, 20])
 def test_it_matters_which_objects_are_the_same(count):
     rings = [Ring(0) for _ in range(count)]

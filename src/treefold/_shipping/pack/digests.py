@@ -265,7 +265,7 @@ class Digester:
 def _is_small(array: Array) -> bool:
     return (
         array.flags.c_contiguous
-        and array.dtype.isbuiltin == 1
+        and _is_plain(array.dtype)
         and not array.dtype.hasobject
         and _used_bytes(array.dtype) is None
         and array.nbytes < LARGE_BYTES
@@ -287,8 +287,14 @@ def _by_key(rows: list[dict[Any, Any]]) -> list[Any] | None:
     return [keys, *zip(*map(dict.values, rows), strict=True)]
 
 
+def _is_plain(dtype: np.dtype[Any]) -> bool:
+    """numpy's own, or a copy of a number's, as from a pickle or from a kernel in numba's cache."""
+    is_a_number = dtype.kind in "biufc" and dtype.isnative and dtype.metadata is None and dtype.names is None
+    return dtype.isbuiltin == 1 or (dtype.isbuiltin == 0 and is_a_number)
+
+
 def _text_of(dtype: np.dtype[Any]) -> str:
-    return dtype.str if dtype.isbuiltin == 1 else repr((dtype, dtype.str, dtype.metadata))
+    return dtype.str if _is_plain(dtype) else repr((dtype, dtype.str, dtype.metadata))
 
 
 @functools.lru_cache
