@@ -120,7 +120,7 @@ Besides, items that overwrite files now wait for a paused caller, and a debugger
 
 ## The older cases
 
-528 programs that treefold once got wrong were run at 4e8524de, at a load of 60 to 160. 26 failed, and none by a wrong answer or a loss. The cases of churn, faults, sharing and stalls were stopped, since they measure time.
+528 programs that treefold once got wrong were run at 4e8524de, at a load of 60 to 160. 26 failed, and none by a wrong answer or a loss.
 
 | Why it fails | Cases |
 |---|---|
@@ -134,3 +134,7 @@ Besides, items that overwrite files now wait for a paused caller, and a debugger
 | It ran out of time twice. One of its three rounds, run alone, lost no record in 127 s. | `leaving_node_loses_saved_items_records` |
 | It ran out of time, at e7ff702b too. Side by side, a smaller job like it took 9.0 s for e7ff702b's 7.5, in one run. | `on_error_fails_with_few_good_items` |
 | It ran out of time, and was not run again. | `rising_priorities_silence_the_nodes` |
+
+The 60 cases of churn, faults, sharing and stalls measure time, so they ran at 5e973518, two at a time on each eight cores. 59 passed.
+`paused_caller_loses_replaced_cluster` fails in the same way at e7ff702b: all its nodes lose power, and since 436c3be3 a job waits out silence.
+The main job under faults kept every promise on a new seed, 270110, with 378 calls and 50 faults.

@@ -46,6 +46,14 @@ We had expected the first rule to be enough. But neighbours took the items, so a
 The gain needs at most half of the nodes to be takers, and items that take about a transfer. With 8 nodes that all took items, the first rule gave 29.5 s for 29.8, and with Windows nothing.
 So it does nothing for 20 nodes with a round of 1.2 s and items of 0.3 s, where a kill added 2.3 s for an aim of 1.0.
 
+That job ran on the test bed at 5e973518, with a healthy round of 1.04 s and two calls for each fault. **All three aims are missed.** Five more runs, three of them of e7ff702b, were cut off by too short a time limit.
+
+| Seconds added in the last round | The study, on a busy machine | Now | Aim |
+|---|---|---|---|
+| One node killed | 2.3 | 2.1 | 1.0 |
+| One paused | 3.9 | 3.5 to 3.6 | 2.5 |
+| A tenth lost silently | 4.0 to 6.0 | 4.7 to 5.1 | 3.0 |
+
 Two designs were not built:
 
 - **Keeping chunks that the lost piece has touched.** A second attempt may have other bits, and nothing is left of the first to compare it with. Every piece would need a hash before its round.
