@@ -178,7 +178,9 @@ def test_an_import_enters_the_folder_that_the_caller_is_in_already(cluster, modu
 
 
 @pytest.mark.parametrize("name", REFUSED)
-def test_any_other_damage_is_refused_by_the_files_name(cluster, module, tmp_path, name):
+def test_any_other_damage_is_refused_by_the_files_name(request, module, tmp_path, name):
+    # A second worker could still have its own file there when the first one's refusal comes.
+    cluster = request.getfixturevalue("one_worker" if name == "rename in C" else "cluster")
     if library := re.match("h5py|netCDF4|segyio|polars", name):
         pytest.importorskip(library[0])
     loaded, before = import_and_save(module, REFUSED[name])
@@ -273,25 +275,26 @@ def test_a_database_is_only_read(cluster, module, statement, journal):
 
 
 @pytest.mark.parametrize("step", ["file.root.shots[0]", "file.root.shots[0] = 0"])
-def test_pytables_writes_to_any_store_that_it_opens_for_updating(cluster, module, step):
+def test_pytables_writes_to_any_store_that_it_opens_for_updating(one_worker, module, step):
+    """Of two workers, one may meet the other's lock, and HDF5's error for that may come first."""
     tables = pytest.importorskip("tables")
     with tables.open_file("survey.h5", "w") as file:
         file.create_array("/", "shots", [7])
     loaded = module(f"import tables\nwith tables.open_file('survey.h5', 'a') as file: {step}\ndel file")
     before = contents()
     with pytest.raises(treefold.JobError, match=r"survey\.h5"):
-        cluster.map_reduce(loaded.shoot, operator.add, range(8))
+        one_worker.map_reduce(loaded.shoot, operator.add, range(8))
     assert contents() == before
 
 
 @pytest.mark.parametrize("step", ["file['shots'][0]", "file['shots'][0] = 0"])
-def test_h5py_writes_to_any_store_that_it_opens_for_updating(cluster, module, step):
+def test_h5py_writes_to_any_store_that_it_opens_for_updating(one_worker, module, step):
     with pytest.importorskip("h5py").File("survey.h5", "w") as file:
         file["shots"] = [7]
     loaded = module(f"import h5py\nwith h5py.File('survey.h5', 'a') as file: {step}\ndel file")
     before = contents()
     with pytest.raises(treefold.JobError, match=r"survey\.h5"):
-        cluster.map_reduce(loaded.shoot, operator.add, range(8))
+        one_worker.map_reduce(loaded.shoot, operator.add, range(8))
     assert contents() == before
 
 
