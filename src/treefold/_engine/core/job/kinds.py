@@ -9,7 +9,7 @@ from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.roster import Roster
 from treefold._engine.core.job.standing import Cause
 from treefold._engine.core.messages import NodeId
-from treefold._engine.core.timings import ABSENCE_S, NO_NODES_S, QUESTION_S
+from treefold._engine.core.timings import ABSENCE_S, NO_NODES_S, QUESTION_S, patience_under
 
 _FOR_GOOD = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEAVING}
 
@@ -83,7 +83,7 @@ class Kinds:
         answering = [it for it in self._roster.members.values() if it.answers and _FOR_GOOD.isdisjoint(it.causes)]
         return "" if not answering or any(self.could_use(member.id) for member in answering) else self._fixed
 
-    def decide(self, now: float) -> bool:
+    def decide(self, now: float, drivers_lag_s: float) -> bool:
         """Sets aside the nodes of other kinds. False if the job should not start yet."""
         if not self._is_mixed:
             return True
@@ -91,7 +91,8 @@ class Kinds:
         answering = [member for member in members if member.answers]
         self._imitate(answering, self._chosen)
         if self._chosen is None:
-            if not all(self._of[member.id] for member in answering) and now < self._answered_at + QUESTION_S:
+            wait_s = max(QUESTION_S, patience_under(drivers_lag_s))  # A busy driver is slow to hear the answers.
+            if not all(self._of[member.id] for member in answering) and now < self._answered_at + wait_s:
                 return False
             self._choose_unless_asking(answering, now)
         elif any(self._of[member.id] == self._chosen for member in answering):
