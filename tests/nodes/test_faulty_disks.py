@@ -111,13 +111,14 @@ def test_a_job_with_memory_to_spare_does_without_a_faulty_disk(fault, op, tmp_pa
     note = tmp_path / "struck"
 
     def shot(item):
-        while item == 5 and not note.exists():
+        # Sixteen partials or more would wait for these, in any order of events. The peak has room for ten.
+        while item in (5, 21, 37) and not note.exists():
             time.sleep(0.01)
-        return np.full(72 * MB // 8, float(item))
+        return np.full(72 * MB // 8, item + 1.0)
 
     with AlteredNode(fault.format(note=str(note)), workers=4) as node:
         total = node.cluster.map_reduce(shot, op, range(64), timeout=90)
-    assert total.min() == total.max() == sum(range(64))
+    assert total.min() == total.max() == sum(range(65))
 
 
 def test_a_job_with_memory_to_spare_leaves_half_of_the_disk_to_fn(tmp_path):
