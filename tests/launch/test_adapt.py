@@ -172,7 +172,8 @@ def test_a_restart_keeps_the_nodes_and_ctrl_c_ends_them(site):
     site = site(1)
     up = site.up("2:2", "--exclusive", "--memory=1GB", idle_s=600)  # A node waits no longer for its next head.
     wait_until(lambda: len(site.status()) == 2 and site.queue() == ["PENDING", "RUNNING"])
-    [head] = [child for child in psutil.Process(up.pid).children() if "--workers=0" in child.cmdline()]
+    processes = psutil.process_iter(["ppid", "cmdline"])  # This passes over an squeue that ends meanwhile.
+    [head] = [each for each in processes if each.info["ppid"] == up.pid and "--workers=0" in str(each.info["cmdline"])]
     head.kill()
     read_until(up, "the head at host0:7420 was started again")
     up.terminate()

@@ -22,8 +22,9 @@ def test_the_round_of_an_even_job_finds_all_its_connections_open(tmp_path, monke
             time.sleep(0.01)
         return np.full(1_000_000, item + 1.0)
 
+    others = {*psutil.Process().children()}  # Those of earlier tests may be zombies, or end at any time.
     with treefold.Cluster.local(4, 1, "1GB") as cluster:
-        found = psutil.Process().children(recursive=True)
+        found = {*psutil.Process().children()} - others
         listening = {each.laddr.port: p for p in found for each in p.net_connections() if each.status == "LISTEN"}
         links = cluster._session.links.by_node
         ports = {node: int(link.facts.address.rpartition(":")[2]) for node, link in links.items()}
