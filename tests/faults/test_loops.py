@@ -7,6 +7,7 @@ import pytest
 from traced_job import this_host, wait_until
 
 from testbed.cluster import BedCluster
+from treefold._engine.core.job import in_order
 
 ITEMS, WAITS_AT, BAD_ITEM = 150, 10, 140
 
@@ -55,6 +56,7 @@ def test_a_node_is_lost_with_values_that_the_caller_has_no_room_for(testbed, tmp
         return [int(host) for _, host, item in marks if int(item) > 100]
 
     nodes = BedCluster(testbed(4), tmp_path)
+    nodes.driver.run(setattr, in_order, "AHEAD_WAVES", ITEMS)  # Or nodes map only 4 s of work ahead of the loop.
     call = nodes.submit(loop, tmp_path)
     wait_until(holders)
     assert nodes.bed.bytes(0)[0] < 60 * words(0).nbytes

@@ -56,10 +56,17 @@ def test_losing_relays_costs_no_node_a_second_model(new_stage, loss):
     assert stage.sent()[DRIVER] <= 1.1 * size + leads
 
 
+def has_timed_every_node(cluster):
+    (run,) = cluster._session.runs.values()
+    return all(member.pace.mapped_s for member in run.coordinator.members.values())
+
+
 def lose_a_node(stage, loss, phase):
     """Only its items may be mapped again. Gives the hosts that took them, and the one that has their sibling."""
     excuse_stalls(stage)
     with phase(stage, rebalance=False) as victim:
+        if stage.job.gated:  # Nodes reach the gate between two reports, and untimed items are not worth sharing.
+            stage.wait_for(lambda: stage.cluster.run(has_timed_every_node))
         stage.trace.note("struck", victim)
         LOSSES[loss](stage, victim)
         share = stage.job.items // len(stage.hosts)
