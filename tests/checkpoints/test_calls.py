@@ -191,7 +191,8 @@ def test_progress_and_the_report_are_the_whole_calls(cluster, tmp_path):
     with contextlib.ExitStack() as stack:
         cluster.map_reduce(gated, operator.add, range(300), checkpoint=gated.saved, progress=note)
     report = cluster.last_report
-    assert {each.items for each in seen} == {300}
+    # A slow folder is waited for before the items are counted.
+    assert {each.items for each in seen if each.waiting_for != "the checkpoint's folder"} == {300}
     assert [each.items_done for each in seen] == sorted(each.items_done for each in seen)
     assert all(each.items_saved <= each.items_done for each in seen)
     assert any(0 < each.items_saved < 300 for each in seen)

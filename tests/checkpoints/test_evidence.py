@@ -275,7 +275,11 @@ INPUTS = {
     ),
     "a file that the open makes": (
         late("gain0"),
-        "fn = lambda i: int(os.read(os.open(f'gain{i * 0}', os.O_CREAT), 9) or 1)",
+        # Workers that make it at the same instant could each take the other for a repeat that has torn it.
+        """
+        fn = lambda i: int(os.read(os.open(f"gain{i * 0}", os.O_CREAT), 9) or 1)
+        treefold.map_reduce = treefold.Cluster.local(workers=1).map_reduce
+        """,
     ),
     "a file for each item that is made if need be": (
         lambda folder, gain: [late(f"gain{item}")(folder, gain) for item in range(9)],
@@ -730,13 +734,13 @@ def test_an_output_folder_that_another_has_made_a_moment_later_is_no_input(run):
     body = """
 import threading, time
 def make_when_asked():
-    while not os.path.exists("asked"):
+    while not any(os.path.exists(f"asked{i}") for i in items):
         time.sleep(0.01)
     os.makedirs("out", exist_ok=True)
 threading.Thread(target=make_when_asked, daemon=True).start()
 def fn(i):
     while not os.path.exists("out"):
-        open("asked", "w").close()
+        open(f"asked{i}", "w").close()
         time.sleep(0.01)
     open(f"out/{i}", "w").close()
     return 1

@@ -5,6 +5,9 @@ import signal
 
 import pytest
 
+from tests.checkpoints.test_killed_scripts import are_idle
+from tests.memory.gauge import wait_until
+
 STAGES = """
 import operator, os, pathlib, sys
 import treefold
@@ -63,10 +66,13 @@ STEPS = {
 
 
 @pytest.mark.parametrize("step", STEPS)
-def test_an_unfinished_call_misses_its_saved_items_markers_and_no_other_empty_folder(start_script, tmp_path, step):
+def test_an_unfinished_call_misses_its_saved_items_markers_and_no_other_empty_folder(
+    start_script, nodes, tmp_path, step
+):
     (tmp_path / "done").mkdir()
     (tmp_path / "job.py").write_text(MARKS.replace("STEP", STEPS[step]))
     start_script().communicate()
+    wait_until(lambda: are_idle(nodes))  # The old job would make the folder again.
     (tmp_path / "done").rename(tmp_path / "away")
     (tmp_path / "done").mkdir()
     (tmp_path / "go").touch()
