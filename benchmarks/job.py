@@ -7,6 +7,7 @@ import hashlib
 import math
 import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -16,6 +17,7 @@ from benchmarks import models
 MB = 10**6
 SLICES = 16  # items read this many different slices, which together cover the model
 TOLERANCE = 1e-5  # of the terms' sizes, on every element; one dropped item is off by about 1 / items
+CHECKED_AT_ONCE = 500_000  # elements, which stay in the cache
 CLUSTERS = 32  # runs of neighbouring items with like costs, in a skewed job
 
 
@@ -98,13 +100,22 @@ class Job:
 
     def is_close(self, model: np.ndarray, result: np.ndarray) -> bool:
         """Whether every element agrees with the sum in float64."""
-        exact, sizes = np.zeros((2, self.result_bytes // 4))
-        for first in range(SLICES):
-            scale = sum(float(weight(i)) for i in range(first, self.items, SLICES))
-            exact += (terms := self._partial(model, first) * np.float64(scale / float(weight(first))))
-            sizes += np.abs(terms)
-        alike = result.dtype == np.float32 and result.shape == exact.shape
-        return alike and bool(np.all(np.abs(result - exact) <= TOLERANCE * sizes))
+        length = self.result_bytes // 4
+        scales = np.resize(_scales(length), length)
+
+        def block_is_close(start: int) -> bool:
+            cut = slice(start, start + CHECKED_AT_ONCE)
+            exact, sizes = np.zeros((2, len(scales[cut])))
+            for first in range(SLICES):
+                scale = sum(float(weight(i)) for i in range(first, self.items, SLICES))
+                partial = self._slice(model, first)[cut] * (scales[cut] * weight(first))
+                exact += (terms := partial * np.float64(scale / float(weight(first))))
+                sizes += np.abs(terms)
+            return bool(np.all(np.abs(result[cut] - exact) <= TOLERANCE * sizes))
+
+        with ThreadPoolExecutor(8) as pool:
+            alike = result.dtype == np.float32 and result.shape == (length,)
+            return alike and all(pool.map(block_is_close, range(0, length, CHECKED_AT_ONCE)))
 
     def has_tree_bits(self, model: np.ndarray, result: np.ndarray) -> bool:
         """Whether every 1009th element has the bits of treefold's documented tree."""

@@ -12,6 +12,7 @@ import itertools
 import math
 import random
 import statistics
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -29,6 +30,8 @@ from testbed.cluster import BedCluster
 PEERS = {
     name: importlib.import_module(f"benchmarks.systems.on_{name}") for name in ("mpi", "dask", "ray", "spark", "bare")
 }
+PEER_VARIANTS = [f"{name}:{variant}" for name, peer in PEERS.items() for variant in peer.VARIANTS]
+PEER_NAMES = [*PEERS, *PEER_VARIANTS]
 BASELINE_RUNS = 3  # before faults, to compare with
 SAVED_OPTIONS = (
     "mbit",
@@ -49,6 +52,7 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
     add_main_job(parser)
     option = parser.add_argument
     option("--runs", type=positive, default=3, help="timed runs; with --fault, runs with a fault (3)")
+    option("--cold", action="store_true", help="no warm-up, so that the runs are a whole inversion's calls")
     option("--model", choices=["new", "unchanged", "edited"], default="new", help="from run to run; an edit is 1%%")
     option("--kind", choices=KINDS, default="noise", help="of model; the result is always noise (noise)")
     option("--rack-size", type=positive, default=0, help="put the nodes in racks, with uplinks 4 to 1")
@@ -65,13 +69,12 @@ def parse_arguments(words: list[str] | None = None) -> argparse.Namespace:
         help="when the fault begins",
     )
     option("--memory", help="each treefold node's --memory (what the job needs, within this machine's)")
-    variants = [f"{name}:{variant}" for name, peer in PEERS.items() for variant in peer.VARIANTS]
     option(
         "--peers",
         nargs="*",
-        choices=[*PEERS, *variants],
+        choices=PEER_NAMES,
         metavar="PEER",
-        help=f"also run all, or: {' '.join(variants)}",
+        help=f"also run all, or: {' '.join(PEER_VARIANTS)}",
     )
     option("--peers-only", action="store_true", help="leave treefold out")
     option("--save", type=Path, help="append each run to this file, as a line of JSON")
@@ -102,11 +105,14 @@ def fresh_setup(args: argparse.Namespace, variant: str) -> Iterator[Setup]:
 
 
 def healthy_runs(bench: Bench, args: argparse.Namespace, count: int) -> Iterator[Row]:
-    bench.warm_up()
+    bench.driver.run(int)  # MPI's driver answers once its ranks are up
+    start_up = time.monotonic() - bench.setup.began
+    if not args.cold:
+        bench.warm_up()
     if args.model != "new":
         bench.run()
     for _ in range(count):
-        yield bench.run(args.model)
+        yield {**bench.run(args.model), "start_up_s": start_up}
 
 
 def record(name: str, bench: Bench, args: argparse.Namespace, runs: Iterable[Row]) -> list[Row]:

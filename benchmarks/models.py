@@ -14,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-KINDS = ("smooth", "inverted", "noise")
+SHRINKS = {"smooth": 2.9, "inverted": 2.1, "noise": 1}
+KINDS = tuple(SHRINKS)
 WIDTH, DEPTH = 851, 176
 _SECTIONS = 4  # of which each slice is a blend
 

@@ -10,8 +10,9 @@ import contextlib
 import importlib.util
 import subprocess
 import tempfile
+import time
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -71,6 +72,7 @@ class Setup:
     nodes: int
     workers: int  # on each node
     job: Job
+    began: float = field(default_factory=time.monotonic)  # before any of the system's processes
 
 
 def sum_in_pairs(futures: list[Any], merge: Callable[[int, Any, Any], Any]) -> Any:
