@@ -39,15 +39,25 @@ def test_a_retry_has_a_new_worker(options):
 
 @pytest.mark.parametrize("options", [{}, {"on_error": lambda *_: 0}], ids=["plain", "on_error"])
 def test_an_outage_on_every_node_is_waited_out(cluster, tmp_path, options):
+    """It begins after a success, since a job in which nothing has succeeded soon fails. Item 10 may be begun first."""
+
     def fn(item):
         if item == 10:
-            (tmp_path / "outage").touch()
-        if (tmp_path / "outage").exists() and len(os.listdir(tmp_path)) < 16:
-            (tmp_path / f"failed {os.getpid()}").touch()
+            while not succeeded.exists():
+                time.sleep(0.01)
+            (marks / "outage").touch()
+        if (marks / "outage").exists() and len(os.listdir(marks)) < 16:
+            (marks / f"failed {os.getpid()}").touch()
             raise OSError("stale mount")
         return 1
 
-    assert cluster.map_reduce(fn, operator.add, range(40), timeout=200, **options) == 40
+    def note(progress):
+        if progress.items_done:
+            succeeded.touch()
+
+    succeeded, marks = tmp_path / "succeeded", tmp_path / "marks"
+    marks.mkdir()
+    assert cluster.map_reduce(fn, operator.add, range(40), progress=note, timeout=200, **options) == 40
 
 
 @pytest.mark.parametrize(

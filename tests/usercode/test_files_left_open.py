@@ -328,8 +328,12 @@ def test_no_worker_holds_a_file_that_a_library_has_kept(warm, folder):
     (folder / "model").touch()
     assert warm.map_reduce(keep, operator.add, range(4)) == 6
     for process in psutil.Process().children(recursive=True):
-        if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+        try:
             assert not [each for each in process.open_files() if each.path == str(folder / "model")]
+        except psutil.NoSuchProcess:
+            pass
+        except psutil.AccessDenied:  # The kernel also says so of one that ends during the look.
+            assert not process.is_running()
 
 
 def test_a_node_that_leaves_first_closes_its_files(tmp_path, folder):

@@ -201,6 +201,7 @@ def test_an_earlier_calls_rows_are_kept_from_a_program_that_opens_its_file_late(
         return program().stdin.write(b"%d\n" % shot) + len(program().stdout.readline())
 
     one_worker.map_reduce(fn, max, range(3), scratch=[program])
-    with pytest.raises(treefold.ImpureFunction, match="has the output of an earlier call"):
+    # The worker tells of it as the task ends, and again as the program does. The caller may act on either first.
+    with pytest.raises(treefold.ImpureFunction, match=f"{tmp_path}/rows (has the output of an earlier call|anew as)"):
         one_worker.map_reduce(fn, max, [3], scratch=[program])
     assert sorted((tmp_path / "rows").read_text().split()) == [*"012"]

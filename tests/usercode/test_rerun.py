@@ -1,6 +1,7 @@
 """`treefold.rerun`."""
 
 import copy
+import copyreg
 import functools
 import gc
 import operator
@@ -82,7 +83,9 @@ def test_setup_runs_first(one_worker):
     assert last_locals(error)["cfl"] == 16
 
 
-def test_a_copy_of_the_error_has_none_of_the_inputs(one_worker):
+def test_a_copy_of_the_error_has_none_of_the_inputs(one_worker, monkeypatch):
+    # Once a test has imported Dask, tblib pickles every exception with its traceback.
+    monkeypatch.delitem(copyreg.dispatch_table, FloatingPointError, raising=False)
     model = np.ones(1 << 20)
     error = error_of(one_worker.map_reduce, lambda at: shot(model, at), operator.add, [16])
     data = pickle.dumps(error)

@@ -9,7 +9,6 @@ import os
 import pickle
 import shelve
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -553,12 +552,11 @@ def test_builds_of_a_package_that_no_code_names_are_compared(install, tmp_path, 
         for version in 7, 8:
             install(version)
             site = shutil.copytree(tmp_path, tmp_path.with_name(f"{tmp_path.name}-{version}"))
-            with socket.create_server(("127.0.0.1", 0)) as probe:
-                addresses.append(f"127.0.0.1:{probe.getsockname()[1]}")
-            command = [sys.executable, "-m", "treefold", "node", "--listen", addresses[-1], "--workers=1"]
+            command = [sys.executable, "-m", "treefold", "node", "--listen=127.0.0.1:0", "--workers=1"]
             path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
-            node = stack.enter_context(subprocess.Popen(command, env=os.environ | {"PYTHONPATH": path}))
-            stack.callback(node.terminate)
+            node = subprocess.Popen(command, env=os.environ | {"PYTHONPATH": path}, stdout=subprocess.PIPE, text=True)
+            stack.callback(stack.enter_context(node).terminate)
+            addresses.append(node.stdout.readline().split()[-1])
         if not is_the_callers:
             sys.path.remove(str(tmp_path))
         cluster = stack.enter_context(treefold.Cluster(addresses, min_nodes=2))
