@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 import treefold
+from tests.memory.gauge import meet_all_nodes
 from treefold._engine.core.job import second_opinions
 from treefold._launch.local import LocalNodes
 
@@ -64,6 +65,7 @@ def test_stand_ins_of_none_leave_a_round_striped(cluster, dead):
             raise ValueError("a dead line")
         return 0.1 * shot, treefold.Window(np.full((200, 512), 0.1 * shot), (100 * shot, 0), (4096, 512))
 
+    meet_all_nodes(cluster)
     options = {"on_error": lambda *_: None}
     misfit, image = cluster.map_reduce(migrate, treefold.add, range(32), rebalance=False, **options)
     assert treefold.last_report().reduction == "striped"
