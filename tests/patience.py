@@ -9,8 +9,9 @@ import pytest
 from treefold._engine.wire.lag import PRETENDED_LAG
 
 FOLDERS = {"answers", "checkpoints", "memory", "report", "sharing", "storage", "usercode"}
-ALWAYS_PATIENT = {*FOLDERS, "launch", "nodes"}
+ALWAYS_PATIENT = {*FOLDERS, "launch", "nodes", "values"}
 """A death shows without any silence. The few tests there that are about silence use the fixture `usual_patience`."""
+PATIENT_FILES = {"test_contract.py", "test_costs.py", "test_demo.py", "test_docs.py", "test_wire_bytes.py"}
 INJECTS_FAULTS = re.compile(r"SIGSTOP|SIGKILL|(kill|killpg|suspend|terminate)\(|\.pids\b|[Tt]estbed|LocalNodes|Altered")
 LONGEST_S = 900
 
@@ -28,7 +29,7 @@ def is_free_of_faults(test_file):
 
 
 def is_patient(test_file):
-    return test_file.parent.name in ALWAYS_PATIENT or test_file.name == "test_wire_bytes.py"
+    return test_file.parent.name in ALWAYS_PATIENT or test_file.name in PATIENT_FILES
 
 
 @functools.cache

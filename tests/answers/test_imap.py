@@ -18,6 +18,7 @@ import pytest
 import treefold
 from treefold._driver import run_puller
 from treefold._engine.wire import lending
+from treefold._python.other_threads import modules_in
 
 
 @pytest.fixture(scope="module")
@@ -203,9 +204,13 @@ def by_close(start):
 
 
 def by_ctrl_c(start):
+    def interrupt_the_wait(loops_thread):
+        wait_until(lambda: "treefold._driver.yielder" in modules_in(loops_thread))
+        os.kill(os.getpid(), signal.SIGINT)
+
     next(values := start())
+    threading.Thread(target=interrupt_the_wait, args=[threading.get_ident()]).start()
     with pytest.raises(KeyboardInterrupt):
-        threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
         next(values)
     return values
 

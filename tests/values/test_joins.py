@@ -129,7 +129,7 @@ def test_an_error_in_a_merge_that_was_left_undone_names_its_items(cluster):
     assert "[0, 16) and [16, 32)" in str(caught.value.__notes__)
 
 
-def test_a_piece_that_is_lost_on_its_way_is_made_again(monkeypatch):
+def test_a_piece_that_is_lost_on_its_way_is_made_again(monkeypatch, usual_patience):
     def kill_a_node_first(*args):
         with contextlib.suppress(IndexError):
             os.kill(victims.pop(), signal.SIGKILL)
