@@ -136,8 +136,8 @@ def test_a_job_with_gpus_keeps_to_one_model_of_them(monkeypatch, tmp_path, start
     monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
     cluster = start("0", "1", "", workers=1)
 
-    def decide(kinds, now, real=Kinds.decide):
-        if (may_start := real(kinds, now)) and kinds.warning():  # The job could end before a node has said what it is.
+    def decide(kinds, *times, real=Kinds.decide):
+        if (may_start := real(kinds, *times)) and kinds.warning():  # The job could end before a node says what it is.
             gates.open_all()
         return may_start
 
