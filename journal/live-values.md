@@ -67,6 +67,7 @@ A cached property read a file, the file changed, and the worker was killed. The 
 A result is named by its item, its holder's class and number within the value, and its arguments. A digest does not look into objects that calls may have used, such as the value itself.
 A fill of a trivial cache took 0.6 to 0.8 ms of the worker's processor time, and 2 to 3 ms in all, with a load of 130. The caller keeps about 100 bytes for each, until the release.
 What a library keeps by its own means is still not compared. Most lazy readers open their file in `build`, and so are covered there.
+Tracing only a value's first task would not do. It cannot tell a library's lasting read from `fn`'s read of this iteration's model, and a new shape makes `jax.jit` trace again in any later task.
 
 ## Writes
 

@@ -41,11 +41,43 @@ A tester then found two more wrong answers, and a loss:
 
 - A script listed its items' outputs to skip finished shots. The tracer never sees items write, so each attempt now notes a digest of each listing, and a restart must be shown the same. The script's own files are left out, since the rule above judges those.
 - `persist` was spared the stop at a replaced file, since later calls compare its values. A script that fetched them itself got those of the overwritten file. It is now stopped like `imap`, which is needless more often.
-- `os.makedirs("results")` raised in a restart, which ended the run and freed its saves. A restart that fails now keeps them. To let that call pass, the tracer would have to answer for the kernel, which was not built.
+- `os.makedirs("results")` raised in a restart, which ended the run and freed its saves. A restart that fails now keeps them.
 
 A failure of the store was at first an exception in the script, which would have ended a run of days and freed its saves. It now ends only the attempt.
 
 A stop is a kill and not an exception, which a script could catch. Each of the main thread's calls has a folder by its number, so that a difference can be told from a new call.
+
+## Appended rows
+
+A restart repeated the rows of a misfit log, with status 0. Others append to such files too, as the runs of a sweep do to one table.
+
+| Option | Verdict |
+|---|---|
+| Note the file's size, and cut back to it | It would cut others' rows. |
+| Cut nothing, and drop the restart's writes while they match the file | A column of times would stop the run, and a script that plots its log would read later rows. |
+| Note each write's digest before it is made | A row for each of 1.2 million shots would wait as often for the store. |
+| **The same, but after 100 in a row only once a second and at each call** | Chosen. A file is cut only if all from the first noted byte to its end has a noted digest. Otherwise it stays, and the run is stopped as it opens that file. |
+
+The script now stops for its tracer at every write. On a loaded machine, 5,000 unbuffered writes took 28 microseconds each, or 68 when they appended, where a `stat` took 113.
+Three kinds of file are never cut. Replayed items do not log again, so `logging`'s files keep all records. The mark of an unfinished `out=` must outlast a restart that is stopped.
+The third was found by trial: the first version cut a redirected `sys.stdout` with the saved items' prints, and the checkpoint then rightly refused its save.
+
+## Folders
+
+`os.makedirs("results")` failed a restart, and a search for a free `exp1`, `exp2`, ... took the next. Removing the folder would remove the items' files, which the replay needs.
+So the tracer answers for the kernel: the folder is missing until the script makes it, and that call succeeds. A file that was made by appending is hidden likewise, for `header=not os.path.exists(path)`. Removing it would lose the rows of another run that has it open.
+
+- Two runs may ask for one name at once, so a folder is noted before its `mkdir` and again after it, with its inode. If the second note is missing or the inode differs, a restart that finds it is stopped.
+- A folder that replaced one from before the run is not hidden, or `rmtree` would fail where it had succeeded.
+- `rmtree` of a work folder meets hidden ones within it. A call that names its path from an open folder therefore sees them, and the run is stopped at its next call unless they have gone.
+- Folders that items make now count like their files: one that an earlier attempt missed stops the restart.
+
+One rule, that every look gets its earlier answer, would replace the three for left files, missed paths and listings. It was not built. Hiding a file that others have since written to would let `"w"` empty it, and listings would need their entries rewritten in the script's memory.
+
+## Left open
+
+The items of a call with no save find the files that they wrote. An `fn` that skips finished shots is outside the contract, since a lost worker also runs it twice.
+But a sound `imap` can read a file that a later call's item has overwritten. Only tracing all workers of all such calls would show that. To stop every restart that repeats one would stop each script that uses `persist`.
 
 ## Accounts
 

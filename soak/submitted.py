@@ -32,7 +32,7 @@ FAULTS = (
 AT_ONCE, MOST_CALM_S = 3, 300
 FRUITLESS = "saved nothing new"
 SCRIPT = """
-import hashlib, os, sys, time
+import hashlib, logging, os, sys, time
 import treefold
 
 seed, calls, count = map(int, sys.argv[1:])
@@ -45,7 +45,7 @@ def leaf(item):
 for call in range(calls):
     state = treefold.map_reduce(leaf, lambda a, b: a + b, range(count))
     state = hashlib.sha256(state.encode()).hexdigest()
-    with open(f"turns-{seed}", "a") as file:
+    with logging.FileHandler(f"turns-{seed}").stream as file:  # A log keeps every attempt's rows.
         print(os.environ["TREEFOLD_ATTEMPT"].rpartition("/")[2], file=file)
 print("answer", state)
 """

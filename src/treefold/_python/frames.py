@@ -21,6 +21,11 @@ def callers() -> Iterator[tuple[str, str]]:
     return ((str(frame.f_globals.get("__name__")), frame.f_code.co_name) for frame, _ in frames)
 
 
+def calling_object() -> object:
+    """The `self` of the function that called the one that asks."""
+    return sys._getframe(2).f_locals.get("self")
+
+
 def object_called_from_outside(is_inside: Callable[[str], bool], methods: tuple[str, ...]) -> object:
     """The `self` of the call by which this thread last came into those modules, if that is one of the `methods`."""
     frame = sys._getframe(1)

@@ -164,6 +164,12 @@ def stop_at_closes() -> None:
     _install(machine, _stopping_at(machine, calls, {"fcntl": (1, is_at_least, _TRY_A_LOCK)}))
 
 
+def stop_at_writes() -> None:
+    """At all that can append to a file."""
+    machine = MACHINES[os.uname().machine]
+    _install(machine, _stopping_at(machine, _numbers(machine, _those_of(_WRITE, "write", "pwrite")), {}))
+
+
 def stop_at_changes_of_modes() -> None:
     machine = MACHINES[os.uname().machine]
     _install(machine, _stopping_at(machine, _numbers(machine, CHANGE_MODES), {}))

@@ -17,7 +17,7 @@ import signal
 import time
 import weakref
 from collections.abc import Callable, Collection, Sequence
-from typing import Any, NoReturn, Protocol, cast
+from typing import Any, NamedTuple, NoReturn, Protocol, cast
 
 from treefold._guards.tracing import late_filter
 from treefold._guards.tracing.any_write import AnyWrite
@@ -61,9 +61,18 @@ Orders = tuple[Any, ...]
 """For a guard: a key that stands for it, its class, and that one's arguments."""
 
 
+class Skipped(NamedTuple):
+    """A call that names a path is not made, and ends with this error number, or 0."""
+
+    error: int
+
+
+Verdict = Callable[[int], None] | LateCut | Skipped | None
+
+
 class Observer(Protocol):
-    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
-        """The call has yet to take effect. What this gives is told its error number, or 0, as it returns."""
+    def called(self, thread: int, call: str, arguments: Sequence[int]) -> Verdict:
+        """The call has yet to take effect. A function that this gives is told its error number, or 0, as it returns."""
 
     def executed(self, thread: int) -> None: ...
 
@@ -123,8 +132,8 @@ class SystemCallTracer:
         """Those that are about to ask for something."""
         self._newborn: dict[int, int] = {}
         """The statuses of those that have stopped before their parents, whose guards they inherit."""
-        self._refused: dict[int, list[int]] = {}
-        """The registers of those that are in a call which is to fail."""
+        self._refused: dict[int, tuple[list[int], int]] = {}
+        """The registers of those that are in a call which is not to be made, and its error number."""
         self._awaited: dict[int, list[Callable[[int], None]]] = {}
         """For those that are in a call, who waits for its outcome."""
         self._installing: dict[int, late_filter.Installing] = {}
@@ -562,15 +571,17 @@ class SystemCallTracer:
             if is_unjudged and self._refuses(thread, call, arguments):
                 self._fail_the_call(thread)
             for observer in observers if thread not in self._refused else ():
-                if on_return := observer.called(thread, call, arguments):
+                if isinstance(on_return := observer.called(thread, call, arguments), Skipped):
+                    self._fail_the_call(thread, on_return.error)
+                elif on_return:
                     if isinstance(on_return, LateCut):
                         on_return = on_return.begin(thread, call, machine, registers)
                     self._awaited.setdefault(thread, []).append(on_return)
         elif number == _AT_A_CALL and thread in self._refused:
-            before = self._refused.pop(thread)
+            before, error = self._refused.pop(thread)
             for each in machine.registers[1:3]:
                 registers[each] = before[each]
-            registers[machine.result] = -errno.EACCES
+            registers[machine.result] = -error
         elif event in (0, _STOPPED) and machine is MACHINES["x86_64"] and number != _AT_A_CALL:
             is_a_notice = event and number == signal.SIGTRAP  # Every thread has one of a SIGCONT.
             withheld = self._programs.withheld(thread)
@@ -601,9 +612,9 @@ class SystemCallTracer:
     def _restore(self, register: int, value: int, _: object) -> None:
         self._registers[register] = value
 
-    def _fail_the_call(self, thread: int) -> None:
+    def _fail_the_call(self, thread: int, error: int = errno.EACCES) -> None:
         """No such descriptor or address exists. A container's filter might kill it for a call that does not."""
-        self._refused[thread] = [*self._registers]
+        self._refused[thread] = [*self._registers], error
         for each in self._machine.registers[1:3]:
             self._registers[each] = -1
 
