@@ -100,6 +100,7 @@ def test_rare_seeds_with_departures_keep_every_promise(offset):
         101594,
         111041,
         306912,
+        900058932,
     ],
 )
 def test_seeds_that_reach_rare_states_keep_every_promise(seed):
