@@ -41,10 +41,10 @@ class Gated:
         return open(self._gate, "r+b", buffering=0)
 
     def submit(self, cluster, op=operator.add, **options):
-        """It returns once something is saved. Only one item waits, or others could be queued behind those for good."""
+        """It returns once something is saved."""
         has_saved = threading.Event()
         options |= {"checkpoint": self.saved, "progress": lambda now: now.items_saved and has_saved.set()}
-        job = cluster.submit(self, op, range(33), **options)
+        job = cluster.submit(self, op, range(64), **options)
         job.add_done_callback(lambda _: has_saved.set())
         has_saved.wait()
         return job
