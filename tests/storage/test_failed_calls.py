@@ -208,8 +208,13 @@ def test_two_calls_cannot_share_a_target_of_any_kind(cluster, tmp_path):
     assert job.cancel()
 
 
-def test_two_handles_of_one_target_are_told_apart_from_two_targets(cluster, zarr, tmp_path):
-    pytest.importorskip("fsspec")
+def test_two_handles_of_one_target_are_told_apart_from_two_targets(cluster, zarr, tmp_path, monkeypatch):
+    class Files(dict):
+        def __iter__(self):
+            """fsspec goes through them in one of zarr's threads while another adds one."""
+            return iter([*self.keys()])
+
+    monkeypatch.setattr(pytest.importorskip("fsspec.implementations.memory").MemoryFileSystem, "store", Files())
     url = f"memory://{tmp_path}"
     pairs = [(new_array(zarr, f"{url}/a"), zarr.open_array(url, path="a"), new_array(zarr, f"{url}/b"))]
     with pytest.importorskip("h5py").File(tmp_path / "a.h5", "w") as file:
