@@ -63,11 +63,11 @@ def suspecting_no_node():
     return mock.patch.object(Health, "_excused_s", lambda *_: MOST_PATIENCE_S)
 
 
-def let_no_lag_excuse(stage, host):
+def let_no_lag_excuse(nodes, host):
     """Event loops that run 25 ms late rightly excuse gaps as short as a flapping node's. They still do the others'."""
-    address = stage.cluster.address(host)
+    address = nodes.address(host)
 
     def excused_s(health, member, real=Health._excused_s):
         return 0.0 if member.address == address else real(health, member)
 
-    stage.cluster.driver.run(lambda: mock.patch.object(Health, "_excused_s", excused_s).start())
+    nodes.driver.run(lambda: mock.patch.object(Health, "_excused_s", excused_s).start())

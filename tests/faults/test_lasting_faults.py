@@ -3,7 +3,7 @@
 from concurrent.futures import wait
 
 import pytest
-from excuses import suspecting_no_node
+from excuses import let_no_lag_excuse, suspecting_no_node
 from stage import DRIVER, PHASES
 
 from benchmarks.churn import Setup, Trial, measure
@@ -14,7 +14,14 @@ from treefold._engine.core import hope
 
 
 @pytest.mark.parametrize("mbit", [1000, 20], ids=["by_spare_copies", "by_early_delivery"])
-def test_a_job_ends_on_nodes_that_live_shorter_than_it(mbit):
+def test_a_job_ends_on_nodes_that_live_shorter_than_it(mbit, monkeypatch):
+    """Event loops that run 0.1 s late rightly excuse a silence until the next loss, so no round could end."""
+
+    def evict(trial, host, real=Trial.evict):
+        real(trial, host)
+        let_no_lag_excuse(trial.nodes, host)
+
+    monkeypatch.setattr(Trial, "evict", evict)
     setup = Setup("replaced", nodes=3, mbit=mbit, ideal_s=16, item_s=0.25, life=15, model_mb=1, limit_s=120, standby=3)
     figures, report = measure(setup)
     assert figures["outcome"] == "right" and figures["losses"] >= 3

@@ -45,7 +45,7 @@ def test_sick_nodes_are_named_and_the_others_finish(new_stage, sickness, when):
     if sickness == "restarting":
         stage.ended.update(sick)
     if sickness == "flapping":
-        let_no_lag_excuse(stage, *sick)
+        let_no_lag_excuse(stage.cluster, *sick)
 
     with contextlib.ExitStack() as cures:
 
