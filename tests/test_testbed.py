@@ -15,6 +15,7 @@ import pytest
 from testbed import Testbed
 from testbed.driver import Driver, DriverExited, kept
 from testbed.sickness import repeat
+from tests.launch.users import is_running
 from tests.memory.gauge import wait_until
 
 PORT = 9000
@@ -196,7 +197,7 @@ def test_closing_ends_paused_and_detached_processes(bed):
     bed.pause(1)
     (detached,) = map(psutil.Process, bed.pids(1))
     bed.close()
-    assert not detached.is_running() or detached.status() == psutil.STATUS_ZOMBIE
+    assert not is_running(detached.pid)
     with pytest.raises(RuntimeError, match="not running"):
         bed.pids(1)
 

@@ -18,6 +18,7 @@ import pytest
 import treefold
 from tests.answers.test_imap import wait_until
 from tests.answers.test_persist import held, record
+from tests.launch.users import is_running
 from tests.usercode.test_kinds_of_nodes import DISPATCHED, OLDER
 from treefold._driver import custody, persist, persisted
 from treefold._launch.group import NodeGroup
@@ -61,7 +62,7 @@ def holders(cluster):
 
 
 def has_ended(process):
-    return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    return not is_running(process.pid)
 
 
 def total(cluster, items):

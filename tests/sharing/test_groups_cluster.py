@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 import treefold
 from testbed.environments import Environment
 from tests.launch.sites import wait_until
+from tests.launch.users import is_running
 from tests.sharing.accounts import STAFF, UIDS, a_machine, needs_root
 from treefold._engine.wire import certificates
 from treefold._engine.wire.account_keys import Authority, Identity
@@ -228,7 +229,7 @@ def test_a_job_outlives_a_killed_accounts_node_a_drained_node_and_a_killed_one()
             wait_until(lambda: begun(machine, "go") >= 6)
             (orphan,) = third.children()
             third.kill(), first.children()[0].kill()
-            wait_until(lambda: not orphan.is_running() or orphan.status() == psutil.STATUS_ZOMBIE)
+            wait_until(lambda: not is_running(orphan.pid))
             (machine.work / "go").touch()
             while second.status() != psutil.STATUS_ZOMBIE:  # On a loaded machine the command may give up early.
                 command(machine, "root", NODES_KEY, "drain", [*machine.nodes][1])

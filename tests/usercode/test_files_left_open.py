@@ -31,6 +31,7 @@ import psutil
 import pytest
 
 import treefold
+from tests.launch.users import is_running
 from tests.memory.gauge import wait_until
 from tests.usercode.test_rival_writers import meet
 from treefold._driver.receiver import Receiver
@@ -351,7 +352,7 @@ def test_a_node_that_leaves_first_closes_its_files(tmp_path, folder):
             wait_until(lambda: len([*tmp_path.glob("done *")]) == 7)
             first = psutil.Process(int(Path(*tmp_path.glob("done 0 *")).name.split()[-1]))
             first.terminate()
-            wait_until(lambda: not first.is_running() or first.status() == psutil.STATUS_ZOMBIE)
+            wait_until(lambda: not is_running(first.pid))
             (tmp_path / "go").touch()
             assert job.result() == 28
     finally:
