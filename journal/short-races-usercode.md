@@ -25,3 +25,4 @@
 - **That the outage's test had found an early verdict.** A trace of the attempts showed that no item had succeeded.
 - **That tests with `tracemalloc` hang.** They took up to 400 s, but only under the sleeps.
 - **Unexplained.** `test_nor_once_a_checkpoint_has_saved_its_item` once saw no probe, under long sleeps and in a random order. Some 60 further runs passed. A slow item does not change the order of the others, which was the first guess.
+- **The outage's test still needs its 15 failures within the 60 s for which an outage is waited out.** It takes 5 s in CI. With late workers and sleeps together, 7 of some 55 runs failed. The two that were timed had taken 77 and 88 s.
