@@ -10,6 +10,7 @@
 | The model crosses a laptop's link once | 5 of 18 with the longest sleeps, then 0 of 21 | A relay that lacks a core for 0.3 s is judged slow. The caller then feeds another node, and sent 29 to 34 MB for a model of 24. | That test's caller blames no link. |
 | Items move from a paused zygote | Always, if an earlier test has left a zombie | It read the command line of every descendant of the test's process. | It looks only at its own nodes. |
 | Connections are opened ahead; a restart keeps the nodes | By reading | They too asked about processes that could end meanwhile. | The first looks only at its own nodes. The second passes over those that have ended. |
+| A signal comes once although `run` is late | Once in five passes | Probably SIGUSR2 overtook the late relay, and the next SIGUSR1 was merged with that relay. This was not reproduced. | A second SIGUSR2 makes the round trip first. |
 
 ## The spill that never came
 
@@ -28,3 +29,5 @@ With items 5, 21 and 37 held, sixteen or more would wait, and the spill comes af
 ## Left as it is
 
 A slow link is judged within 0.3 s, whatever the lag. A wrong verdict costs only bytes, and a longer window would slow the repair of a real slow link.
+
+One paced test of memory reached 1,007 MB of 1,000 once, with the sleeps. Pacing does not wait for a node that sleeps. Without them, 40 runs passed.

@@ -84,8 +84,9 @@ def test_a_signal_to_the_group_comes_once_although_run_is_late():
         time.sleep(0.6)
         run.send_signal(signal.SIGCONT)
         assert run.stdout.readline() == f"{signal.SIGUSR1:d}\n"
-        run.send_signal(signal.SIGUSR2)  # This one comes after any second copy.
-        assert run.stdout.readline() == f"{signal.SIGUSR2:d}\n"
+        for _ in range(2):  # The first may overtake the late relay. The second comes after it, and any second copy.
+            run.send_signal(signal.SIGUSR2)
+            assert run.stdout.readline() == f"{signal.SIGUSR2:d}\n"
         run.send_signal(signal.SIGUSR1)
         assert run.stdout.readline() == f"{signal.SIGUSR1:d}\n"
 
