@@ -100,6 +100,7 @@ def test_rare_seeds_with_departures_keep_every_promise(offset):
         101594,
         111041,
         306912,
+        408059083,
         900058932,
     ],
 )
