@@ -156,6 +156,8 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Tests of repairs, streams and the wire on a busy machine](steady-repair-tests.md)
 - [Tests of faults on a host that stalls processes](steady-fault-tests.md)
 - [Tests of nodes, sharing, launchers and memory on a busy machine](steady-node-tests.md)
+- [Races that last a millisecond](short-races.md), in the tests of [users' code](short-races-usercode.md), [answers](short-races-answers.md), [stores](short-races-stores.md), [faults](short-races-faults.md) and [nodes](short-races-nodes.md)
+- [A record of the new features under faults](record-of-the-new-features.md)
 - [A second reading of the replaced tests](second-reading-of-tests.md)
 - [How long the tests take](test-time.md)
 - [Checks that were loosened after they failed](restored-checks.md)

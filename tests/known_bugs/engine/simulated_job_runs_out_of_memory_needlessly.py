@@ -4,4 +4,4 @@ import sys
 
 from simulator.seeds import try_seed
 
-sys.exit(try_seed(500018529) or 0)
+sys.exit(try_seed(500018529) or try_seed(500058975) or 0)
