@@ -15,6 +15,7 @@ The last two came from two workers that opened one file at the same instant.
 
 Our first guess was wrong: random sleeps pull workers apart, so they hide collisions. They did find races of order.
 The tick needs idle cores. At a load of 140 the checkpoint's test passed 44 of 44 with it, so the folders of users' code, answers, checkpoints and storage ran once more on a quiet machine.
+Of those 6,350 tests, one more had a race: it cancelled a job whose `op` raised, and so had to cancel before the first merge. Fourteen others failed; we put those down to the library, since they count loaded libraries or watched variables.
 
 Each folder's causes have their own page: [users' code](short-races-usercode.md), [answers](short-races-answers.md), [stores](short-races-stores.md), [faults](short-races-faults.md) and [nodes](short-races-nodes.md).
 

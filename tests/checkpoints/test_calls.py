@@ -225,7 +225,7 @@ def test_the_timeout_is_the_whole_calls_and_keeps_what_was_saved(cluster, tmp_pa
 
 def test_cancelling_and_closing_end_the_sections(nodes, tmp_path):
     with treefold.Cluster(nodes["TREEFOLD_CLUSTER"], key=nodes["TREEFOLD_KEY"]) as own:
-        first, second = (own.submit(time.sleep, max, [0.1] * count, checkpoint=tmp_path) for count in (4000, 5000))
+        first, second = (own.submit(time.sleep, treefold.add, [0.1] * n, checkpoint=tmp_path) for n in (4000, 5000))
         first.cancel()
         assert first.report.error == "it was cancelled"
         own.close()
