@@ -40,7 +40,7 @@ Each of these checks depended on the machine's speed.
 
 Another model read the tests that changed for short races, in [faults](short-races-faults.md), [nodes](short-races-nodes.md), [stores](short-races-stores.md), [answers](short-races-answers.md) and [users' code](short-races-usercode.md), and those of submitted runs.
 
-One check was restored. A script that globs a file and then removes it had left the cases of stopped restarts when its message changed.
+One check was restored. A script that globs a file and then removes it had left the cases of stopped restarts when its message changed. That a failed restart keeps its saves is a documented change of the product, so its assertion was rightly reversed.
 
 These are looser. The old forms failed by chance, and most had met a real limit of the product.
 
@@ -54,6 +54,7 @@ These are looser. The old forms failed by chance, and most had met a real limit 
 | An unfinished call misses its markers | A restart while the killed script's job still runs |
 | Progress is the whole call's | `items` is 0 while a slow checkpoint folder is waited for. |
 | A node is lost with values that the caller has no room for | How far ahead nodes map by default. Its limit on bytes is unchanged. |
+| A program that opens its file late | Which of two refusals comes. It now requires the path, and still checks the rows. |
 | Values, costs, the contract, the demo and the manual | A node that is silent for 1.5 to 15 s |
 
 The rest are as strict. The checkpoint tests' gate was narrowed and put back, so its users are unchanged. These bugs were planted:
@@ -62,6 +63,6 @@ The rest are as strict. The checkpoint tests' gate was narrowed and put back, so
 |---|---|
 | Neither the store nor the nodes fence an earlier attempt | With the driver paused and woken, the soak's script wrote the turns `1 1 2 2 1 2 1 2 …`, and its check found two drivers. With the fences it found one. The whole soak was not run so. |
 | A restart cuts appended bytes without comparing their digest | The case of another's bytes of the same size fails. |
-| A program may destroy an earlier call's rows | Its test fails, though it now takes either of two messages. |
+| A program may destroy an earlier call's rows | Its test fails. |
 | The first value does not fix the processor | The simulator found wrong bits in 1 of 51 seeds. |
 | A thread asks for an ended job; the wait for nodes' kinds ignores lag | Each one's new test fails. |
