@@ -62,6 +62,8 @@ The script now stops for its tracer at every write. On a loaded machine, 5,000 u
 Three kinds of file are never cut. Replayed items do not log again, so `logging`'s files keep all records. The mark of an unfinished `out=` must outlast a restart that is stopped.
 The third was found by trial: the first version cut a redirected `sys.stdout` with the saved items' prints, and the checkpoint then rightly refused its save.
 
+A restart that was stopped after the cut destroyed the only copy of the rows, as in a script with its own logic for resuming. The cut bytes now go to the store first. Putting them back at a stop would miss a cancelled run, and one whose machine is lost.
+
 ## Folders
 
 `os.makedirs("results")` failed a restart, and a search for a free `exp1`, `exp2`, ... took the next. Removing the folder would remove the items' files, which the replay needs.
@@ -75,6 +77,8 @@ So the tracer answers for the kernel: the folder is missing until the script mak
 One rule, that every look gets its earlier answer, would replace the three for left files, missed paths and listings. It was not built. Hiding a file that others have since written to would let `"w"` empty it, and listings would need their entries rewritten in the script's memory.
 
 ## Left open
+
+`if os.path.exists(out): shutil.rmtree(out)` before `os.makedirs(out)` no longer empties the folder in a restart. Its system calls are those of a search for a free name. To show the folder to `rmtree` would remove saved items' files, and get their save refused.
 
 The items of a call with no save find the files that they wrote. An `fn` that skips finished shots is outside the contract, since a lost worker also runs it twice.
 But a sound `imap` can read a file that a later call's item has overwritten. Only tracing all workers of all such calls would show that. To stop every restart that repeats one would stop each script that uses `persist`.

@@ -110,7 +110,8 @@ class Record:
         """Once it has ended. It may be repeated, as for a driver that has woken since."""
         # A restart may have failed only for what an earlier attempt had left.
         if not (row.state == "stopped" or (row.state == "failed" and row.attempt > 1)):
-            for name in ("calls", "files", "beats"):
+            # Only a run that has finished has surely written again the rows that a restart cut off.
+            for name in ("calls", "files", "beats", *["cut"] * (row.state == "finished")):
                 with contextlib.suppress(OSError):  # That driver is still writing, and will come here too.
                     (self.store / name).clear()
         self.store.put("closed", b"")
