@@ -1,0 +1,97 @@
+# Whole inversions, and the timings at 4a6bdf5a
+
+Our headline was one warm call at 1 Gbit/s. Users have faster links, start a cluster, and change the model in every call. So we timed that beside the peers, and today's code against the release `e7ff702b`.
+Each section ran on its own idle 32-core EPYC virtual machine. Versions and systems took turns three times, each version in its own environment but with today's benchmarks. All answers were checked.
+[Performance](../docs/performance.md) has the medians. Later commits, which changed tracing and submitted runs, were not timed.
+
+## The inversion
+
+We added case F and `--cold` to the existing benchmarks. Its sizes are those that we already listed for 10 Gbit/s. Each model is drawn anew and is not updated by the image, and shots sleep.
+The source was that of `c2edeafa`. Each cell has the start-up, then the four calls, in seconds.
+
+| System and model | Turn 1 | Turn 2 | Turn 3 |
+|---|---|---|---|
+| Now, smooth | 0.73; 4.65, 3.96, 4.01, 3.71 | 0.70; 4.58, 3.94, 3.85, 3.59 | 0.73; 4.74, 4.10, 3.96, 3.74 |
+| `e7ff702b`, smooth | 0.85; 4.69, 4.15, 4.09, 3.83 | 0.63; 4.54, 4.18, 4.28, 3.67 | 0.68; 4.78, 4.20, 4.16, 3.83 |
+| Now, noise | 0.82; 5.36, 4.78, 4.69, 4.60 | 0.71; 5.21, 4.71, 4.67, 4.61 | 0.66; 5.78, 4.69, 4.72, 4.56 |
+| `e7ff702b`, noise | 0.70; 5.29, 4.81, 4.78, 4.69 | 0.70; 5.58, 4.87, 4.68, 4.66 | 0.62; 5.33, 4.78, 4.86, 4.64 |
+| MPI, smooth | 2.67; 5.25, 5.12, 5.27, 5.55 | 2.46; 4.98, 4.70, 4.97, 5.16 | 2.67; 5.20, 5.31, 4.92, 4.96 |
+| MPI, noise | 3.10; 5.57, 5.47, 5.45, 5.30 | 2.55; 5.12, 5.08, 5.16, 4.97 | 2.51; 5.04, 5.29, 5.10, 4.96 |
+| Dask, smooth | 0.65; 7.12, 7.03, 6.93, 6.90 | 0.64; 7.24, 7.15, 6.88, 6.99 | 0.65; 7.36, 6.84, 6.93, 7.42 |
+| Ray, smooth | 22.92; 8.89, 8.25, 7.70, 7.67 | 21.34; 8.73, 7.91, 7.91, 7.69 | 21.35; 8.61, 8.29, 7.75, 7.57 |
+
+**The goal is missed.** It is half of the best peer's overhead, or 1.2 times the limit.
+
+| Model | Overhead over MPI's | With start-up | Time over the limit | With start-up |
+|---|---|---|---|---|
+| Smooth | 0.67 | 0.60 | 1.42 | 1.49 |
+| Noise | 0.92 | 0.82 | 1.24 | 1.29 |
+
+The calls took 16.3 s against the release's 16.8 with a smooth model, and 19.4 against 19.6 with noise. So this job has gained 3% at most.
+
+A later call's map takes 2.3 to 2.4 s for 2 s of sleep, since making and adding 400 MB arrays counts as overhead, for every system. A first call's takes 2.7 to 2.9.
+The round takes 0.43 s for the link's 0.32. Noise is broadcast in 1.8 to 1.9 s for 1.6. A smooth model takes 1.1 to 1.4 s for 0.55, and under 0.9 in the fourth call, so it has the most to gain.
+
+Four nodes are few. On eight, with 200 MB or less, [MPI is ahead](../docs/performance.md#fast-links). Dask and Ray did not run with noise.
+
+### Choosing the peers' variants
+
+Each made two calls with a smooth model, once, and we took the best second call. That is all the tuning that they had for this link.
+
+| Peer | Variants, in seconds |
+|---|---|
+| MPI | **`leaders-scatter`** 5.30, 4.97; `leaders-rails` 7.48, 7.11; `leaders-pipeline` 5.74, 6.04, on the next machine and with a start-up of only 0.48 |
+| Dask | **`sharded`** 7.36, 7.10; `scatter` 10.65, 10.46 |
+| Ray | `sharded` 8.76, 8.15; **that with 8 threads for transfers** 8.73, 7.87; `put` with 8 threads 11.00, 10.57 |
+
+## The main job
+
+Three calls on a new 16x2 cluster at 1 Gbit/s, after a warm-up. The baseline ran its own benchmark, whose `fn` multiplies by a number, and it does not compress.
+
+| Version and model | Turn 1, s | Turn 2, s | Turn 3, s | Floors |
+|---|---|---|---|---|
+| `a295d4d`, noise | 4.87, 4.68, 4.83 | 4.98, 4.74, 4.74 | 4.79, 4.70, 4.68 | 1.43 (1.40-1.55) |
+| `e7ff702b`, noise | 4.73, 4.93, 4.70 | 4.99, 4.60, 4.71 | 4.57, 4.44, 4.43 | 1.41 (1.27-1.56) |
+| Now, noise | 4.68, 4.49, 4.45 | 4.69, 4.48, 4.51 | 4.81, 4.45, 4.45 | 1.30 (1.27-1.46) |
+| MPI, noise | 4.30, 4.33, 4.29 | 4.33, 4.32, 4.30 | 4.30, 4.29, 4.30 | 1.20 (1.19-1.21) |
+| `e7ff702b`, smooth | 3.79, 3.52, 3.41 | 3.82, 3.76, 3.65 | 3.55, 3.52, 3.44 | 0.81 (0.73-0.95) |
+| Now, smooth | 3.74, 3.50, 3.39 | 3.75, 3.44, 3.39 | 3.78, 3.47, 3.41 | 0.76 (0.72-0.93) |
+| `e7ff702b`, unchanged | 2.84, 2.82, 2.79 | 2.93, 2.90, 2.88 | 2.76, 2.78, 2.78 | 0.43 (0.40-0.49) |
+| Now, unchanged | 2.80, 2.76, 2.81 | 2.82, 2.76, 2.76 | 2.77, 2.69, 2.70 | 0.40 (0.36-0.43) |
+
+We claim no gain. The host kept the cores waiting for 162, 204 and 58 s in the old versions' turns, and for 93, 24 and 28 s in ours. In the quietest turn the release is level with us.
+A first call's map is about 0.1 s slower now: 2.43 to 2.54 s, against 2.35 to 2.42. We did not trace it.
+
+With a stream, the turns' medians were 0.65, 0.45 and 0.42 floors, and those of MPI with slabs 0.45, 0.44 and 0.43.
+
+## Devito
+
+Twelve shots on four workers, in seconds. Our limit of 200 s ended each run of today's code after four of its five calls. The loop runs first, so the kernels were compiled already.
+
+| Way | Turn 1 | Turn 2 | Turn 3 |
+|---|---|---|---|
+| The loop | 17.48, 15.17, 14.85, 14.36 | 17.02, 15.21, 15.47, 14.00 | 18.22, 15.03, 15.07, 15.75 |
+| Dask | 17.62, 4.03, 4.23, 4.45 | 14.07, 5.20, 4.06, 4.35 | 15.33, 4.77, 5.01, 4.79 |
+| Cached solver | 16.46, 4.47, 4.87, 3.89 | 16.89, 5.21, 4.14, 4.41 | 16.43, 4.19, 5.14, 4.80 |
+| That at `e7ff702b`, with no other way beside it | 14.81, 13.23, 12.42 | 15.91, 16.87, 11.64 | 14.17, 12.74, 12.15 |
+| Captured solver | 8.00, 4.36, 4.64, 4.29 | 8.23, 4.55, 4.60, 3.96 | 8.23, 4.51, 5.09, 4.21 |
+| That with `checkpoint=` | 12.21, 5.33, 5.97, 5.15 | 10.95, 5.62, 5.92, 4.72 | 11.18, 6.14, 6.44, 4.90 |
+
+Later calls are 2.6 times as fast as the release's, and within the noise of Dask's. The aim was half of Dask's overhead. A checkpoint adds a quarter, where the aim was 5%.
+The first call is about 1.6 s slower than the release's, and within Dask's range.
+
+## Each call
+
+Each turn's median, in milliseconds, from `benchmarks.calls`. These rows differ most from the release.
+
+| Call | `e7ff702b` | Now |
+|---|---|---|
+| `map_reduce`, 16 numbers | 29, 26, 29 | 26, 23, 24 |
+| That with `checkpoint=` | 146, 124, 142 | 168, 164, 167 |
+| `map_reduce`, a million numbers | 86, 91, 87 | **224, 185, 221** |
+| `submit`, a million numbers | 90, 86, 89 | **199, 200, 214** |
+| With `checkpoint=`, a million numbers | 619, 531, 569 | 885, 673, 909 |
+| `persist` and a sum, a million numbers | 874, 842, 945 | 1,357, 1,054, 1,091 |
+
+**A repeated call of a million numbers has become over twice as slow.** We have not traced or mended it. Today's runs each followed the Devito run that we had cut off, but the plain loop and the calls with arrays were about level.
+Tiny calls beside the peers were cut off by our limit on a run, so [the earlier figures](a-repeated-calls-cost.md#on-a-quiet-machine) stand.
