@@ -6,6 +6,9 @@ from typing import Any
 
 from treefold._python.last_use import FOLDS
 
+identity: Callable[[object], int] = object.__hash__
+"""Like `id`, which calls every audit hook, and so takes longer than a small item."""
+
 
 @dataclass(slots=True)
 class ItemChecks:
@@ -24,7 +27,7 @@ class ItemChecks:
         def checked(item: Any) -> Any:
             if one or other:
                 self.begin()
-            self.item_id = id(item)
+            self.item_id = identity(item)
             value = fn(item)
             if end_if:
                 self.end()

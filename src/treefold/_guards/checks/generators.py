@@ -15,7 +15,7 @@ import numpy as np
 from treefold._libraries.numba_generators import NumbasGenerators
 from treefold._libraries.row import GlobalGenerator, Library
 from treefold._libraries.table import TABLE
-from treefold._ops.item_checks import ItemChecks
+from treefold._ops.item_checks import ItemChecks, identity
 from treefold._shipping.loading.guard import NO_CHECK, Check, Guard, Import, Repeat
 from treefold._system.lifetimes import Lifetime
 
@@ -218,7 +218,7 @@ def filling(cache: str, arguments: Sequence[Any]) -> Iterator[None]:
     An entry for the item itself may use the item's seed. Seeds do serve across an entry that no other item can ask
     for, and one that a cache with no arguments has seeded.
     """
-    is_the_items = is_counting() and guard.counting.checks.item_id in map(id, arguments)
+    is_the_items = is_counting() and guard.counting.checks.item_id in map(identity, arguments)
     if (
         not is_counting()
         or (is_the_items and guard.counting.are_distinct)
