@@ -93,7 +93,9 @@ Each turn's median, in milliseconds, from `benchmarks.calls`. These rows differ 
 | With `checkpoint=`, a million numbers | 619, 531, 569 | 885, 673, 909 |
 | `persist` and a sum, a million numbers | 874, 842, 945 | 1,357, 1,054, 1,091 |
 
-**A repeated call of a million numbers has become over twice as slow.** We have not traced or mended it. Today's runs each followed the Devito run that we had cut off, so we ran the case alone on another machine.
-It took 227, 205 and 217 ms, against the release's 114, 94 and 82. The loss is real.
+**A repeated call of a million numbers had become over twice as slow.** Those runs each followed the Devito run that we had cut off, so we ran the case alone on another machine.
+It took 227, 205 and 217 ms, against the release's 114, 94 and 82. The loss was real.
+A profile put two thirds of the time on the loop's `id(item)`. That raises an audit event, and the fence's hook was on although the job wrote nothing. We did not find what turns it on, and left it, since it guards files.
+The loop now uses `object.__hash__`, which raises none. In turn on a third machine, the call took 129, 124 and 103 ms, against the release's 136, 103 and 101.
 
 On that machine, a repeated call of eight numbers on 16 workers took 15.0, 14.4 and 14.4 ms, against the release's 20.9, 18.5 and 19.8. `multiprocessing` took 2.1, 1.7 and 1.9, and Dask 40.7, 42.0 and 47.4. Ray did not run.
