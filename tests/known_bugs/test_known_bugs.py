@@ -32,3 +32,12 @@ def test_a_known_bug(script, tmp_path):
             with contextlib.suppress(ProcessLookupError, subprocess.TimeoutExpired):
                 os.killpg(process.pid, number)
                 process.wait(20)
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(reason="small nodes pass their memory limit, and some calls are late", strict=False)
+@pytest.mark.timeout(2400)
+def test_the_long_soak_keeps_every_promise(tmp_path):
+    options = ["--minutes=30", "--seed=7009113", "--nodes=6", f"--out={tmp_path / 'soak'}"]
+    command = ["env", "--default-signal=INT,QUIT,HUP", sys.executable, "-m", "soak", *options]
+    assert subprocess.run(command, cwd=HERE.parents[1], stdin=subprocess.DEVNULL).returncode == 0
