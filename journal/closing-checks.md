@@ -37,4 +37,4 @@ We first put the excess memory down to starved nodes, which was wrong. Before th
 ## The cases
 
 534 programs that treefold once got wrong ran at c2edeafa, at a load of 140, and five more need a newer Python. Twelve failed.
-Eleven are among [those that failed before](faults-by-cause.md#the-older-cases). The other is `warm_ranks_survive_calls`, since compiled kernels do not last between calls.
+Eleven are among [those that failed before](faults-by-cause.md#the-older-cases). The other is `warm_ranks_survive_calls`, whose ranks are started again in each call.
