@@ -1,6 +1,7 @@
 """The digest that a persisted value must have again."""
 
 import dataclasses
+import itertools
 import pickle
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 
 import treefold
 from treefold._engine.partials import value_digests
-from treefold._engine.partials.parcels import encode_value
+from treefold._engine.partials.parcels import encode_value, pack, row_of_number, unpack
 from treefold._shipping.pack.identity import Originals
 from treefold._shipping.pack.persistence import ValueCodec
 
@@ -142,3 +143,23 @@ def test_a_graph_of_sets_with_too_many_paths_is_irreplaceable(count):
     for cell in cells:
         cell.neighbours = {*cells} - {cell}
     assert encode_value(cells, ValueCodec(Originals())).is_irreplaceable == (count > 3)
+
+
+FLOATS, INTS = [0.0, -0.0, 5e-324, 1.0, -np.inf], [0, 1, -1, -(2**63), 2**63 - 1, -(2**62)]
+NUMBERS = [*FLOATS, *INTS, *map(np.float64, FLOATS)]
+
+
+def test_numbers_that_differ_in_type_or_bits_have_different_rows():
+    assert len({*map(row_of_number, NUMBERS)} - {None}) == len(NUMBERS)
+
+
+@pytest.mark.parametrize(
+    "values", [FLOATS, INTS, [*map(np.float64, FLOATS)], NUMBERS, [*NUMBERS, 2**63, True, np.nan, "a", [1.0], 2]]
+)
+def test_any_run_of_a_parcels_numbers_comes_back_with_its_types_and_bits(values):
+    codec = ValueCodec(Originals())
+    parcel, write = pack(1, 10, [row_of_number(it) or encode_value(it, codec) for it in values])
+    write(stored := memoryview(bytearray(parcel.nbytes)))
+    for start, stop in itertools.combinations(range(len(values) + 1), 2):
+        found = unpack(parcel, stored, (10 + start, 10 + stop), codec)
+        assert [*map(pickle.dumps, found)] == [*map(pickle.dumps, values[start:stop])]

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._engine.core.parcels import Parcel
-from treefold._engine.partials.parcels import Encoded, encode_value, pack
+from treefold._engine.partials.parcels import Encoded, encode_value, pack, row_of_number
 from treefold._errors import NotSerializable
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.loaded import LoadedJob
@@ -22,7 +22,7 @@ class Parcelling:
     def __init__(self, job: LoadedJob, position: memoryview, keep: Keep) -> None:
         self._job, self._position, self._keep = job, position, keep
         self._codec: ValueCodec | None = None
-        self._values: list[Encoded] = []
+        self._values: list[Encoded | bytes] = []
         self._start = self._nbytes = 0
 
     def around(self, function: Callable[..., Any]) -> Callable[..., bytes]:
@@ -39,18 +39,30 @@ class Parcelling:
 
     def _add(self, value: Any) -> bytes:
         """It is encoded at once, since `fn` may fill the same buffer again."""
-        self._codec = self._codec or ValueCodec(self._job)
-        try:
-            encoded, index = encode_value(value, self._codec), self._position[0] - 1
-        except NotSerializable as error:
-            raise NotSerializable(f"{error}. With persist(..., live=True) it needs no pickle.") from error.__cause__
-        if (is_large := encoded.nbytes >= LARGE_VALUE_BYTES) or index != self._start + len(self._values):
+        if (index := self._position[0] - 1) != self._start + len(self._values):
             self._flush()
             self._start = index
-        self._values.append(encoded if is_large else encoded.detached())
-        self._nbytes += encoded.nbytes
-        if is_large or self._nbytes >= PARCEL_BYTES or len(self._values) == MOST_VALUES:
+        if name := row_of_number(value):
+            self._values.append(name)
+        else:
+            name = self._add_pickled(value)
+        if self._nbytes >= PARCEL_BYTES or len(self._values) == MOST_VALUES:
             self._flush()
+        return name
+
+    def _add_pickled(self, value: Any) -> bytes:
+        self._codec = self._codec or ValueCodec(self._job)
+        try:
+            encoded = encode_value(value, self._codec)
+        except NotSerializable as error:
+            raise NotSerializable(f"{error}. With persist(..., live=True) it needs no pickle.") from error.__cause__
+        if encoded.nbytes >= LARGE_VALUE_BYTES:
+            self._flush()
+            self._values.append(encoded)
+            self._flush()
+        else:
+            self._values.append(encoded.detached())
+            self._nbytes += encoded.nbytes
         return encoded.digest
 
     def _flush(self) -> None:

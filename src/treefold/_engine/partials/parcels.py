@@ -1,10 +1,12 @@
 """Persisted values as bytes, and back. Each is pickled by itself, so any parcel that has it gives the same.
 
-A parcel is a table with a row for each value, and then the values.
+A parcel is a table with a row for each value, and then the values. If all are numbers of one type, the rows hold them.
 """
 
+import operator
 import pickle
-from collections.abc import Callable, Iterable, Sequence
+import struct
+from collections.abc import Callable, Iterable
 from itertools import accumulate
 from typing import Any, NamedTuple, Protocol
 
@@ -21,6 +23,9 @@ from treefold._values.arrays import aligned
 
 _ROW_BYTES = 16
 _BARE = {int, bool, str, bytes, type(None), float, *(np.dtype(code).type for code in "?bhilqBHILQefdFD")}
+_FLOAT, _INT, _FLOAT64 = range(-(1 << 62), -(1 << 62) + 3)
+"""In a row, these stand in the place of a size."""
+_float_row, _int_row = struct.Struct("=dq").pack, struct.Struct("=qq").pack
 
 
 class DigestingCodec(Codec, Protocol):
@@ -46,6 +51,30 @@ class Encoded(NamedTuple):
         return self if isinstance(self.stored, bytes) else self._replace(stored=_as_bytes(self.stored))
 
 
+def row_of_number(value: Any) -> bytes | None:
+    """The commonest numbers need no pickle and no hash: this row is their digest too."""
+    if (kind := type(value)) is int:
+        return _int_row(value, _INT) if -(1 << 63) <= value < 1 << 63 else None
+    if (kind is float or kind is np.float64) and value == value:
+        return _float_row(value, _FLOAT if kind is float else _FLOAT64)
+    return None
+
+
+def _numbers(rows: bytes | memoryview) -> list[Any] | None:
+    """Their values, if they hold numbers of one type."""
+    words, tags = np.frombuffer(rows, np.int64).reshape(-1, 2).T
+    if not len(tags) or tags[0] > _FLOAT64 or (tags != tags[0]).any():
+        return None
+    numbers = words if tags[0] == _INT else words.view(np.float64)
+    return list(numbers) if tags[0] == _FLOAT64 else numbers.tolist()
+
+
+def _pickled_number(row: bytes) -> Encoded:
+    (word, tag), (real,) = struct.unpack("=qq", row), struct.unpack_from("=d", row)
+    stored = pickle.dumps(word if tag == _INT else real if tag == _FLOAT else np.float64(real))
+    return Encoded(row, stored, True, len(stored))
+
+
 def encode_value(value: Any, codec: DigestingCodec) -> Encoded:
     if type(value) in _BARE and value == value:
         stored = pickle.dumps(value)
@@ -66,8 +95,12 @@ def _as_bytes(pickled: PickledValue) -> bytes:
     return bytes(copy)
 
 
-def pack(series: SeriesId, start: int, values: Sequence[Encoded]) -> tuple[Parcel, Callable[[memoryview], None]]:
-    """The parcel, and what writes it."""
+def pack(series: SeriesId, start: int, parts: list[Any]) -> tuple[Parcel, Callable[[memoryview], None]]:
+    """The parcel, and what writes it. Each part is an `Encoded`, or the row of a number."""
+    if Encoded not in map(type, parts) and _numbers(rows := b"".join(parts)):
+        parcel = Parcel(series, start, start + len(parts), digest(memoryview(rows)), len(rows))
+        return parcel, lambda out: operator.setitem(out, slice(len(rows)), memoryview(rows))
+    values = [part if type(part) is Encoded else _pickled_number(part) for part in parts]
     are_bare = all(value.is_bare for value in values)
     sizes = [value.nbytes if are_bare else aligned(value.nbytes) for value in values]
     *starts, nbytes = accumulate(sizes, initial=aligned(_ROW_BYTES * len(values)))
@@ -88,10 +121,10 @@ def pack(series: SeriesId, start: int, values: Sequence[Encoded]) -> tuple[Parce
 
 def unpack(parcel: Parcel, stored: memoryview, span: Span, codec: Codec) -> list[Any]:
     """Those of its values. Their arrays lie over `stored`."""
-    table = np.frombuffer(stored, np.int64, 2 * (span[1] - span[0]), _ROW_BYTES * (span[0] - parcel.start))
-    return [
+    rows = stored[_ROW_BYTES * (span[0] - parcel.start) : _ROW_BYTES * (span[1] - parcel.start)]
+    return _numbers(rows) or [
         pickle.loads(stored[at : at - size]) if size < 0 else decode(stored[at : at + size], codec)
-        for at, size in table.reshape(-1, 2).tolist()
+        for at, size in np.frombuffer(rows, np.int64).reshape(-1, 2).tolist()
     ]
 
 
