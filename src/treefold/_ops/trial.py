@@ -1,6 +1,7 @@
 """Finds an `op` whose tree has another value than the serial loop, by trying both on copies of a few values."""
 
 import contextlib
+import itertools
 import reprlib
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -26,6 +27,7 @@ _FEWEST_VALUES = 4  # With fewer and no `initial`, the tree is the left fold.
 _SURELY_ROUNDING, _NOISE_TIMES, _NUDGES = 64, 16, 3
 _DOUBLINGS, _OVERFLOW_GAP = 20, 0.01
 _MOST_PLACED = 1 << 20  # A larger array is never sorted.
+_MOST_SHOWN_KEYS = 100
 
 Operand = Callable[[], Any]
 """It gives a new copy of one value."""
@@ -301,7 +303,9 @@ class _Described:
     """What is needed of a value, which may be too large to keep."""
 
     def __init__(self, value: Any) -> None:
-        self.text, self.shape = reprlib.repr(value), _shape(value)
+        is_long = isinstance(value, dict) and len(value) > _MOST_SHOWN_KEYS  # A Counter's repr sorts them all.
+        self.text = reprlib.repr(dict(itertools.islice(value.items(), _MOST_SHOWN_KEYS)) if is_long else value)
+        self.shape = _shape(value)
         self.is_array = isinstance(value, np.ndarray)
         self.summary = summarize(value, in_order=False)  # The order of a heap or of `list(set(a + b))` is no promise.
         arrays = {path: part for path, part in numeric_parts(value) if type(part) is np.ndarray}

@@ -49,8 +49,11 @@ def digest(value: Any) -> str:
 
 def differences(first: Summary, second: Summary) -> set[str]:
     """The paths at which the bits differ."""
-    one, other = ({(path, getattr(part, "exact", part)) for path, part in each.items()} for each in (first, second))
-    return {path for path, _ in one ^ other}
+    return (second.keys() - first.keys()) | {
+        path
+        for path, part in first.items()
+        if (other := second.get(path)) is not part and getattr(part, "exact", part) != getattr(other, "exact", other)
+    }
 
 
 def clear_differences(first: Summary, second: Summary, terms: list[Summary]) -> set[str]:
