@@ -50,7 +50,7 @@ def passed_on(*arguments, **keywords):
     return named(*arguments, **keywords)
 
 
-@pytest.mark.parametrize("fn", [lambda i: named(i), lambda i: (i, passed_on(i))])
+@pytest.mark.parametrize("fn", [lambda i: named(i), lambda i: (i, passed_on(i)), lambda i: named(i) if i else abs(i)])
 def test_nor_is_it_behind_wrappers_that_only_return_it(fn, copies):
     assert total(fn)[-1].min() == 10
     assert not copies
@@ -115,8 +115,13 @@ def twice(i):
     return Window(patch, 0, SIZE), patch
 
 
+def in_a_branch(i):
+    patch = np.full(SIZE, float(i))
+    return (Window(patch, 0, SIZE) if i else None, patch.fill(0))[0]
+
+
 @pytest.mark.parametrize(
-    "fn", [reused, cleared_at_the_end, leased, leased_view, through_a_helper, from_a_generator, twice]
+    "fn", [reused, cleared_at_the_end, leased, leased_view, through_a_helper, from_a_generator, twice, in_a_branch]
 )
 def test_a_patch_that_is_still_in_use_is(fn):
     assert (np.asarray(total(fn)) == 10).all()

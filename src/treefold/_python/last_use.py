@@ -58,8 +58,16 @@ def _most_references(code: CodeType, offset: int) -> tuple[int, int]:
 def _returns_next(code: CodeType, offset: int) -> bool:
     """Whether the step at `offset` is a call, after which no other code runs before the function returns."""
     steps, at = _steps(code, offset)
-    after = next((step.opname for step in steps[at + 1 :] if not step.opname.startswith(_ONLY_PACKING)), "")
-    return steps[at].opname in ("CALL", "CALL_KW", "CALL_FUNCTION_EX") and after == "RETURN_VALUE"
+    if steps[at].opname not in ("CALL", "CALL_KW", "CALL_FUNCTION_EX"):
+        return False
+    resumes_at = 0
+    for step in steps[at + 1 :]:
+        if step.offset < resumes_at or step.opname.startswith(_ONLY_PACKING):
+            continue
+        if step.opname != "JUMP_FORWARD":  # One follows the first branch of `return a if condition else b`.
+            return step.opname == "RETURN_VALUE"
+        resumes_at = step.argval
+    return False
 
 
 def _steps(code: CodeType, offset: int) -> tuple[list[dis.Instruction], int]:
