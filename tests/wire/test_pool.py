@@ -94,3 +94,9 @@ def test_a_failed_dial_keeps_nothing_of_its_caller():
         assert is_freed.wait(60)
     finally:
         gc.enable()
+
+
+def test_an_idle_channel_keeps_no_buffers():
+    with Pool(lambda *_: Mock()).channel(Peer("node"), 60, Scope()) as channel:
+        channel.drop_buffers.assert_not_called()
+    channel.drop_buffers.assert_called_once()

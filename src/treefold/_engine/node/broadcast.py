@@ -294,7 +294,6 @@ class Broadcast:
                     self._pool.channel(source, patience_s, self._scope) as channel,
                 ):
                     self._exchange(channel, lane, asked, handed_over)
-                    channel.drop_buffers()
             except OSError as error:
                 self._release(tree, asked)
                 self._damaged_frames[tree] += isinstance(error, BadFrame)

@@ -14,11 +14,12 @@ from treefold._engine.supervision.orphans import UNMARKED, worker_of
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _TABLES = re.compile(rb"\nVmPTE:\s+(\d+) kB")
 _RESIDENT = re.compile(rb"^VmRSS:\s+(\d+) kB", re.MULTILINE)
+_PROPORTIONAL = re.compile(rb"^(?:Pss_Anon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _OF_FILES = re.compile(rb"^RssFile:\s+(\d+) kB", re.MULTILINE)
 _COPIED = re.compile(rb"^(?:Private_Dirty|Anonymous):\s+(\d+) kB", re.MULTILINE)
 _NO_FILE = re.compile(r"[^/]|/(proc|sys|dev(?!/shm/))/|.* \(deleted\)$")
 _PF_FORKNOEXEC = 0x40
-_WALK_SHARE = 0.02  # of the node's time, for each process
+WALK_SHARE = 0.02  # of the node's time, for each process
 _STEADY_BYTES = 1 << 20
 _TABLES_S, _TABLES_PAGES = 2.0, 256
 """A worker's page tables are read again after so long, or once it has gained or lost so many pages."""
@@ -40,6 +41,13 @@ def count_shared_pages() -> None:
 def own_bytes(pid: int) -> int:
     """Its anonymous pages and its page tables, or 0 once it has ended."""
     return 1024 * sum(map(int, _PRIVATE.findall(_read(f"/proc/{pid}/status"))))
+
+
+def proportional_bytes(pid: int) -> int:
+    """The same, with a page that forks share divided among them. It walks all its pages."""
+    return 1024 * sum(
+        map(int, _PROPORTIONAL.findall(_read(f"/proc/{pid}/smaps_rollup") + _read(f"/proc/{pid}/status")))
+    )
 
 
 def charged_bytes(status: bytes) -> int:
@@ -120,7 +128,7 @@ def _copied_bytes(parent: int | None, forks: list[int]) -> int:
         # What the parent has rewritten, its forks still share with each other.
         nbytes = sum(private) + max(max(shared) - parents_shared, 0)
         is_whole = all(_is_fork(fork) and own_bytes(fork) for fork in forks)  # One that ends leaves others its pages.
-        pause_s = (time.thread_time() - began) / _WALK_SHARE / len(family)
+        pause_s = (time.thread_time() - began) / WALK_SHARE / len(family)
         # Every worker may have a tracer, whose walks would fill the node's loop. So steady ones have one share in all.
         if abs(nbytes - last_bytes) < _STEADY_BYTES and worker_of(forks[0]) == UNMARKED:
             pause_s = min(max(pause_s, 2 * last_pause_s), pause_s * max(len(_walks), 1))

@@ -96,6 +96,10 @@ class Launcher:
         """Its temporary files are somewhere in this."""
         return self._zygote_of[worker].folder
 
+    def own_zygote(self) -> int:
+        """Its process id, or 0 if it has died."""
+        return zygote.process.pid if (zygote := self._serving.get("")) else 0
+
     def end_zygote(self, python: str) -> None:
         """It has no workers."""
         if zygote := self._serving.pop(python, None):

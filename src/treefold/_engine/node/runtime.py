@@ -28,6 +28,7 @@ from treefold._engine.node.client import Client
 from treefold._engine.node.inspector import Inspector
 from treefold._engine.node.job_transfers import JobTransfers
 from treefold._engine.node.offers import offer
+from treefold._engine.node.overhead import Overhead
 from treefold._engine.node.owners import Owners
 from treefold._engine.node.parcels import Parcels
 from treefold._engine.node.pythons import Pythons
@@ -95,6 +96,7 @@ class Runtime:
             self.gpus,
             self.pythons,
             inspector,
+            Overhead(memory, self.scheduler.budget, self._owners, self.chores),
         )
         # A log that nobody reads must not block the loop.
         self._logger = Threads(1, "treefold-log") if _log.isEnabledFor(logging.INFO) else None

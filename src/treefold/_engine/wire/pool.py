@@ -119,6 +119,7 @@ class Pool:
             if not scope.cancelled.is_set() and isinstance(error, OSError):
                 self._drop(lambda other, _: other == peer)  # whatever broke it may have broken them
             raise
+        channel.drop_buffers()
         with self._changed:
             self._idle[peer].append((channel, time.monotonic()))
             self._changed.notify_all()

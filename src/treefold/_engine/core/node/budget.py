@@ -40,6 +40,8 @@ class MemoryBudget:
         self._usable, self._ledger, self._workers, self._jobs = usable, ledger, workers, jobs
         self._interpreters = workers.interpreters
         self.allowance = Allowance()
+        self.overhead_bytes = 0
+        """What the node and its forks take beyond what is allowed for them."""
         self.spill: Spill | None = None
         """The one that is under way."""
         self._spilling_bytes = 0
@@ -71,7 +73,7 @@ class MemoryBudget:
         """What is neither used nor promised."""
         in_workers = sum([worker.expected_bytes for worker in self._workers.all.values()])
         promised = self._spilling_bytes + self.unnamed_bytes() + self.buffer_bytes() + in_workers
-        promised += self.allowance.promised_elsewhere
+        promised += self.allowance.promised_elsewhere + self.overhead_bytes
         return self._usable - self._ledger.used_bytes - self._interpreters.used_bytes - promised
 
     def unpinned_bytes(self) -> int:
@@ -105,6 +107,11 @@ class MemoryBudget:
             wanted = max((2 * each.slots * each.sizing.mapped_bytes for each in foldings), default=0)
             if wanted and (short := min(wanted, self._usable // 8) - self.free_bytes()) > 0:
                 self._ledger.evict(short)
+
+    def note_overhead(self, nbytes: int) -> None:
+        rise, self.overhead_bytes = nbytes - self.overhead_bytes, nbytes
+        if rise > 0 and (short := min(rise, -self.free_bytes())) > 0:
+            self.reclaim(short)
 
     def unreserve(self, value: ValueId) -> None:
         self._ledger.resize(value, 0, on_disk=False)
