@@ -305,6 +305,74 @@ def test_a_value_that_is_built_again_keeps_on_first_use_only_what_it_kept_before
     """)
 
 
+def test_a_library_in_a_value_that_is_built_again_reads_only_what_earlier_calls_found(run):
+    run("""
+        import ctypes, pathlib
+        import toolz
+
+        def read(name):
+            libc, data = ctypes.CDLL(None), ctypes.create_string_buffer(8)
+            libc.read(descriptor := libc.open(name.encode(), 0), data, 8)
+            libc.close(descriptor)
+            return float(data.value or 0)
+
+        def write(name, number):
+            pathlib.Path(name).write_text(str(number))
+
+        def memo(function):
+            return functools.partial(toolz.memoize(function), 0)
+
+        class Lazy(int):
+            @functools.cached_property
+            def reader(self):
+                return memo(lambda _: read("gain"))
+            @functools.cached_property
+            def number(self):
+                return read("gain")
+            @functools.cached_property
+            def locked(self):
+                return threading.Lock(), globals()["taper".upper()]
+
+        def use(values, fn=operator.call):  # A trace of JAX's needs no scratch=, but is slow to import.
+            return list(cluster.imap(lambda value: fn(value) + 0 * TAPER, values, scratch=[values]))
+
+        TAPER = 2
+        write("gain", 2), write("steady", 2), write("model", 1)
+        cases = [
+            ("gain on first use", lambda _: memo(lambda _: read("gain")), operator.call),
+            ("gain on first use", Lazy, lambda value: value.reader()),
+            ("patch on first use", lambda _: memo(lambda _: read("patch") + 2), operator.call),
+            ("`globals`", lambda _: memo(lambda _: globals()["taper".upper()]), operator.call),
+            ("`eval`", lambda _: memo(lambda _: eval("taper".upper())), operator.call),
+            ("`getattr`", lambda _: memo(lambda _: getattr(sys.modules["__main__"], "taper".upper())), operator.call),
+            ("`globals`", Lazy, lambda value: value.locked[1]),
+            ("gain on first use", Lazy, lambda value: value.number),
+        ]
+        with treefold.Cluster.local(1, 1) as cluster:
+            steady = cluster.persist(lambda _: memo(lambda _: read("steady")), [0], live=True, ignore_files=["model"])
+            plain = cluster.persist(build, [0], live=True)
+            series = [cluster.persist(make, [0], live=True) for _, make, _ in cases]
+
+            def check_the_sound(number):
+                write("model", number), write(f"model{number}", number), write("steady", 2)
+                assert use(steady, lambda it: it() + read("model") + read(f"model{number}")) == [2 + 2 * number]
+                assert use(plain, lambda _: read("model")) == [number]
+
+            for number in (1, 2):
+                assert [use(values, fn) for values, (_, _, fn) in zip(series, cases)] == [[2]] * len(cases)
+                check_the_sound(number)
+                write("gain", 5), write("patch", 5)
+                TAPER = 5
+            kill_workers(cluster, steady)
+            check_the_sound(3)
+            for values, (text, _, fn) in zip(series, cases):
+                with raises(treefold.InputChanged, text):
+                    use(values, fn)
+            with raises(treefold.InputChanged, "gain on first use"):  # There is no digest of the first, in scratch.
+                list(cluster.imap(lambda value: value.number, series[-1]))
+    """)
+
+
 def test_a_value_is_built_again_only_if_all_that_it_looked_at_is_the_same(run):
     run("""
         import pathlib, tempfile

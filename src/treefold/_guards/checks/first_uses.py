@@ -1,7 +1,8 @@
 """A live value may keep what it computes on first use. One that is built again has to compute the same.
 
 So the caller keeps a digest of what each cached property and each cache in a value has given. Where no digest shows all
-of that, the files that were read for it must be as they were at the `persist` call.
+of that, or a library may keep things by its own means, anything that is read may be kept. Once a value has been built
+again, that must be what every earlier task found.
 """
 
 import functools
@@ -14,19 +15,21 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from treefold._errors import InputChanged
-from treefold._guards.checks.build_parts import can_change, is_the_users
+from treefold._guards.checks.build_parts import can_change, has_an_unlisted_library, is_the_users
 from treefold._guards.checks.fills import as_compared
 from treefold._guards.checks.recipes_files import RecipesFiles
+from treefold._guards.tracing.opened_files import path_of_key
 from treefold._python.containers import attributes
 from treefold._python.contexts import around_users_code
 from treefold._python.objects import ATOMS
-from treefold._shipping.loading.guard import guards
+from treefold._shipping.loading.guard import NO_CHECK, Check, Guard
+from treefold._shipping.loading.namespaces import users_modules
 from treefold._shipping.pack.cache_entries import CACHE, is_a_librarys_object, key_of
 from treefold._shipping.pack.fingerprints import Fingerprinter
 from treefold._shipping.pack.lazy_fields import cached_properties
 from treefold._shipping.pack.question import Ask
-from treefold._shipping.pack.recipe_questions import FilledOnFirstUse
-from treefold._system.lifetimes import Lifetime, State
+from treefold._shipping.pack.recipe_questions import ComputedLookUps, FileState, FilledOnFirstUse, ReadThroughValues
+from treefold._system.lifetimes import Lifetime
 
 
 @dataclass
@@ -38,6 +41,14 @@ class _Holder:
     unfilled: set[str]
     places: list[object] = field(default_factory=list)
     """Where it lies in each value that has it, in terms that hold for every build."""
+
+
+@dataclass
+class _Watch:
+    opened: dict[str, str]
+    has_asked_for_globals: bool
+    is_unseen: bool
+    """Whether values may have kept something that no digest shows."""
 
 
 class FirstUses:
@@ -57,14 +68,14 @@ class FirstUses:
         self._in_use = weakref.WeakValueDictionary[int, Any]()
         """The objects that calls may have read. A library's may show that, so no digest looks into them."""
         self._news: dict[bytes, tuple[bytes, str]] = {}
-        self.opened: dict[str, str] = {}
-        """For what no digest shows."""
-        self.is_scratch = False
+        self.is_scratch = self.may_keep_any_read = False
 
     def add(self, places: Sequence[object], value: Any, *, is_a_fill: bool = False) -> None:
         """A fill may lead back to other fills, so only its new holders lie in the same place in every build."""
         counts = Counter[str]()
-        for part in () if type(value) in ATOMS else self._parts_of(value):
+        parts = [] if type(value) in ATOMS else self._parts_of(value)
+        self.may_keep_any_read = self.may_keep_any_read or has_an_unlisted_library(parts)
+        for part in parts:
             kind: Any = type(part)
             if kind.__weakrefoffset__ and (is_the_users(kind) or is_a_librarys_object(part)) and can_change(part):
                 self._in_use[id(part)] = part
@@ -100,14 +111,36 @@ class FirstUses:
         self.add(names, value, is_a_fill=True)
         return is_compared and of_values.saw_all and not passed_over
 
-    def check(self) -> None:
-        news, opened, self._news, self.opened = self._news, self.opened, {}, {}
-        if opened and (path := self.files.first_changed((0, 0), opened)):
+    @functools.cached_property
+    def _look_ups(self) -> frozenset[str]:
+        return self._ask(ComputedLookUps())
+
+    def _check_reads(self, watches: list[_Watch]) -> None:
+        found, unseen = dict[str, FileState | None](), set[str]()
+        for each in watches:
+            # A worker hears of each call of `globals`, but not of the other ways to a global that the job has brought.
+            ways = self._look_ups if each.has_asked_for_globals else self._look_ups - {"globals"}
+            found = (own := self.files.states_of(each.opened) | dict.fromkeys(ways)) | found
+            unseen.update(own if each.is_unseen else ())
+        if not found:
+            return
+        key = self._ask(ReadThroughValues(tuple(found.items()), frozenset(unseen), self.is_scratch))
+        if key in self._look_ups:
             raise InputChanged(
-                f"a value of {self._name} keeps what it reads from {path} on first use, and that has changed since "
-                "the persist call. If the value were built again, nothing would show that it is the same. Pass what "
-                "changes as an argument. If this file does not affect the value, list it in persist's ignore_files=."
+                f"a value of {self._name} has been built again, and may keep a global that its code looks up with "
+                f"`{key}` on first use. Nothing shows whether that has changed. Name the global in the code, or read "
+                "it in `build`."
             )
+        if key:
+            raise InputChanged(
+                f"a value of {self._name} has been built again, and may keep what it reads from {path_of_key(key)} on "
+                "first use. That has changed since a call read it. Pass what changes as an argument, or give it a new "
+                "name. If no value keeps anything of this file, list it in persist's ignore_files=."
+            )
+
+    def check(self, watches: list[_Watch]) -> None:
+        news, self._news = self._news, {}
+        self._check_reads(watches)
         if news and (name := self._ask(FilledOnFirstUse(tuple((name, each[0]) for name, each in news.items())))):
             raise InputChanged(
                 f"`{news[name][1]}` had to be computed again for a value of {self._name}, and now gives something "
@@ -120,8 +153,8 @@ def _users_properties(kind: type) -> list[tuple[str, Any]]:
     return [(name, each) for name, each in cached_properties(kind).items() if name in own] if own else []
 
 
-class Filling(State):
-    """It hears of the fills in the values that a task reads."""
+class Filling(Guard):
+    """It hears of the fills in the values that a task reads, and notes what is read meanwhile."""
 
     lifetime = Lifetime.WORKER
 
@@ -132,7 +165,8 @@ class Filling(State):
         self._lock, self._pid = threading.RLock(), 0
         self._is_building = self._is_unseen = False
         self._depth = 0
-        self._outermost: FirstUses | None = None
+        self._watches, self._fetches = list[_Watch](), 0
+        self._watcher: RecipesFiles | None = None
 
     @property
     def may_make_a_value(self) -> bool:
@@ -148,19 +182,29 @@ class Filling(State):
 
     @around_users_code
     def reading(self, read: list[FirstUses]) -> Iterator[None]:
-        self._read, self._pid = read, os.getpid()
+        self._read, self._pid, self._watches = read, os.getpid(), []
         try:
             yield
         finally:
+            self._end_the_watch()
             self._read = []
         for each in read if self._pid == os.getpid() else ():
-            each.check()
+            each.check(self._watches)
+
+    def mapping(self) -> Check:
+        return self._watching_items() if self._read else NO_CHECK
+
+    def watches_libraries(self) -> bool:
+        return bool((watcher := self._watcher) and watcher.watches_libraries())
+
+    def importing_a_library(self) -> Check:
+        return watcher.importing_a_library() if (watcher := self._watcher) else NO_CHECK
 
     def read_property(self, owner: Any, get: Callable[[], Any]) -> Any:
         if not ((found := self._find(owner)) and (holder := found[1]).unfilled):
             return get()
-        with self._watching(uses := found[0]):
-            result, now = get(), attributes(owner)
+        with self._watching_a_fill():
+            uses, result, now = found[0], get(), attributes(owner)
             for name in holder.unfilled & now.keys():
                 holder.unfilled.discard(name)
                 if not uses.filled(holder, f"{type(owner).__name__}.{name}", name, now[name]):
@@ -171,7 +215,7 @@ class Filling(State):
         if not (found := self._find(cache)):
             return function(*arguments, **keywords)
         (uses, holder), key = found, as_compared(key_of(cache, arguments, keywords))
-        with self._watching(uses):
+        with self._watching_a_fill():
             value = function(*arguments, **keywords)
             if not uses.filled(holder, getattr(cache, "__name__", "a cached function"), key, value):
                 self._is_unseen = True
@@ -184,24 +228,47 @@ class Filling(State):
         found = ((each, each.holders[id(obj)]) for each in self._read if id(obj) in each.holders)
         return next(found, None) if self._pid == os.getpid() else None
 
+    @property
+    def _may_keep_any_read(self) -> bool:
+        return any(each.may_keep_any_read for each in self._read)
+
     @around_users_code
-    def _watching(self, uses: FirstUses) -> Iterator[None]:
-        """The tracer notes the reads of all threads together, from the first fill's start to the last one's end."""
+    def _watching_items(self) -> Iterator[None]:
+        if self._may_keep_any_read:
+            self._begin_a_watch()
+        try:
+            yield
+        finally:
+            self._end_the_watch()
+
+    @around_users_code
+    def _watching_a_fill(self) -> Iterator[None]:
+        """The tracer notes the reads of all threads together, from the first fill's start to the last one's end.
+
+        If a fill has given a value a library's object, it goes on for the rest of the items.
+        """
         with self._lock:
-            if not self._outermost:
-                uses.files.begin()
-                self._outermost, self._is_unseen, guards.all = uses, False, [*guards.all, uses.files]
-            self._depth, first = self._depth + 1, self._outermost
+            self._begin_a_watch()
+            self._depth += 1
         try:
             yield
         finally:
             with self._lock:
                 self._depth -= 1
-                if not self._depth:
-                    self._outermost, guards.all = None, [each for each in guards.all if each is not first.files]
-                    first.files.end()
-                    opened = first.files.take()
-                    first.opened = opened | first.opened if self._is_unseen else first.opened
+                if not (self._depth or self._may_keep_any_read):
+                    self._end_the_watch()
+
+    def _begin_a_watch(self) -> None:
+        if not self._watcher:
+            self._read[0].files.begin()
+            self._watcher, self._is_unseen, self._fetches = self._read[0].files, False, users_modules.fetches
+
+    def _end_the_watch(self) -> None:
+        watcher, self._watcher = self._watcher, None
+        if watcher:
+            watcher.end()
+            is_unseen = self._is_unseen or self._may_keep_any_read
+            self._watches.append(_Watch(watcher.take(), users_modules.fetches != self._fetches, is_unseen))
 
 
 filling = Filling()

@@ -75,7 +75,9 @@ class RecipesFiles(Guard):
 
     def check(self, span: Span) -> None:
         """Once these items have been built."""
-        if path := self.first_changed(span, self.take()):
+        with unnoticed():
+            path = self._compare(span, self._inputs(self.take()))
+        if path:
             raise InputChanged(
                 f"values of {self._name} have to be built again, and {path} is not as it was when they were first "
                 "built. Keep the files that they are built from until you release them. If this one does not "
@@ -86,15 +88,17 @@ class RecipesFiles(Guard):
         opened, self._opened = self._opened, {}
         return opened
 
-    def first_changed(self, span: Span, opened: dict[str, str]) -> str:
-        """Of these paths, and those that the first build of these items found."""
+    def states_of(self, opened: dict[str, str]) -> dict[str, FileState]:
+        """A look at a file and an open of it have one key, since one that was missing may have come."""
+        with unnoticed():
+            read = {key: how for key, how in self._inputs(opened).items() if how != WRITTEN}
+            return {key.removeprefix(LOOKED_AT): self._state(key, how) for key, how in read.items()}
+
+    def _inputs(self, opened: dict[str, str]) -> dict[str, str]:
         if why := opened.get(UNSEEN):
             raise self._unseen(why)
-        with unnoticed():
-            # A file that it has opened is judged by its content, so that a node's own copy passes.
-            covered = {LOOKED_AT + path for path in opened}
-            keys = (key for key in opened.keys() - covered if self._counts(path_of_key(key)))
-            return self._compare(span, {key: opened[key] for key in keys})
+        covered = {LOOKED_AT + path for path in opened}  # A file that it has opened is judged by its content.
+        return {key: opened[key] for key in opened.keys() - covered if self._counts(path_of_key(key))}
 
     def begin(self) -> None:
         workers_own = os.path.dirname(tempfile.gettempdir())
@@ -119,6 +123,7 @@ class RecipesFiles(Guard):
         return not (is_code or self._ignored.matches(path))
 
     def _compare(self, span: Span, opened: dict[str, str]) -> str:
+        """The first that has changed of these paths, and of those that the first build of these items found."""
         found = {key: self._state(key, how) for key, how in opened.items() if how != WRITTEN}
         found |= {path: self._now(path)._replace(is_written=True) for path in opened.keys() - found.keys()}
         if not (answer := self._ask(FilesOfBuilds(span, tuple(sorted(found.items()))))):
@@ -126,13 +131,14 @@ class RecipesFiles(Guard):
         began_ns, first = answer
         inputs = {key for key, state in first.items() if not state.is_written} | found.keys()
         for key in sorted(each for each in inputs if opened.get(each) != WRITTEN):
-            (times, digest, _), path = found.get(key) or self._now(key), path_of_key(key)
+            now, path = found.get(key) or self._now(key), path_of_key(key)
             if then := first.get(key):
-                is_same = digest == then.digest if digest and then.digest else times == then.times
+                is_same = now.is_like(then)
             elif key.startswith(LOOKED_AT) and not os.path.isfile(path):
                 continue
             else:  # A cache may have spared the first build this read.
-                is_same = bool(times := times if key == path else times_at(path)) and int(times.split()[-1]) < began_ns
+                times = now.times if key == path else times_at(path)
+                is_same = bool(times) and int(times.split()[-1]) < began_ns
             if not is_same:
                 return path
         return ""

@@ -7,15 +7,17 @@ from typing import Any
 
 from treefold._engine.core.tree import Span
 from treefold._errors import InputChanged
-from treefold._shipping.call.live_globals import state_read_by
+from treefold._shipping.call.live_globals import computed_look_ups, state_read_by
 from treefold._shipping.call.recipes import Recipe, RecordedJob
 from treefold._shipping.call.repeated_job import RepeatedJob
 from treefold._shipping.pack.question import Question
 from treefold._shipping.pack.recipe_questions import (
+    ComputedLookUps,
     FilesOfBuilds,
     FileState,
     FilledOnFirstUse,
     Findings,
+    ReadThroughValues,
     RecipesVariables,
 )
 
@@ -35,6 +37,11 @@ class LiveRecipe:
         self._paths: dict[Span, list[str]] = {}
         self._state: dict[str, object] = {}
         self._filled: dict[bytes, bytes] = {}
+        self._builds, self._look_ups = 0, frozenset[str]()
+        self._read, self._unsteady = dict[str, FileState](), set[str]()
+        """What tasks over the values first found of each file, and those that another has found otherwise."""
+        self._for_scratch: set[str] = set()
+        """Fills that read these have left no digest for later ones to be compared with."""
 
     def blocks(self) -> list[memoryview]:
         """They are valid while this object lasts."""
@@ -45,7 +52,8 @@ class LiveRecipe:
         (job := self._first[0]).check()
         self._recipe.append(Recipe(job, b""))
         self.requirements = job.requirements
-        self._state = state_read_by([*self.named.code.values()])
+        self._state = state_read_by(code := [*self.named.code.values()])
+        self._look_ups = computed_look_ups(code) if code else frozenset()
 
     def check_globals(self, name: str) -> None:
         """Before a call over the values."""
@@ -71,12 +79,18 @@ class LiveRecipe:
                     return question.reply(self._variables)
                 case FilesOfBuilds(span, files):
                     with self._lock:
+                        self._builds += span[1] - span[0]
                         if repeated:
                             return question.reply((self._began_ns, self._first_states(span, dict(files))))
                         for path, state in files:
                             self._files.setdefault(path, state)
                             self._paths.setdefault(span, []).append(path)
                     return question.reply(None)
+                case ReadThroughValues():
+                    with self._lock:
+                        return question.reply(self._first_doubtful(question))
+                case ComputedLookUps():
+                    return question.reply(self._look_ups)
                 case FilledOnFirstUse(digests):
                     others = (name for name, digest in digests if self._filled.setdefault(name, digest) != digest)
                     return question.reply(next(others, b""))
@@ -87,6 +101,18 @@ class LiveRecipe:
             return source.answer(question)
 
         return answer
+
+    def _first_doubtful(self, reads: ReadThroughValues) -> str:
+        """Until a value is built twice it has one history, as in a loop."""
+        found = dict(reads.found)
+        self._unsteady |= {
+            key for key, now in found.items() if not (now and now.is_like(self._read.setdefault(key, now)))
+        }
+        doubtful = found.keys() & self._unsteady & (reads.unseen | self._for_scratch)
+        if doubtful and self._builds > self.count:
+            return min(doubtful)
+        self._for_scratch.update(found if reads.is_scratch else ())
+        return ""
 
     def _first_states(self, span: Span, opened: dict[str, FileState]) -> dict[str, FileState]:
         near = (paths for (start, stop), paths in self._paths.items() if start < span[1] and span[0] < stop)
