@@ -232,6 +232,9 @@ class SystemCallTracer:
         self._notes_reads, self._kept_until = False, time.monotonic() + _KEPT_S
         return _as_many_as_fit(self._reads.changes)
 
+    def run_untraced(self, thread: int, function: Callable[..., Any], *arguments: Any) -> Any:
+        return function(*arguments)
+
     def review_the_fence(self, thread: int = 0) -> None:
         if self._fence and self._fence.review(self._threads, self._seize_the_family):
             for each in self._threads.keys() - {thread}:
