@@ -180,8 +180,11 @@ def _is_a_modules(held: dict[Any, Any]) -> bool:
     """A search of all modules takes milliseconds, so the one that it names comes first."""
     if type(name := held.get("__name__")) is not str:
         return False
-    modules = [sys.modules.get(name), *sys.modules.copy().values()]
-    return any(issubclass(type(each), types.ModuleType) and globals_of(each) is held for each in modules)
+
+    def is_its_home(module: Any) -> bool:
+        return issubclass(type(module), types.ModuleType) and globals_of(module) is held
+
+    return is_its_home(sys.modules.get(name)) or any(map(is_its_home, sys.modules.copy().values()))
 
 
 def _pickles_alike(kind: type) -> bool:
