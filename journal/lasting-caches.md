@@ -85,10 +85,23 @@ In a separate run of one shot on one worker, four calls with changing models too
 On 32 idle cores, in three turns each, an iteration with the cached solver went from 11.8 s at `e7ff702b` to 1.89 at `caae00b2`. Dask took 1.63 and the math 1.31, so our overhead is 1.8 times Dask's, where the aim was half.
 With `checkpoint=` it went from 8.5 to 2.81, for 1.77 without: 59% more, where the aim was 5%.
 
+## Why a started program does not last
+
+One of our cases starts `mpiexec -n 2` in a cached `setup`, feeds it shots by a pipe, and wants the same ranks in the next call. It fails: each call starts them again, for about 10 s under load.
+The plan was to keep any program that has no file open for writing. We tried that test on the case's solver, and on a twin that writes its count of shots when its input ends.
+
+| Program | Open for writing, between shots | Its output if the pipe is closed | If it is killed, as with an idle worker |
+|---|---|---|---|
+| The case's solver | Hydra's topology file, and MPICH's shared memory in both ranks | None | None |
+| The twin | The same three | Written | Lost |
+
+So the test refuses the sound solver. With MPI's files excused it keeps the twin, whose rows from calls that have returned would go with a worker that a node ends for its memory. No job would be left to fail.
+Nothing shows the difference before the pipe is closed. A program may also read a file at its first request and keep that, which is [the stale reader](#what-a-value-reads-later) with no way to look inside.
+To keep one would need the user's word on both points, and so a new option. `ranks_per_worker` keeps MPI's ranks between calls without that, since their code runs under the guards.
+
 ## Not built
 
-- **A program that a cached call or `setup` has started** still ends or starts anew with each call. One that is fed by a pipe may write its output only when that closes, and nothing shows this beforehand.
-  To keep it would lose that output with the worker. Its reads after the fill would need following too. `ranks_per_worker` serves the warm MPI solver.
+- **A program that a cached call or `setup` has started** ends with each call, for the reasons above.
 - **Ranks** have to [agree on each hit](ranks.md#cached-values-between-calls), since a fill may be collective.
 - **Workers with GPUs** keep nothing, since no node counts a device's memory.
 - **A kept value that `scratch=` does not list** is still hashed after each task, to see writes. Only its digest for the comparison between workers is reused.

@@ -66,8 +66,25 @@ A cached property read a file, the file changed, and the worker was killed. The 
 
 A result is named by its item, its holder's class and number within the value, and its arguments. A digest does not look into objects that calls may have used, such as the value itself.
 A fill of a trivial cache took 0.6 to 0.8 ms of the worker's processor time, and 2 to 3 ms in all, with a load of 130. The caller keeps about 100 bytes for each, until the release.
-What a library keeps by its own means is still not compared. Most lazy readers open their file in `build`, and so are covered there.
-Tracing only a value's first task would not do. It cannot tell a library's lasting read from `fn`'s read of this iteration's model, and a new shape makes `jax.jit` trace again in any later task.
+
+### What a library keeps by its own means
+
+A `jax.jit` function read an HDF5 file as it was traced. After the file had changed and the worker was killed, it gave 5 for the loop's 2. No digest shows such state.
+
+| Option | Verdict |
+|---|---|
+| Trace only a value's first task | Not built. A new shape makes `jax.jit` trace again in any later task. |
+| Trace only rebuilt values, and ask for files older than the `persist` call | Not built. It is free until a fault, but then refuses every newer file, and misses one that has been removed. |
+| Tell a library's read from `fn`'s by the stack | Not built. Compiled code leaves no frame, so it would be a guess that lets a value through. |
+| Refuse a changed file at once, as for a global | Not built. A value that has been built once gives the loop's answer. |
+| **Trace the items over any value that holds an unlisted library's object. Once a value has been built twice, refuse a read of a file that has not been the same for every task.** | Chosen. The list is that of [lasting caches](lasting-caches.md#what-a-value-reads-later). Fills that no digest shows now go by the same rule. |
+
+A global with a computed name has no state to compare, since `globals()` gives all of a script's, and some always change. So it counts as a file that has changed.
+A worker hears of each call of `globals`. For `eval`, and for `getattr` on a module of the user's, it is enough that the value's code names them.
+The rule also closed a gap. A fill under `scratch=` left no digest, so one in a rebuilt value without `scratch=` had nothing to be compared with.
+
+There are two prices. An `fn` that reads each iteration's model from one file is refused after a rebuild, unless `ignore_files=` lists it. And with Kirchhoff's operators the watch took a tenth of the workers' time, under load.
+A server that a library asks on first use is still not noted, as for `build` itself.
 
 ## Writes
 

@@ -1,13 +1,19 @@
 """A worker keeps a cache's entry from call to call, but only while a new worker would make the same."""
 
+import contextlib
 import csv
 import functools
 import operator
 import os
+import secrets
 import socket
+import subprocess
+import sys
 import textwrap
+import time
 
 import numpy as np
+import psutil
 import pytest
 from program_tables import Program, loaded
 
@@ -277,6 +283,10 @@ def test_the_report_sets_building_apart_and_says_why_it_was_needed(cluster, call
 
 
 MIXED = """
+    # file: survey.py
+    GAIN = 1
+    # main
+    import survey
     model, unused = np.ones(400_000), np.zeros(400_000)
     np.save("gain.npy", 1), os.environ.update(GAIN="1")
     def scale(by=1):
@@ -284,7 +294,7 @@ MIXED = """
     @functools.cache
     def table(group):
         threading.Event().wait(0.11)
-        return model.sum() * group * scale() * int(os.environ["GAIN"]) * np.load("gain.npy")
+        return model.sum() * group * scale() * int(os.environ["GAIN"]) * np.load("gain.npy") * survey.GAIN
     def fn(shot, dies=None):
         if dies == shot and not os.path.exists(mark := f"died {unused[0]}"):
             pathlib.Path(mark).touch(), os.kill(os.getpid(), 9)
@@ -295,6 +305,7 @@ MIXED = """
         lambda: np.save("gain.npy", 2),
         lambda: os.environ.update(GAIN="5"),
         lambda: setattr(scale, "__defaults__", (7,)),
+        lambda: (pathlib.Path("survey.py").write_text("GAIN = 11"), importlib.reload(survey)),
     ]
     def fresh_loop():
         return sum(table.__wrapped__(group) * 4 for group in (1, 2)) + unused[:8].sum()
@@ -320,6 +331,26 @@ def test_what_is_kept_gives_way_to_a_job_that_needs_the_memory(tmp_path):
         kept = [cluster.map_reduce(names["fn"], operator.add, [0], scratch=[names["table"]]) for _ in range(3)]
         assert kept[1] == kept[2]
         assert cluster.map_reduce(lambda size: np.ones(size, "u1").sum(dtype=int), max, [350_000_000]) == 350_000_000
+
+
+def test_it_serves_no_other_caller_and_goes_with_its_own(tmp_path, monkeypatch):
+    monkeypatch.setenv("TREEFOLD_KEY", secrets.token_hex(32))
+    command = [sys.executable, "-m", "treefold", "node", "--listen", "127.0.0.1:0", "--workers", "1"]
+    with (
+        subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as node,
+        contextlib.ExitStack() as stack,
+        loaded(program(), tmp_path, "script", 2) as names,
+    ):
+        stack.callback(node.terminate)
+        address = node.stdout.readline().split()[-1]
+        with treefold.Cluster(address) as own, treefold.Cluster(address) as other:
+            call, others_call = Calls(own, names), Calls(other, names)
+            call()
+            assert (kept := call()) == call()
+            pid, serial = others_call()
+            assert pid != kept[0] and serial != kept[1]
+        while psutil.pid_exists(pid):
+            time.sleep(0.01)
 
 
 READS_LATER = """
