@@ -1,5 +1,6 @@
 """A caller that reaches only the head."""
 
+import asyncio
 import operator
 import os
 import secrets
@@ -21,6 +22,7 @@ from tests.sharing.gates import Gates
 from treefold._driver import links
 from treefold._driver.dialling import find_way
 from treefold._engine.core.job.link_watch import LinkWatch
+from treefold._engine.node.gateway import _Pair
 from treefold._engine.wire.handshake import Connection, NotForwarded, credentials, dial
 from treefold._launch.key import find_key
 
@@ -128,6 +130,23 @@ def test_its_persisted_values_outlast_a_restart_of_the_head(start, monkeypatch, 
         gates.open_all()
         start(listen=head.address)
         assert job.result() == [*values] == expected
+
+
+def test_a_head_keeps_the_bytes_of_slow_readers_apart_and_passes_on_the_end():
+    async def through_a_pair(data):
+        (writer, caller), (node, reader) = socket.socketpair(), socket.socketpair()
+        node.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        _Pair(caller, node)
+        with writer, reader, reader.makefile("rb") as stream:
+            read = asyncio.create_task(asyncio.to_thread(stream.read))
+            await asyncio.to_thread(writer.sendall, data)
+            writer.shutdown(socket.SHUT_WR)
+            return await read == data and caller.fileno() == node.fileno() == -1
+
+    async def two_at_once():
+        return await asyncio.gather(*(through_a_pair(os.urandom(2_000_000)) for _ in range(2)))
+
+    assert asyncio.run(two_at_once()) == [True, True]
 
 
 def test_a_node_is_drained_through_the_head(testbed, tmp_path):

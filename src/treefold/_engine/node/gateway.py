@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import socket
 from collections.abc import Container
 
@@ -9,7 +10,6 @@ from treefold._engine.core.timings import DIAL_S
 from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.handshake import Connection, connect
 from treefold._engine.wire.protocol import Forwarded
-from treefold._system.threads import unawaited
 
 _READ_BYTES = 256 << 10
 
@@ -26,25 +26,49 @@ def forward(caller: Connection, target: str, members: Container[str], loop: asyn
             Channel(caller).send(Forwarded(str(error), isinstance(error, ConnectionRefusedError)))
         else:
             Channel(caller).send(Forwarded())
-            unawaited(asyncio.run_coroutine_threadsafe(_join(caller.socket, node), loop))
+            loop.call_soon_threadsafe(_Pair, caller.socket, node)
             undo.pop_all()
 
 
-async def _join(caller: socket.socket, node: socket.socket) -> None:
-    with caller, node:
-        caller.setblocking(False)
-        node.setblocking(False)
+class _Pair:
+    """Its sockets stay registered with the loop. A task for each direction cost several times as much a heartbeat."""
+
+    def __init__(self, caller: socket.socket, node: socket.socket) -> None:
+        self._loop, self._other = asyncio.get_running_loop(), {caller: node, node: caller}
         try:
-            async with asyncio.TaskGroup() as directions:
-                directions.create_task(_copy(caller, node))
-                directions.create_task(_copy(node, caller))
-        except* (OSError, EOFError):
+            for source in self._other:
+                source.setblocking(False)
+                self._loop.add_reader(source, self._copy, source)
+        except OSError:
+            self._close()
+
+    def _copy(self, source: socket.socket, backlog: memoryview | None = None) -> None:
+        """`source` is not read again until its `backlog` has gone."""
+        loop, target = self._loop, self._other[source]
+        try:
+            if not (data := backlog or _buffer()[: source.recv_into(_buffer())]):
+                raise EOFError
+            with contextlib.suppress(BlockingIOError):
+                data = data[target.send(data) :]
+            if data:
+                loop.remove_reader(source)
+                loop.add_writer(target, self._copy, source, data if backlog else memoryview(bytes(data)))
+            elif backlog:
+                loop.remove_writer(target)
+                loop.add_reader(source, self._copy, source)
+        except BlockingIOError:
             pass
+        except (OSError, EOFError):
+            self._close()
+
+    def _close(self) -> None:
+        for each in self._other:
+            self._loop.remove_reader(each)
+            self._loop.remove_writer(each)
+            each.close()
 
 
-async def _copy(source: socket.socket, target: socket.socket) -> None:
-    loop = asyncio.get_running_loop()
-    while data := await loop.sock_recv(source, _READ_BYTES):
-        await loop.sock_sendall(target, data)
-        await asyncio.sleep(0)  # Neither call yields while its socket is ready.
-    raise EOFError
+@functools.cache
+def _buffer() -> memoryview:
+    """For all pairs, since they take turns on one loop."""
+    return memoryview(bytearray(_READ_BYTES))
