@@ -44,7 +44,6 @@ MB = 1e6
 SHORT_ITEMS = (16, 16, 64, 64, 256)
 POPULARITY = [rank**-1.5 for rank in range(1, 13)]
 RAMP_S = 5.0  # left out of the share of busy workers
-HANG_S = 300.0
 SCRIPTS = 5  # of a busy user
 Call = dict[str, Any]
 
@@ -65,6 +64,8 @@ class Load:
     large_waves: int = 8
     """A large job has so many items for each of the cluster's workers."""
     seed: int = 1
+    hang_s: float = 300.0
+    """A call that takes longer has failed."""
 
     def person(self, user: int) -> str:
         busy = (self.users - 1 - user) // SCRIPTS
@@ -107,7 +108,7 @@ def _timed(cluster: treefold.Cluster, load: Load, call: Call, since: float, unti
 
     began = time.time()
     try:
-        total = cluster.map_reduce(shot, operator.add, range(call["items"]), progress=False, timeout=HANG_S)
+        total = cluster.map_reduce(shot, operator.add, range(call["items"]), progress=False, timeout=load.hang_s)
     except treefold.JobError as error:
         outcome = {"ended": time.time(), "error": repr(error)}
     else:

@@ -26,11 +26,13 @@ LOCAL = [
     "calls 2000x0 4x1e6 --layout 2x1 --runs 1",
     "fake_nodes 24 4 4000 --item-s 0.3 --lose 1 --evict-s 4",
     "full_node --workers 2 --megabytes 2 --items 20 --runs 1",
+    "head_load 2 3 --seconds 0.1",
     "items --count 100 --stream-gb 0.002",
     "large_image --rows 2 --depth 2 --layout 2x1 --memory 1GB",
     "last_round --nodes 2 --pieces 5 --mb 1 --runs 1",
     "memory --toy",
     "node_cost --workers 2 --memory 2GB --waves 4 --item-s 0.01 --repeats 1",
+    "peak --users 1 --nodes 1 --workers 1 --shot-s 0.01 --warm-up-s 0.5 --stage-s 0 --stages kill-all",
     "shot_cost --shots 20 --seconds 0.001",
 ]
 ON_THE_TEST_BED = [
