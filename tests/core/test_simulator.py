@@ -283,3 +283,27 @@ def test_nodes_that_have_forgotten_a_job_do_not_both_map_an_item():
 
 def test_an_item_that_was_slow_elsewhere_does_not_excuse_a_hung_add():
     assert try_seed(400215012) == ""
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(308061886, id="an item is cut short whose piece a recalled node has"),
+        pytest.param(550061879, id="a run whose pull is given up waits for repeats"),
+        pytest.param(100058899, id="the first node that fetches inputs for a repeat has a broken link"),
+        pytest.param(125061770, id="a slow relay has a slow source"),
+        pytest.param(350061783, id="another job keeps the last leaving node up"),
+        pytest.param(100061889, id="the last node leaves before it admits the job"),
+        pytest.param(50058935, id="the decision that ends a job"),
+        pytest.param(500061786, id="a retry ends in a stand-in"),
+        pytest.param(225062017, id="a retry ends in a stand-in and all items are bad"),
+        pytest.param(75059044, id="the awaited node has the job in its queue and hears nothing"),
+        pytest.param(208061840, id="a passing crash on a sick node"),
+        pytest.param(800058823, id="a passing crash of the only item"),
+        pytest.param(87117692, id="a passing crash amid restarts"),
+        pytest.param(500058975, id="a bad item is too large for one node"),
+        pytest.param(500018529, id="a bad item is too large for one node under on_error"),
+    ],
+)
+def test_seeds_in_which_two_rules_meet_keep_every_promise(seed):
+    assert try_seed(seed) == ""

@@ -89,7 +89,7 @@ class WorkRecord:
 
     @property
     def failures(self) -> list[Attempt]:
-        return [attempt for attempt in self.attempts if attempt.failure.kind != "stalled"]
+        return [attempt for attempt in self.attempts if attempt.failure.kind not in ("stalled", "too large")]
 
     @property
     def may_reopen(self) -> bool:

@@ -73,14 +73,16 @@ class Relays:
         self.outdated = False
 
     def _find_slow_links(self, live: list[Member]) -> None:
-        for node in sorted(self._watch.culprits(lambda node: self._members[node].rack)):
+        culprits = self._watch.culprits(lambda node: self._members[node].rack)
+        # All rates first, since to measure one node again forgets the flows that tell of its sources.
+        for node, rate in [(node, self._watch.crawl_rate(node)) for node in sorted(culprits)]:
             member = self._members[node]
             if member.heard.status and 0 < member.heard.status.cores < member.slots:  # other jobs use its link too
                 continue
             if member.role != "slow" and sum(other.role == "slow" for other in live) < max(len(live) // 4, 1):
                 if member not in self._acquitted:
                     self._accused[member] = member.role
-                member.role, member.crawl_rate, self.outdated = "slow", self._watch.crawl_rate(node), True
+                member.role, member.crawl_rate, self.outdated = "slow", rate, True
                 self._watch.measure_again(node)
         # A sound node that only hangs on is a third or fourth child, and slows all that lie below its source.
         for member in [each for each in self._accused if each.live and self._watch.keeps_up(each.id)]:

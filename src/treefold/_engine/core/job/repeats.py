@@ -193,13 +193,15 @@ class Repeats:
         members = self._roster.members.values()
         if self._needs_items or (not present and any(each.causes.keys() <= {Cause.SILENT} for each in members)):
             return True
-        lacking = next((it for it in untried if it.heard.state == "admitted" and not it.heard.has_inputs), None)
-        if lacking and lacking.ordered.sources != (sources := (Peer(DRIVER), Peer(DRIVER))):
-            lacking.ordered.sources = sources
-            self._roster.touched.add(lacking.id)
         received = sum(each.heard.status.traffic.model_received for each in members if each.heard.status)
         if received != self._fetched[0]:
             self._fetched = received, now
+        lacking = [it for it in untried if it.heard.state == "admitted" and not it.heard.has_inputs]
+        # One is enough, but its link may be broken. So while no byte arrives, ever more are asked.
+        for member in lacking[: 1 << int((now - self._fetched[1]) / ABSENCE_S)]:
+            if member.ordered.sources != (sources := (Peer(DRIVER), Peer(DRIVER))):
+                member.ordered.sources = sources
+                self._roster.touched.add(member.id)
         return now < self._fetched[1] + NO_NODES_S
 
     def _fail(self, items: Ranges) -> None:

@@ -127,6 +127,9 @@ class SecondOpinions:
             elif case.witness:
                 plans[case.witness].asked[case.number] = case.items
 
+    def has_a_case(self, item: Span) -> bool:
+        return any(ranges.contains([case.work.span], item) for case in self._all())
+
     def sound_items(self) -> Ranges:
         """In partials that are held back. A job may have no others to probe with."""
         return ranges.union(*(ranges.intersect([case.work.span], case.holder.heard.sound) for case in self._all()))
