@@ -1,19 +1,23 @@
 """What earlier attempts at a run have made seems to be missing, until a restart makes it again.
 
-That holds for folders, and for files that were made by appending. None is removed, since items and others may use them.
+None of it is removed before that, since items and others may use it, and the restart may end first.
 """
 
 import contextlib
 import errno
 import os
 import stat
-from collections.abc import Callable, Collection, Iterable, Iterator
+import sys
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import PurePath
 
+from treefold._guards.tracing.system_calls import bytes_at, path_of, put_bytes
 from treefold._guards.tracing.tracer import Skipped, Verdict
 
 _UNSURE, _NOT_OURS = -1, -2
 """In place of a folder's inode."""
+_LENGTH_AT, _KIND_AT, _NAME_AT, _A_FOLDER = 16, 18, 19, b"\4"
+"""In a `linux_dirent64`."""
 
 
 class Hiding:
@@ -22,48 +26,74 @@ class Hiding:
         self._keep = note
         self.folders: dict[str, int] = {}
         """The last notes of all attempts."""
-        self.hidden: set[str] = set()
+        self._hidden: dict[str, str] = {}
+        """With each file's state."""
+        self._holders: set[str] = set()
+        """The folders that they lie in."""
+        self.denied: set[str] = set()
+        """Those of which the script has been told that they are missing."""
         self._unsure: set[str] = set()
         """Folders that may or may not be an earlier attempt's."""
         self._removed: set[str] = set()
         """Folders from before the run. A restart is to find what has taken their place, and remove that."""
         self._met: set[str] = set()
-        self._walked: set[str] = set()
-        """Those that it has met on a walk. That does no harm if it removes them, as `rmtree` does."""
+
+    def hide(self, path: str) -> None:
+        self._hidden[path] = state_of(path)
+        self._holders.add(os.path.dirname(path))
 
     def hide_the_folders(self) -> None:
         for path, inode in self.folders.items():
             if inode == _inode_of(path):
-                self.hidden.add(path)
+                self.hide(path)
             elif inode != _NOT_OURS and os.path.lexists(path):
                 self._unsure.add(path)
 
-    def hides(self, path: str) -> bool:
-        """A file stays hidden only while nobody else has written to it."""
-        if path in self.hidden and size_of(path):
-            self.hidden.remove(path)
-        return bool(self.hidden) and is_among(path, self.hidden)
+    def is_hidden(self, path: str) -> bool:
+        """Only while it stays as it was. The tracer sees neither `utime` nor what others do."""
+        if path in self._hidden and not (os.path.lexists(path) and state_of(path) == self._hidden[path]):
+            del self._hidden[path]
+        return path in self._hidden
 
-    def answer(self, path: str, *, is_a_mkdir: bool, creates: bool, is_on_a_walk: bool) -> Skipped | None:
+    def hides(self, path: str) -> bool:
+        """Or a folder above it."""
+        return bool(self._hidden) and any(map(self.is_hidden, (path, *folders_above(path))))
+
+    def refusal(self, path: str, *, creates: bool = False) -> Skipped | None:
         """For a call that names the path, unless the kernel may answer."""
         if path in self._unsure:
             self._met.add(path)
-        if not self.hides(path):
+        if not self.hides(os.path.dirname(path) if creates else path):
             return None
-        if not self.hides(os.path.dirname(path)):
-            if is_a_mkdir and os.path.isdir(path):
-                self.hidden.remove(path)
-                return Skipped(0)
-            if creates and os.path.isfile(path):
-                return None
-            if is_on_a_walk or not os.path.lexists(path):
-                self.hidden.remove(path)
-                self._walked.update(filter(os.path.lexists, [path]))
-                return None
+        self.denied.add(path)
         return Skipped(errno.ENOENT)
 
+    def show(self, *paths: str) -> None:
+        for path in paths:
+            if self._hidden.pop(path, None) is not None:
+                with contextlib.suppress(OSError):  # Python's imports list a folder again only if its time has moved.
+                    os.utime(os.path.dirname(path))
+
+    def note_getdents(self, thread: int, arguments: Sequence[int]) -> Verdict:
+        """A hidden entry is renamed ".", which readers pass over. So the call's result stays true."""
+        if not self._hidden or (folder := path_of(thread, arguments[0])) not in self._holders:
+            return None
+        address, nbytes = arguments[1], arguments[2] & 0x7FFFFFFF
+        put_bytes(thread, address, bytes(nbytes))
+
+        def returned(error: int) -> None:
+            entries, at = bytes_at(thread, address, nbytes), 0
+            while length := int.from_bytes(entries[at + _LENGTH_AT : at + _KIND_AT], sys.byteorder):
+                name = os.fsdecode(entries[at + _NAME_AT : at + length].partition(b"\0")[0])
+                if self.is_hidden(path := os.path.join(folder, name)):
+                    self.denied.add(path)
+                    put_bytes(thread, address + at + _KIND_AT, _A_FOLDER + b".\0")
+                at += length
+
+        return returned
+
     def note_listed(self, paths: Iterable[str]) -> None:
-        self._met.update(path for path in paths if path in self.hidden or path in self._unsure)
+        self._met.update(self._unsure.intersection(paths))
 
     def note_mkdir(self, path: str) -> Verdict:
         """Only the outcome tells whose it is, since two runs may ask for one name."""
@@ -74,25 +104,29 @@ class Hiding:
 
     def note_rmdir(self, path: str) -> Verdict:
         """Another's folder may then get its name and its inode."""
+        with contextlib.suppress(OSError):
+            paths = [f"{path}/{name}" for name in os.listdir(path)] if path in self._holders else []
+            if paths and all(map(self.is_hidden, paths)):  # The script will make those again, and remove them.
+                self.hide(path)
+                self.denied.add(path)
+                self._removed.update([path] * (self.folders.get(path, _NOT_OURS) == _NOT_OURS))
+                return Skipped(0)
 
         def returned(error: int) -> None:
-            if not error:
-                self.forget(path)
-                if self.folders.get(path, _NOT_OURS) == _NOT_OURS:
-                    self._removed.add(path)
-                else:
-                    self._note(path, _NOT_OURS)
+            if not error and self.folders.get(path, _NOT_OURS) == _NOT_OURS:
+                self._removed.add(path)
+            elif not error:
+                self._note(path, _NOT_OURS)
 
         return returned
 
-    def forget(self, path: str) -> None:
-        """It has been removed, or made anew."""
-        self.hidden.discard(path)
-        self._walked.discard(path)
+    def has_cleared(self, path: str) -> bool:
+        """Whether it is missing from a folder that this attempt has removed, whoever removed the file itself."""
+        return is_among(path, self._removed) and not os.path.lexists(path)
 
     def found(self) -> list[str]:
         """What it has met, although an earlier attempt did not."""
-        return sorted(self._met | self._walked)
+        return sorted(self._met)
 
     def _note(self, path: str, inode: int) -> None:
         self.folders[path] = inode
@@ -108,12 +142,17 @@ def is_among(path: str, paths: Collection[str]) -> bool:
     return path in paths or any(folder in paths for folder in folders_above(path))
 
 
-def size_of(path: str) -> int:
-    """It is 0 for anything but a file."""
+def state_of(path: str) -> str:
+    """It is empty for anything but a file."""
     with contextlib.suppress(OSError):
         if stat.S_ISREG((status := os.stat(path)).st_mode):
-            return status.st_size
-    return 0
+            return f"{status.st_size} {status.st_mtime_ns}"
+    return ""
+
+
+def size_of(path: str) -> int:
+    """It is 0 for anything but a file."""
+    return int(state_of(path).partition(" ")[0] or 0)
 
 
 def _inode_of(folder: str) -> int | None:
