@@ -71,17 +71,43 @@ So the tracer answers for the kernel: the folder is missing until the script mak
 
 - Two runs may ask for one name at once, so a folder is noted before its `mkdir` and again after it, with its inode. If the second note is missing or the inode differs, a restart that finds it is stopped.
 - A folder that replaced one from before the run is not hidden, or `rmtree` would fail where it had succeeded.
-- `rmtree` of a work folder meets hidden ones within it. A call that names its path from an open folder therefore sees them, and the run is stopped at its next call unless they have gone.
 - Folders that items make now count like their files: one that an earlier attempt missed stops the restart.
 
-One rule, that every look gets its earlier answer, would replace the three for left files, missed paths and listings. It was not built. Hiding a file that others have since written to would let `"w"` empty it, and listings would need their entries rewritten in the script's memory.
+## One rule for all that a run makes
+
+Folders were hidden and files were judged, and the seams gave wrong answers: a file that the script found and then replaced, a link, a listing by `find`. Now whatever the script made where nothing was is hidden.
+Two objections had held that back.
+
+- *Hiding a table that other runs have added to would let `"w"` empty it.* So a file is hidden only while it has the size and time with which the script closed it, after its own appends are cut. One that is opened to take what is there, as by SQLite, or that was open for updating at the kill, is never hidden. Those keep the older rules, which stop.
+- *Listings would need rewriting in the script's memory.* They do, but it takes ten lines: a hidden entry is renamed `.`, which every reader skips, so the call's result needs no change. That replaced the rule for walks.
+
+| Also considered | Verdict |
+|---|---|
+| Remove the run's files as a restart begins | A restart that is stopped would have destroyed nineteen iterations' results, and a copy of them all can be terabytes. Only links, which hold no data, are taken back so. |
+| At `rmdir`, remove the hidden entries that the script could not see | They may hold saved items' files. The folder is hidden instead. |
+| Count all changes to a mapped file as the script's | Runs that fill slices of one volume would lose each other's. Only what changes while an `out=` is stored counts. |
+
+A listing that shows exactly what it showed before now passes at once. Before, an old result that the script went on to replace stopped it.
+
+## Items that run again
+
+`if os.path.exists(out): shutil.rmtree(out)` makes the system calls of a search for a free name, so a restart cannot tell that the script would have emptied the folder. What matters is whose files are in it, and nothing showed that for `imap` and `persist`.
+Their workers are now watched as a saved call's are, and the script passes their uses to its tracer.
+
+| Option | Verdict |
+|---|---|
+| Move aside all that a folder holds when the script makes it again | The runs of a sweep share `results`. |
+| Compare the values that `imap` yields | An item that returns its time would stop a sound run, and appends would stay unseen. |
+| **A file that the items read must be as it was, or have been written in this attempt** | Chosen. It replaces the stop at any replaced file, which was needless for each second submission over old results. That stays for ranks and live values, which are not watched. |
+
+A file that one task a call has appended to, from nothing, is copied and removed. With several tasks, nothing shows whose the bytes between their reports are. Those rows come twice, as after a lost worker, and the run is stopped if the script reads them or may have meant to empty their folder.
+
+Rows that `progress=` wrote were cut and not written again. To keep such files as logs would miss buffered rows and lists in memory, so the updates are stored and played again.
+Other threads' calls come in any order, so the only sure moment to miss one is the script's exit.
 
 ## Left open
 
-`if os.path.exists(out): shutil.rmtree(out)` before `os.makedirs(out)` no longer empties the folder in a restart. Its system calls are those of a search for a free name. To show the folder to `rmtree` would remove saved items' files, and get their save refused.
-
-The items of a call with no save find the files that they wrote. An `fn` that skips finished shots is outside the contract, since a lost worker also runs it twice.
-But a sound `imap` can read a file that a later call's item has overwritten. Only tracing all workers of all such calls would show that. To stop every restart that repeats one would stop each script that uses `persist`.
+If the folder that the script removes was there before the run, a restart removes it again with the files that saved items left there, and is then stopped. To spare those would also spare unsaved items' files.
 
 ## Accounts
 
