@@ -70,7 +70,7 @@ A restart that was stopped after the cut destroyed the only copy of the rows, as
 So the tracer answers for the kernel: the folder is missing until the script makes it, and that call succeeds. A file that was made by appending is hidden likewise, for `header=not os.path.exists(path)`. Removing it would lose the rows of another run that has it open.
 
 - Two runs may ask for one name at once, so a folder is noted before its `mkdir` and again after it, with its inode. If the second note is missing or the inode differs, a restart that finds it is stopped.
-- A folder that replaced one from before the run is not hidden, or `rmtree` would fail where it had succeeded.
+- A folder that replaced one from before the run is not itself hidden, or `rmtree` would fail where it had succeeded.
 - Folders that items make now count like their files: one that an earlier attempt missed stops the restart.
 
 ## One rule for all that a run makes
@@ -105,9 +105,7 @@ A file that one task a call has appended to, from nothing, is copied and removed
 Rows that `progress=` wrote were cut and not written again. To keep such files as logs would miss buffered rows and lists in memory, so the updates are stored and played again.
 Other threads' calls come in any order, so the only sure moment to miss one is the script's exit.
 
-## Left open
-
-If the folder that the script removes was there before the run, a restart removes it again with the files that saved items left there, and is then stopped. To spare those would also spare unsaved items' files.
+If the folder that the script removes was there before the run, a restart removed it again with saved items' files, and was then stopped. What is neither the script's nor an unsaved item's is now hidden until the folder has been made again.
 
 ## Accounts
 

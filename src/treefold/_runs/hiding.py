@@ -21,11 +21,15 @@ _LENGTH_AT, _KIND_AT, _NAME_AT, _A_FOLDER = 16, 18, 19, b"\4"
 
 
 class Hiding:
-    def __init__(self, note: Callable[[str, int], None]) -> None:
-        """`note` keeps a folder's inode for later attempts."""
+    def __init__(self, note: Callable[[str, int, bool], None]) -> None:
+        """`note` keeps a folder's inode for later attempts, and whether it is `renewed`."""
         self._keep = note
         self.folders: dict[str, int] = {}
         """The last notes of all attempts."""
+        self.renewed: dict[str, int] = {}
+        """Likewise, of those that have taken the place of one from before the run."""
+        self._spared: dict[str, set[str]] = {}
+        """What is hidden in each of them, until the script has removed it and made it again."""
         self._hidden: dict[str, str] = {}
         """With each file's state."""
         self._holders: set[str] = set()
@@ -49,6 +53,18 @@ class Hiding:
             elif inode != _NOT_OURS and os.path.lexists(path):
                 self._unsure.add(path)
 
+    def spare(self, is_anothers: Callable[[str], bool]) -> None:
+        for folder in (path for path, inode in self.renewed.items() if inode == _inode_of(path)):
+            paths = (path for path in _paths_in(folder) if path not in self.renewed and path not in self._hidden)
+            self._spared[folder] = {*filter(is_anothers, paths)}
+            for path in self._spared[folder]:
+                self.hide(path)
+
+    def files_out_of_sight(self) -> Iterator[str]:
+        for top in [path for path in self._hidden if not self.hides(os.path.dirname(path))]:
+            yield top
+            yield from (os.path.join(folder, name) for folder, _, names in os.walk(top) for name in names)
+
     def is_hidden(self, path: str) -> bool:
         """Only while it stays as it was. The tracer sees neither `utime` nor what others do."""
         if path in self._hidden and not (os.path.lexists(path) and state_of(path) == self._hidden[path]):
@@ -65,12 +81,16 @@ class Hiding:
             self._met.add(path)
         if not self.hides(os.path.dirname(path) if creates else path):
             return None
+        for each in (path, *folders_above(path)) if self._spared else ():
+            if each in self._spared.get(folder := os.path.dirname(each), ()) and not self.hides(folder):
+                self._met.add(path)  # An old file may have had its name.
         self.denied.add(path)
         return Skipped(errno.ENOENT)
 
     def show(self, *paths: str) -> None:
         for path in paths:
             if self._hidden.pop(path, None) is not None:
+                self.show(*self._spared.pop(path, ()))
                 with contextlib.suppress(OSError):  # Python's imports list a folder again only if its time has moved.
                     os.utime(os.path.dirname(path))
 
@@ -97,20 +117,21 @@ class Hiding:
 
     def note_mkdir(self, path: str) -> Verdict:
         """Only the outcome tells whose it is, since two runs may ask for one name."""
-        if is_among(path, self._removed) or not os.path.isdir(os.path.dirname(path)):
+        if path in self._removed:
+            return lambda error: None if error else self._keep(path, _inode_of(path) or _UNSURE, True)
+        if not os.path.isdir(os.path.dirname(path)):
             return None
         self._note(path, _UNSURE)
         return lambda error: self._note(path, _NOT_OURS if error else _inode_of(path) or _UNSURE)
 
     def note_rmdir(self, path: str) -> Verdict:
         """Another's folder may then get its name and its inode."""
-        with contextlib.suppress(OSError):
-            paths = [f"{path}/{name}" for name in os.listdir(path)] if path in self._holders else []
-            if paths and all(map(self.is_hidden, paths)):  # The script will make those again, and remove them.
-                self.hide(path)
-                self.denied.add(path)
-                self._removed.update([path] * (self.folders.get(path, _NOT_OURS) == _NOT_OURS))
-                return Skipped(0)
+        paths = _paths_in(path) if path in self._holders else []
+        if paths and all(map(self.is_hidden, paths)):  # The run will make those again.
+            self.hide(path)
+            self.denied.add(path)
+            self._removed.update([path] * (self.folders.get(path, _NOT_OURS) == _NOT_OURS))
+            return Skipped(0)
 
         def returned(error: int) -> None:
             if not error and self.folders.get(path, _NOT_OURS) == _NOT_OURS:
@@ -130,7 +151,7 @@ class Hiding:
 
     def _note(self, path: str, inode: int) -> None:
         self.folders[path] = inode
-        self._keep(path, inode)
+        self._keep(path, inode, False)
 
 
 def folders_above(path: str) -> Iterator[str]:
@@ -153,6 +174,12 @@ def state_of(path: str) -> str:
 def size_of(path: str) -> int:
     """It is 0 for anything but a file."""
     return int(state_of(path).partition(" ")[0] or 0)
+
+
+def _paths_in(folder: str) -> list[str]:
+    with contextlib.suppress(OSError):
+        return [os.path.join(folder, name) for name in os.listdir(folder)]
+    return []
 
 
 def _inode_of(folder: str) -> int | None:

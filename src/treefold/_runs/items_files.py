@@ -32,6 +32,8 @@ class ItemsFiles:
         self._at_the_start: dict[str, str] = {}
         self._last_added: dict[str, ItemsUse] = {}
         """To each file, by earlier attempts."""
+        self._outputs: set[str] = set()
+        """Of earlier attempts."""
         self._read: set[tuple[int, str]] = set()
         self._written: set[tuple[int, str]] = set()
         self._renewed: set[str] = set()
@@ -44,12 +46,17 @@ class ItemsFiles:
             self._earlier.setdefault(use.call, {})[path := os.fsdecode(use.path)] = use
             if use.how in (BEGAN, APPENDED):
                 self._last_added[path] = use
+            if use.how not in (READ, LOOKED):
+                self._outputs.add(path)
             if path not in self._at_the_start:
                 self._at_the_start[path] = state_of(path)
 
     def only_theirs(self) -> list[str]:
         """Those that can be removed, since the items will make them again."""
         return sorted(path for path, use in self._last_added.items() if use[1:3] == (BEGAN, state_of(path)))
+
+    def has_written(self, path: str) -> bool:
+        return path in self._outputs
 
     def note(self, call: int, how: str, state: str, path: str) -> None:
         key = call, path
@@ -68,9 +75,9 @@ class ItemsFiles:
             self._written.add(key)
         elif how in (WROTE, RENEWED):
             self._renewed.update([path] * (how == RENEWED))
-            self._written.add(key)
-            if key not in self._read:
+            if key in self._written:
                 return
+            self._written.add(key)
         self._keep(ItemsUse(call, how, state, os.fsencode(path)))
 
     def begin_a_call(self) -> None:
