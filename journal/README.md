@@ -126,6 +126,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Nodes are tied to their launcher by their standard input](launching.md)
 - [A node with no workers](heads.md)
 - [The head as a gateway](gateway.md)
+- [The head's load, and calls at the peak](the-heads-load.md)
 - [Nodes on demand](nodes-on-demand.md)
 - [Nodes on a Dask or Ray cluster](dask-and-ray.md)
 - [One abi3 wheel, and a build without C where nodes cannot run](installing.md)

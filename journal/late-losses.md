@@ -125,7 +125,7 @@ Only one stream for each node, shared by all callers, or dialling only the nodes
 ## A drain and a job that winds down
 
 The driver stopped judging nodes once a job needed no more items, so a drained node that held pieces was never released. It waited for other nodes' begun items. It now leaves once it runs nothing itself.
-The slowest 1% of 100 callers' calls under losses were not timed, since the machine was too busy.
+The slowest 1% of 100 callers' calls under losses were timed [later](the-heads-load.md).
 
 ## Questions for separate machines
 
