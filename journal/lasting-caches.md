@@ -83,7 +83,7 @@ They are too noisy to show where the rest goes. A checkpoint's worker stops at e
 In a separate run of one shot on one worker, four calls with changing models took 65, 1.8, 1.7 and 2.3 s. Of the last three, 0.06 to 0.15 s went to checking that the solver was still right.
 
 On 32 idle cores, in three turns each, an iteration with the cached solver went from 11.8 s at `e7ff702b` to 1.89 at `caae00b2`. Dask took 1.63 and the math 1.31, so our overhead is 1.8 times Dask's, where the aim was half.
-With `checkpoint=` it went from 8.5 to 2.81, for 1.77 without: 59% more, where the aim was 5%.
+With `checkpoint=` it went from 8.5 to 2.81, for 1.77 without: 59% more, where the aim was 5%. [A later profile](what-an-iteration-costs.md) has the parts.
 
 ## Why a started program does not last
 
