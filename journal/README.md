@@ -173,6 +173,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [The baseline](baseline.md)
 - [Figures up to 874b21c, against their targets](earlier-figures.md)
 - [Whole inversions, and the timings at 4a6bdf5a](whole-inversions.md)
+- [What a warm iteration still costs](what-an-iteration-costs.md)
 - [The timings at 3f345e7c](final-timings.md)
 - [The timings at 965ef0d8](closing-timings.md)
 - [Figures that were not timed again](figures-not-timed-again.md)
