@@ -48,6 +48,8 @@ Seven of the 9,000 had no verdict when their run was stopped, and it did not rec
 We played the 73 that have 30 nodes or more, and 72 passed, in at most 35 s of processor time each. The other is 508061848, an `imap` of 2,048 items on 1,000 nodes with links of 277 kB/s.
 It is no livelock: it delivered about 12 runs in each 20 s, and we stopped it at the 69th. **It has no verdict, and a second slow seed has not been found.**
 
+With these mends, 4,487 of the 9,000 ran again, each with a limit on its processor time. All but 508061848 passed, in at most about 35 s. The others have not run again.
+
 ## The cases
 
 534 programs that treefold once got wrong ran at c2edeafa, at a load of 140, and five more need a newer Python. Twelve failed.
