@@ -16,6 +16,9 @@ from treefold._engine.node.relayed import Relayed
 from treefold._engine.node.set_aside import SetAside
 from treefold._engine.node.shifted import RecentBuffers, Source, pieces_of
 from treefold._engine.node.spare_cores import SpareCores
+from treefold._system.threads import unawaited
+
+LEAST_EXPECTED_BYTES = 1 << 30  # the pages of less add under 0.2 s to a broadcast
 
 
 def units(start: int, stop: int) -> int:
@@ -69,7 +72,7 @@ class BlockStore:
     def __init__(self, memory: int, chores: Executor) -> None:
         self._storage = Storage(memory, chores, for_values=False)
         self._pages = PagesAhead(self._storage, chores, self._trim_unwritten)
-        self._spare_bytes = 0
+        self._chores, self._spare_bytes = chores, 0
         self.read_only_fds = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY) for fd in self._storage.fds]
         self.changed = threading.Condition()
         """Guards every block, `relayed`, and the fetches' own state."""
@@ -81,6 +84,8 @@ class BlockStore:
         self.link_rate = 0.0
         """The fastest that any job's chunks have come, in bytes a second on the wire."""
         self._blocks: dict[BlockKey, Block] = {}
+        self._new: dict[BlockKey, None] = {}
+        """Those of them that have come since the node last had no job."""
 
     def get(self, keys: list[BlockKey]) -> list[Block]:
         for key in keys:
@@ -92,7 +97,7 @@ class BlockStore:
         fresh = {key: segment for key, segment in new.items() if segment.is_fresh and is_large}
         needs = dict(zip(fresh, self._pages.begin(list(fresh.values())), strict=True))
         for key, segment in new.items():
-            self._blocks[key] = Block(key, segment, needs.get(key, []))
+            self._blocks[key], self._new[key] = Block(key, segment, needs.get(key, [])), None
         return [self._blocks[key] for key in keys]
 
     def held(self, keys: list[BlockKey]) -> list[Block]:
@@ -103,6 +108,7 @@ class BlockStore:
             if segment := self._intact_in_memory(key):
                 self.set_aside.evicted(key, segment, busy)
             self._blocks.pop(key, None)  # there may have been no room for it
+            self._new.pop(key, None)
         self.set_aside.write_ahead(self._intact_in_memory)
 
     def _intact_in_memory(self, key: BlockKey) -> Segment | None:
@@ -113,6 +119,14 @@ class BlockStore:
         """Evicted blocks keep their pages in free memory: on their way to the disk, or for the next model."""
         self._spare_bytes = free_bytes + coming_bytes
         self._storage.memory.trim(self._spare_bytes - self._trim_unwritten())
+        if self._new and not self.listeners:
+            self._expect_another_model()
+
+    def _expect_another_model(self) -> None:
+        """An inversion's first calls have no old model's pages to take. So an idle node makes some."""
+        sizes, self._new = [key[1] for key in self._new if self._intact_in_memory(key)], {}
+        if sum(sizes) >= LEAST_EXPECTED_BYTES:
+            unawaited(self._chores.submit(self._storage.memory.stock, sizes, lambda: not self.listeners))
 
     def _trim_unwritten(self) -> int:
         """The inputs that evict a block may leave no memory free, but they take a while to fill their own room."""
