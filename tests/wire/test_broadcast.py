@@ -220,6 +220,12 @@ def test_a_model_that_shrinks_gets_larger_chunks():
     ]
 
 
+@pytest.mark.parametrize(("nodes", "sizes"), [(4, [4 * MIB, 8 * MIB]), (16, [2 * MIB, 2 * MIB])])
+def test_a_large_model_that_shrinks_has_the_largest_chunks_from_the_first_call(nodes, sizes):
+    noise = make_model("noise", MIB, 0).data.cast("B")[:MIB]
+    assert [choose_chunk_bytes([block] * 2000, nodes, 62e6) for block in (noise, MODEL[:MIB])] == sizes
+
+
 @pytest.mark.parametrize(("rate", "round_trip_s"), [(1e6, 1e-4), (1e9, 1e-4), (1e7, 0.04), (1e9, 0.04)])
 def test_the_window_covers_a_round_trip_and_little_more(rate, round_trip_s):
     window = RequestWindow(192 * KIB, RoundTrips(round_trip_s, round_trip_s))
