@@ -9,7 +9,7 @@ import functools
 import os
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from blake3 import blake3
@@ -97,9 +97,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.awkward_links", description=__doc__)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES, help="(all)")
     parser.add_argument("--calls", type=positive, default=4, help="on each cluster (4)")
+    parser.add_argument("--mb", type=positive, help="each way (the case's)")
     args = parser.parse_args()
     for name in args.cases:
-        overheads, digests = zip(*run(CASES[name], args.calls), strict=True)
+        case = replace(CASES[name], mb=args.mb or CASES[name].mb)
+        overheads, digests = zip(*run(case, args.calls), strict=True)
         print(f"{name}:", *(f"{each:.2f}" for each in overheads), blake3(b"".join(digests)).hexdigest(4), flush=True)
 
 

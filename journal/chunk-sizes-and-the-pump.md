@@ -82,9 +82,31 @@ The two versions took turns three times, on 32 idle cores. Each figure is a clus
 
 **Only the last row meets its aim.** A gains a third and B perhaps a sixth. C, D and E are within a few per cent of where they were.
 
+## Where it could lose
+
+`benchmarks.awkward_links`, with the versions in turn three times on 32 idle Zen 3 cores. First calls are medians, and later ones each turn's median, in seconds of overhead.
+Every result had the tree's bits where sampled, and the digests of whole results were the same in both versions.
+
+| Case | First call, `e7ff702b` | Now | Later calls, `e7ff702b` | Now |
+|---|---|---|---|---|
+| 64 nodes | 6.07 | 2.55 | 1.06, 1.28, 1.23 | 1.26, 1.57, 0.98 |
+| That again, with six calls | 7.66 | 2.47 | 1.44, 1.09, 1.05 | 1.02, 1.00, 0.95 |
+| Racks | 2.44 | 1.28 | 0.80, 0.88, 0.59 | 0.57, 0.57, 0.49 |
+| Delay and loss | 1.87 | 1.18 | 1.45, 0.98, 1.07 | 0.74, 0.85, 0.58 |
+| 1,000 arrays | 1.83 | 1.15 | 0.83, 0.80, 0.50 | 0.64, 0.60, 0.51 |
+| Two cores | 1.33 | 0.88 | 0.39, 0.38, 0.31 | 0.37, 0.38, 0.33 |
+| That again, with six calls | 1.23 | 0.75 | 0.40, 0.39, 0.35 | 0.34, 0.32, 0.32 |
+| A busy neighbour | 8.64 | 5.67 | 3.41, 3.55, 2.79 | 3.35, 3.34, 3.16 |
+| That again | 7.91 | 5.11 | 3.81, 4.01, 3.24 | 3.49, 3.12, 3.23 |
+| Little memory | 1.49 | 1.24 | 0.72, 0.79, 0.57 | 0.64, 0.61, 0.53 |
+| One pair of hosts, no throttle | 0.97 | 0.96 | 0.55, 0.55, 0.55 | 0.53, 0.60, 0.57 |
+
+We found no loss beyond the noise. The host held the cores back for 2 to 26 s a turn, so we ran the three doubtful cases again, on another machine.
+The comparison is of whole versions, and does not say what the chunks' sizes gave. We did not measure a node's peak in the case with little memory.
+With no throttle, a call moves 800 MB in 0.57 s with all its other work, which is 11 Gbit/s.
+
 ## Next
 
 - Check that the gauge reaches the 524 MB/s at which a frame has 1 MiB.
 - Let the gauge learn within a first call, and from a round. A round's present rate will not do, since it counts chunks of zeros that never travel.
-- Not checked: 64 nodes, racks, delay and loss, 1,000 small arrays, nodes of two cores, and links with no throttle.
 - One connection carries 15 to 17 Gbit/s, so 100 Gbit/s needs six to eight lanes. A relay would open, hash and seal 12.5 GB/s, which by [its profile](fast-links.md#the-limit-is-the-middle-nodes-cores) is about 30 Zen 3 cores.

@@ -34,6 +34,51 @@ The round takes 0.43 s for the link's 0.32. Noise is broadcast in 1.8 to 1.9 s f
 
 Four nodes are few. On eight, with 200 MB or less, [MPI is ahead](../docs/performance.md#fast-links). Dask and Ray did not run with noise.
 
+### Where the rest goes
+
+`benchmarks.timeline --cold` on that job, in milliseconds, from one cluster for each model:
+
+| Step | Limit | First call | Later calls |
+|---|---|---|---|
+| Packing, and the first names | 0 | 206 to 215 | 30 to 51 |
+| The broadcast, smooth | 552 | 1,337 | 1,388, 1,547, and 1,181 in the fourth |
+| The broadcast, noise | 1,600 | 2,029 | 1,794 to 2,027 |
+| Loading the job, and starting the guards' tracer | 0 | 165 to 248 | Up to 23 |
+| `fn` beyond its sleep, which multiplies 400 MB twice | 0 | 290 | 120 to 290 |
+| Between items, where a first call makes its results' pages | 0 | 240 to 271 | 7 to 15 |
+| Storing and adding | 0 | 83 | 48 to 95 |
+| The round, with its plan | 320 | 422 to 437 | 416 to 483 |
+
+So hashing the model holds up little. In a smooth broadcast a node spends 0.8 s of processor on decoding, 0.8 on hashing, 0.4 on pages and up to 1.1 on the cipher and sending.
+With timers on, those steps took up to five times as long on the clock, so threads mostly wait, for the GIL or the kernel.
+
+Two changes came of it. These are the seconds of the smooth broadcast alone, with a pause of 1 s before each call, and switches in turn on new clusters:
+
+| | First call | Second | Third | Fourth |
+|---|---|---|---|---|
+| Before | 1.11, 1.20, 1.19 | 1.11, 1.29, 1.22 | 1.02, 1.09, 1.11 | 0.74, 0.76, 0.75 |
+| Chunks of 8 MiB for 4 | 1.01, 0.97, 1.04 | 0.97, 0.95, 0.99 | 0.95, 1.04, 0.97 | 0.73, 0.73, 0.73 |
+| An idle node makes the next model's pages | 1.18, 1.21, 1.39 | 0.78, 1.36, 0.74 | 0.76, 0.78, 0.74 | 0.77, 0.77, 0.77 |
+| **Both** | 0.99, 1.04, 1.06 | 0.73, 0.75, 0.72 | 0.71, 0.72, 0.75 | 0.72, 0.73, 0.72 |
+| Both, and names in nine instalments | 1.03, 1.08, 1.04 | 0.75, 0.78, 0.72 | 0.75, 0.73, 0.74 | 0.74, 0.77, 0.73 |
+| Chunks of 8 MiB, and pages in stretches of 64 MiB for 16 | 1.00, 0.95, 0.93 | 0.94, 0.98, 0.91 | 0.90, 0.96, 0.87 | 0.78, 0.77, 0.72 |
+
+- **Larger chunks** are only for inputs that shrink by half and would have had 4 MiB. By arithmetic they add 1% at 1 Gbit/s, which we did not time.
+- **The pages** go to the pool, within its limit and for its 30 s, and only after 1 GiB of new inputs. Until then the fourth call was the first to have an old model's.
+  The work moves into the caller's pause, 0.4 s of it for 2 GB. A caller with no pause gains nothing, and one with a single call has it done for nothing. We timed neither.
+- Longer stretches gain too little to risk the pacing that [16 nodes need](one-calls-timeline.md#the-drain-is-new-pages).
+- One cluster each on a noisy host showed no clear gain from encoding further ahead, 2 MiB unsent, a heap that is never trimmed, four threads for pages, a larger window, two lanes or a relay's larger store.
+
+The whole inversion, in turn on another machine, with the same digests:
+
+| Seconds for the calls | Before | With both |
+|---|---|---|
+| Smooth | 18.08 (on a busy host), 16.69, 15.98 | 15.87, 15.13, 15.25 |
+| Noise | 19.33, 19.44, 19.40 | 19.47, 19.33, 19.20 |
+
+**The goal is still missed:** 1.33 and 1.23 times the limit. Noise gains nothing that shows. Those checkouts had no bytecode, so both started in 1.4 to 2.3 s. With it, the start took 0.69 to 1.05 s.
+What is left with a smooth model is 0.8 s more in the first call, and in each call 0.25 s of broadcast, 0.3 of `fn` and adding, and 0.1 of the round.
+
 ### Choosing the peers' variants
 
 Each made two calls with a smooth model, once, and we took the best second call. That is all the tuning that they had for this link.

@@ -37,6 +37,7 @@ LOCAL = [
 ]
 ON_THE_TEST_BED = [
     "apertures --layout 2x1 --model-mb 4 --shots 8 --seconds 0.01 --runs 1",
+    "awkward_links --cases no-throttle --mb 4 --calls 1",
     "broadcast --nodes 2 --model-mb 4 --runs 1",
     "churn lost --nodes 2 --ideal-s 1 --item-s 0.1 --notice 10",
     "crowd --users 2 --nodes 2 --workers 1 --seconds 3 --shot-s 0.01 --think-s 0.1 --items 4 --environments 2",
