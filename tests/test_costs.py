@@ -2,6 +2,7 @@
 
 import functools
 import json
+import math
 import operator
 import os
 import time
@@ -30,10 +31,10 @@ class Start(NamedTuple):
     node: int
 
 
-def began_at(item):
-    """The last item is as long as a worker's share of all the others."""
+def began_at(called_at, item):
+    """The last item is as long as a worker's share of all the others. If a busy machine stretches those, it grows."""
     now = time.monotonic()
-    time.sleep(0.8 if item == 63 else 0.05)
+    time.sleep(max(0.8, (now - called_at) / 2) if item == 63 else 0.05)
     return [Start(now, os.getpid(), os.getppid())]
 
 
@@ -70,13 +71,16 @@ def test_bad_costs_are_refused(cluster, costs, error, text):
 
 
 def test_a_long_item_begins_early_once_its_cost_is_known(cluster, tmp_path):
-    unknown = treefold.map_reduce(began_at, operator.add, range(64), cluster=cluster)
+    def new_fn():
+        return functools.partial(began_at, time.monotonic())
+
+    unknown = treefold.map_reduce(new_fn(), operator.add, range(64), cluster=cluster)
     assert items_begun_before_the_last(unknown, "node") > 16
     treefold.last_report().save(tmp_path / "job.json")
     saved = json.loads((tmp_path / "job.json").read_text())["item_costs"]
     assert len(saved) == 64 and min(saved) >= 0.05 and saved[63] >= 0.8
-    assert items_begun_before_the_last(cluster.map_reduce(began_at, operator.add, range(64)), "worker") < 8
-    given = cluster.map_reduce(lambda item: began_at(item), operator.add, range(64), costs=saved)
+    assert items_begun_before_the_last(cluster.map_reduce(new_fn(), operator.add, range(64)), "worker") < 8
+    given = cluster.map_reduce(lambda item: began_at(math.inf, item), operator.add, range(64), costs=saved)
     assert items_begun_before_the_last(given, "worker") < 8
 
 

@@ -15,6 +15,7 @@ from traced_job import MB, wait_until
 import treefold
 from testbed.cluster import _connect
 from testbed.driver import Driver, DriverExited, kept
+from tests.deadlines import PUT_OFF_S, restore_deadlines
 
 
 def submit_and_keep(cluster, *args, **options):
@@ -32,7 +33,7 @@ def start_a_child(trace, item):
 ENDINGS = {
     "driver_killed": ({}, lambda driver: driver.process.kill(), DriverExited),
     "cancel": ({"call": submit_and_keep}, lambda driver: driver.run(lambda: kept()["job"].cancel()), CancelledError),
-    "timeout": ({"timeout": 12}, lambda _: None, treefold.JobTimeout),
+    "timeout": ({"timeout": PUT_OFF_S + 12}, lambda driver: driver.run(restore_deadlines), treefold.JobTimeout),
     "ctrl_c": (
         {"call": main_thread.map_reduce},
         lambda driver: driver.process.send_signal(signal.SIGINT),

@@ -12,7 +12,10 @@ import pytest
 from call_log import Log, fail, start_of
 
 import treefold
+from tests.deadlines import PUT_OFF_S, restore_deadlines
 from tests.patience import long_patience
+from treefold._engine.core import ranges
+from treefold._engine.core.job.coordinator import Coordinator
 
 BAD = 777
 
@@ -161,9 +164,23 @@ def test_a_background_program_is_reaped_and_outlives_other_workers(cluster, tmp_
     assert cluster.map_reduce(fn, operator.add, range(2), scratch=True, timeout=60) == 2
 
 
-def test_a_timeout_counts_each_mapped_item_once(cluster):
+def test_a_timeout_counts_each_mapped_item_once(cluster, monkeypatch):
+    def fn(item):
+        time.sleep(1000 * (item == 3))
+        return item
+
+    def watch(coordinator, now, decide=Coordinator.decide):
+        """The last item's task may have begun with others, which do not count as done before it ends."""
+        tasks = (task for member in coordinator.members.values() for task in member.heard.running)
+        done = coordinator._roster.done()
+        if any(task.item == 3 and ranges.size(ranges.union(done, [task.span])) == 4 for task in tasks):
+            monkeypatch.undo()
+            restore_deadlines()
+        return decide(coordinator, now)
+
+    monkeypatch.setattr(Coordinator, "decide", watch)
     with pytest.raises(treefold.JobTimeout, match="with 3 of 4 items mapped"):
-        cluster.map_reduce(lambda item: time.sleep(100 * (item == 3)) or item, operator.add, range(4), timeout=8)
+        cluster.map_reduce(fn, operator.add, range(4), timeout=PUT_OFF_S + 8)
 
 
 @pytest.mark.parametrize("option", [{"retries": -1}, {"retries": True}, {"retries": 1.5}, {"threads_per_worker": True}])

@@ -10,6 +10,7 @@ import pytest
 from traced_job import wait_until
 
 import treefold
+from tests.deadlines import PUT_OFF_S, restore_deadlines
 
 
 def counting(folder):
@@ -68,8 +69,9 @@ def test_a_killed_check_is_run_again(start, victim, tmp_path):
 
 
 def test_the_timeout_covers_the_check(start, tmp_path):
-    job = start(timeout=5)
+    job = start(timeout=PUT_OFF_S + 5)
     checker(tmp_path)
+    restore_deadlines()
     with pytest.raises(treefold.JobTimeout):
         job.result(60)
 

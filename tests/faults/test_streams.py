@@ -99,20 +99,33 @@ def test_every_node_maps_early_although_the_stream_fills_the_callers_link(stage)
     stage.finish()
 
 
-def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(stage):
-    """What is left of the stream once every node waits for it cannot come faster than the link."""
+def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(new_stage):
+    """What is left of the stream once every node waits for it cannot come faster than the link.
+
+    A node has one worker, so its wait and its items' costs fit in the call only if no moment counts for both.
+    """
+
+    def have_all_waited(cluster):
+        runs = [*cluster._session.runs.values()]
+        members = [member for run in runs for member in [*run.coordinator.members.values()]]
+        return bool(members) and all(member.heard.work.for_streams_s > 1 for member in members)
+
+    with long_patience():  # or a stalled node's items would have two costs
+        stage = new_stage()
     for seed in range(2):
-        began, earlier = time.monotonic(), len(stage.trace.read("started"))
+        earlier = len(stage.trace.read("started"))
         with held_back(stage.cluster, stage.trace):
             stage.start(StreamedJob(seed, item_s=0.01), read=lambda model, row: read_rows(np.asarray(model), row))
             stage.wait_for(lambda n=earlier: {each[0] for each in stage.trace.read("started")[n:]} == {*stage.hosts})
-            time.sleep(1)  # A worker notes its start just before it begins to wait.
+            stage.wait_for(lambda: stage.cluster.run(have_all_waited))
             least_s = (BULK - stage.sent()[DRIVER]) * 8 / (MBIT * 1e6)
         report = stage.finish()
-        waited_s = min(node.idle_s["streams on their way"] for node in report.nodes)
-        assert max(report.item_costs) < 1
-        assert least_s < waited_s < time.monotonic() - began - max(report.item_costs)
-    assert {row for _, row, _ in stage.trace.read("started")[earlier:][:4]} == {0, 16, 32, 48}
+        call_s, started = report.wall_s - report.phases_s["prepare"], stage.trace.read("started")[earlier:]
+        costs = {host: [report.item_costs[row] for where, row, _ in started if where == host] for host in stage.hosts}
+        assert min(map(max, costs.values())) < 1  # All have waited for longer, but any one may have been stalled.
+        for host, own in costs.items():
+            assert least_s < stage.node_report(report, host).idle_s["streams on their way"] < call_s - sum(own)
+    assert {row for _, row, _ in started[:4]} == {0, 16, 32, 48}
 
 
 def kill_its_worker(stage, host):

@@ -39,14 +39,17 @@ def test_a_retry_has_a_new_worker(options):
 
 @pytest.mark.parametrize("options", [{}, {"on_error": lambda *_: 0}], ids=["plain", "on_error"])
 def test_an_outage_on_every_node_is_waited_out(cluster, tmp_path, options):
-    """It begins after a success, since a job in which nothing has succeeded soon fails. Item 10 may be begun first."""
+    """It begins after a success, since a job in which nothing has succeeded soon fails. Item 10 may be begun first.
+
+    It lasts until 15 workers have failed, but on a slow machine only for half of the minute that a job waits.
+    """
 
     def fn(item):
-        if item == 10:
+        if item == 10 and not outage.exists():
             while not succeeded.exists():
                 time.sleep(0.01)
-            (marks / "outage").touch()
-        if (marks / "outage").exists() and len(os.listdir(marks)) < 16:
+            outage.touch()
+        if outage.exists() and len(os.listdir(marks)) < 15 and time.time() < outage.stat().st_mtime + 30:
             (marks / f"failed {os.getpid()}").touch()
             raise OSError("stale mount")
         return 1
@@ -55,7 +58,7 @@ def test_an_outage_on_every_node_is_waited_out(cluster, tmp_path, options):
         if progress.items_done:
             succeeded.touch()
 
-    succeeded, marks = tmp_path / "succeeded", tmp_path / "marks"
+    succeeded, outage, marks = tmp_path / "succeeded", tmp_path / "outage", tmp_path / "marks"
     marks.mkdir()
     assert cluster.map_reduce(fn, operator.add, range(40), progress=note, timeout=200, **options) == 40
 

@@ -17,6 +17,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.deadlines import PUT_OFF_S, restore_deadlines
 from treefold._ops import thread_pools
 from treefold._shipping.pack import questions
 
@@ -329,7 +330,7 @@ def test_every_node_gets_one_text_of_a_module_that_is_edited(packed, write_modul
 # The last step of a submitted job
 
 
-@pytest.mark.parametrize("timeout", [None, 5])
+@pytest.mark.parametrize("timeout", [None, PUT_OFF_S + 5], ids=["None", "5"])
 def test_the_nodes_are_free_during_the_last_step(cluster, gate, tmp_path, timeout):
     def slow_on_initial(a, b):
         if a is None:
@@ -341,6 +342,7 @@ def test_the_nodes_are_free_during_the_last_step(cluster, gate, tmp_path, timeou
     while not job.done() and (not (tmp_path / "begun").exists() or cluster.status()[0]["jobs"]):
         time.sleep(0.01)
     if timeout:
+        restore_deadlines()
         assert isinstance(job.exception(), treefold.JobTimeout)
     else:
         gate.open()
