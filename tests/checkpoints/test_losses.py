@@ -16,6 +16,7 @@ import psutil
 import pytest
 
 import treefold
+from tests.deadlines import PUT_OFF_S, restoring_at
 from treefold._driver.saver import Saver
 from treefold._launch.local import LocalNodes
 from treefold._libraries.arithmetic import processor
@@ -287,7 +288,7 @@ def test_progress_and_the_timeout_go_on_while_a_resuming_call_waits_for_a_node(
         try:
             if ending == "timeout":
                 with pytest.raises(treefold.JobTimeout, match="waiting for the nodes"):
-                    resume(cluster, timeout=1)
+                    resume(cluster, progress=restoring_at("the nodes"), timeout=PUT_OFF_S + 1)
             elif ending == "callback's error":
                 with pytest.raises(ValueError, match="from the callback"):
                     resume(cluster, progress=note)

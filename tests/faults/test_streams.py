@@ -105,6 +105,9 @@ def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(new_stage):
     A node has one worker, so its wait and its items' costs fit in the call only if no moment counts for both.
     """
 
+    def read_all(model, row):
+        return read_rows(np.asarray(model), row)
+
     def have_all_waited(cluster):
         runs = [*cluster._session.runs.values()]
         members = [member for run in runs for member in [*run.coordinator.members.values()]]
@@ -115,7 +118,8 @@ def test_a_wait_is_no_cost_and_whole_reads_get_no_waves(new_stage):
     for seed in range(2):
         earlier = len(stage.trace.read("started"))
         with held_back(stage.cluster, stage.trace):
-            stage.start(StreamedJob(seed, item_s=0.01), read=lambda model, row: read_rows(np.asarray(model), row))
+            # With no hint, the second call would be dealt by the first one's times, and so by any stall in that.
+            stage.start(StreamedJob(seed, item_s=0.01), read=read_all, costs=[1] * ROWS)
             stage.wait_for(lambda n=earlier: {each[0] for each in stage.trace.read("started")[n:]} == {*stage.hosts})
             stage.wait_for(lambda: stage.cluster.run(have_all_waited))
             least_s = (BULK - stage.sent()[DRIVER]) * 8 / (MBIT * 1e6)

@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 
 import treefold
+from tests.deadlines import PUT_OFF_S, restoring_at
 from tests.memory.gauge import wait_until
 from tests.sharing.gates import Gates
 from treefold._driver import links
@@ -69,11 +70,11 @@ def test_a_job_waits_for_its_first_node_and_outlasts_the_loss_of_all(start, tmp_
 
 
 def test_a_waiting_job_times_out_or_is_cancelled(start, tmp_path):
-    head = start()
+    head, watch = start(), restoring_at("nodes to join")
     with treefold.Cluster(head.address) as cluster:
         for options in ({}, {"checkpoint": tmp_path / "saves"}):
             with pytest.raises(treefold.JobTimeout, match="waiting for nodes to join the cluster"):
-                cluster.map_reduce(abs, operator.add, range(4), timeout=1, **options)
+                cluster.map_reduce(abs, operator.add, range(4), progress=watch, timeout=PUT_OFF_S + 1, **options)
             job = cluster.submit(abs, operator.add, range(4), **options)
             wait_until(lambda: job.id in str(calls(cluster)))  # noqa: B023
             command("cancel", job.id, head.address)
