@@ -34,7 +34,7 @@ Planted bugs still fail the count, the wait, the long item and the plain outage.
 
 The job that warms a stage of the fault tests is of the same kind as the job under test. On a loaded machine its times are remembered, and could make the shares uneven. In four such runs they did not.
 
-About 1,200 tests of faults, nodes, sharing, the wire, ranks and reports then ran, 5 to 13 at once on four cores, while a script stopped their processes for 50 to 300 ms. Three failed, each when processes were starved:
+About 1,300 tests of faults, nodes, sharing, the wire, ranks and reports then ran, 5 to 13 at once on four cores, while a script stopped their processes for 50 to 300 ms. Three failed, each when processes were starved:
 
 - a node's drain did not begin within 60 s;
 - a repeat's eight failures outlasted the minute of an outage, since each new worker took 10 s;
