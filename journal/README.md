@@ -158,6 +158,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Tests of faults on a host that stalls processes](steady-fault-tests.md)
 - [Tests of nodes, sharing, launchers and memory on a busy machine](steady-node-tests.md)
 - [Races that last a millisecond](short-races.md), in the tests of [users' code](short-races-usercode.md), [answers](short-races-answers.md), [stores](short-races-stores.md), [faults](short-races-faults.md) and [nodes](short-races-nodes.md)
+- [The last clocks in the tests](clocks-in-tests.md)
 - [The closing checks: soaks, seeds and cases](closing-checks.md)
 - [A record of the new features under faults](record-of-the-new-features.md)
 - [A second reading of the replaced tests](second-reading-of-tests.md)
