@@ -66,6 +66,7 @@ Two changes came of it. These are the seconds of the smooth broadcast alone, wit
 - **Larger chunks** are only for inputs that shrink by half and would have had 4 MiB. By arithmetic they add 1% at 1 Gbit/s, which we did not time.
 - **The pages** go to the pool, within its limit and for its 30 s, and only after 1 GiB of new inputs. Until then the fourth call was the first to have an old model's.
   The work moves into the caller's pause, 0.4 s of it for 2 GB. A caller with no pause gains nothing, and one with a single call has it done for nothing. We timed neither.
+  With models of 1.2 GB and pauses of 0 to 2 s, shared memory peaked at 1.6 GB on a node of 1.8, and at 2.4 on one of 3.
 - Longer stretches gain too little to risk the pacing that [16 nodes need](one-calls-timeline.md#the-drain-is-new-pages).
 - One cluster each on a noisy host showed no clear gain from encoding further ahead, 2 MiB unsent, a heap that is never trimmed, four threads for pages, a larger window, two lanes or a relay's larger store.
 
