@@ -60,7 +60,7 @@ With no fault, the median call took 2.6 and 3.0 s in two runs, and the slowest 1
 ### Callers besieged the head
 
 Each dial of a node that has gone was tried through the head too, in case the refusal was a firewall's. That is a handshake, about 35 times for each caller and node until the entry expires.
-A first run on the test bed never recovered from it. In the two and a half minutes before we stopped it, the head logged over 4,000 broken handshakes, and living nodes counted as silent.
+A first run on the test bed, whose load alone was too much, never recovered. In the two and a half minutes before we stopped it, the head logged over 4,000 broken handshakes, and living nodes counted as silent.
 
 The remedy asks the head once, for the verdict. A node that was reached directly and has gone is then dialled only directly, for 40 s, by when no head lists it unless it is back.
 The price is that a successor at the same address, behind a new firewall, is found up to 40 s later. **The remedy was measured in a copy of the source, and is not in the product yet.**
@@ -89,4 +89,4 @@ But when all were killed 15 s after all had been drained, it still used 11.5 s f
 - Callers behind the gateway still dial a lost node through it each second.
 
 A drain of a job that only winds down was [mended before](late-losses.md#a-drain-and-a-job-that-winds-down), and has a test in the simulator.
-The drains above took 6 to 31 s, since jobs wait for the successors to take their work.
+The drains above took 4 to 31 s. A job has to wait for the successors to take its work.
