@@ -19,8 +19,13 @@
 | `only_changes_travel` | Not tried | Kept | 1 of 38 |
 | `finishes` | 1 of 297 | Kept | Kept |
 
-None of these is traced or mended, and no limit was changed. `rows_are_there` was never tried.
-We first put the excess memory down to starved nodes, which was wrong. Before the release [it showed once, by 1 MB](open-bugs.md), so it is probably a regression. The nodes' own figures stayed within the limit, so they miss something or see it late.
+No limit was changed. `rows_are_there` was never tried.
+We first put the excess memory down to starved nodes, which was wrong. It is now [traced and mended](bugs/full-nodes-passed-their-memory.md).
+The records were not kept, so these are causes found since, and not proved to be the soaks':
+
+- `chains_are_freed` broke in 17 of 158 samples of a short soak whose callers had the collector off. An `imap` over the chain had raised. The error of a failed call is in a cycle, and its traceback keeps the frames with the handles, which is a [known issue](../docs/known-issues.md). The cycles go through `Job._exception`, the frames of `_map_reduce` and `_values`, the unpickled traceback's `Loader`, and a callback in `Persisting.pack_as`.
+- `only_changes_travel`: `OldModels` counts calls in the order of their ends. So the model of the newest of three overlapping jobs is dropped if that ends first. To order them by their starts mends a test of it, but the simulator's tests have not all run with that.
+- `chains_grow` is not traced. With light jobs, 150 links under faults kept it.
 
 ## The simulator
 

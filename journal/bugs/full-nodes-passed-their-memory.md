@@ -13,3 +13,4 @@
 - **Fix:** The node measures its own process at each tick. If its workers' inherited pages could exceed the headroom, a thread also reads the PSS of the zygote and the idle workers, in 2% of the time at most. An excess beyond 1% of the memory, after `malloc_trim`, is not free: it evicts, ends idle workers and delays tasks, but stops none. Every pooled connection drops its large buffers.
 - **Not chosen:** Larger constants would refuse jobs that fit today, and go stale as these did.
 - **Test:** `tests/memory/test_overhead.py`, and `tests/wire/test_pool.py::test_an_idle_channel_keeps_no_buffers`
+- **Measured:** Six of the soak's callers used one node of 700 MB for 7 minutes, on two cores and with no fault. Before, 48 of 552 samples passed the limit, with up to 728 MB. After, none of 522 did, with up to 695. The 30-minute soaks were not run again.
