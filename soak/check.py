@@ -12,6 +12,7 @@ from soak.history import Call, History
 from soak.jobs import DENSE_ELEMENTS
 from soak.promises import PROMISES
 from soak.record import read
+from soak.story import story
 
 LEAST_SUCCESSES = 20
 LEAST_SUCCESS_SHARE = 0.5
@@ -62,6 +63,7 @@ def describe(history: History, verdict: Verdict) -> str:
         outcome = f"BROKEN in {len(wrong)} of {cases}" if wrong else f"kept in all {cases}" if cases else "not tried"
         lines += [f"{name:<26}{outcome}", *(f"    {each}" for each in wrong[:SHOWN])]
     lines += [f"Too weak a run: {refusal}" for refusal in verdict.refusals]
+    lines += [line for wrong in verdict.broken.values() for line in story(history, wrong[:SHOWN])]
     return "\n".join([*lines, "PASSED" if verdict.passed else "FAILED"])
 
 

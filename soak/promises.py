@@ -10,6 +10,7 @@ from soak.features import LINK_NAME
 from soak.history import AFTERMATH_S, Attempt, Call, History
 from soak.jobs import ARRAY_KINDS, METERED_MODEL_BYTES, MIB, state_name
 from soak.record import Event
+from soak.story import name_of
 from soak.work import REFUSED_HABITS, is_bad
 from testbed.sickness import IN_FN, SICKNESSES
 
@@ -177,7 +178,7 @@ def goes_on_without_the_lost(history: History) -> Findings:
             links = (link for link in history.events["link"] if start + NOTICED_S < link["at"] < stop)
             went_on = any(_mapped_after(call, start) for call in ended)
             went_on |= any("error" not in link and _link_mapped_after(history, link, start) for link in links)
-            yield _unless(went_on, f"{fault['kind']} at {start}", f"no job was done in its {stop - start:.0f} s")
+            yield _unless(went_on, name_of(fault), f"no job was done in its {stop - start:.0f} s")
 
 
 def nodes_come_back(history: History) -> Findings:

@@ -21,6 +21,7 @@ from soak.client import Client
 from soak.history import History
 from soak.promises import PROMISES, chains_grow, target_is_never_torn
 from soak.record import Recorder, fingerprint, read
+from soak.story import story
 from tests.memory.gauge import wait_until
 from treefold._engine.wire.codec import Encoder
 
@@ -359,6 +360,16 @@ def test_a_planted_violation_is_found(violation):
     verdict = record.verdict()
     assert list(verdict.broken) == [promise]
     assert not verdict.passed
+
+
+def test_a_broken_promise_comes_with_the_faults_and_calls_of_its_time():
+    record = SoundRecord()
+    record.hit["node"].update(items_mapped=0, timeline=[{"kind": "silent", "start_s": 0.1, "stop_s": 0.4}])
+    history = History(sorted(record.events, key=lambda event: event["at"]))
+    told = story(history, judge(history).broken["goes_on_without_the_lost"])
+    assert told[1] == f"  0.0 to 9.0: paused, {NODE}"
+    assert told[-1] == f"      {NODE} (ok; it went silent) mapped 0: silent 4.1 to 4.4"
+    assert "\n".join(told) in describe(history, judge(history))
 
 
 @pytest.mark.parametrize(
