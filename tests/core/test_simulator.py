@@ -197,6 +197,7 @@ def plant_blame_on_one_witness(patch):
 def plant_trust_in_heartbeats(patch):
     patch(Health, "challenge", lambda *_: None)
     patch(Health, "dead_end", lambda *_: None)
+    patch(Health, "_seek_the_hold_up", lambda *_: None)
 
 
 def plant_overspending(patch):

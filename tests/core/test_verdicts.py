@@ -14,7 +14,7 @@ from simulator.world import World
 from treefold import OutOfMemory
 from treefold._engine.core.job.standing import Cause
 from treefold._engine.core.messages import Failure
-from treefold._engine.core.timings import NO_NODES_S
+from treefold._engine.core.timings import NO_NODES_S, PATIENCE_S
 
 
 def play(scenario, *faults, heal_at=600, **job):
@@ -118,6 +118,29 @@ def test_a_lag_that_barely_excuses_a_time_out_does_not_double_the_wait_for_a_gra
     world, coordinator = play(job, fault)
     assert blamed(coordinator) == {"host1": {Cause.SILENT}}
     assert world.clock.now < with_no_lag.clock.now + 0.5
+
+
+def first_times(coordinator, host):
+    (member,) = (member for member in coordinator.members.values() if member.address == f"host{host}")
+    return {doing: at for at, doing in reversed(member.timeline)}
+
+
+@pytest.mark.parametrize("host", range(4))
+@pytest.mark.parametrize("phase", ["start", "map"])
+@pytest.mark.parametrize(("sickness", "lag_s"), [("gray_out", 0), ("gray_in", 0), ("gray_in", 0.06), ("gray_in", 0.1)])
+def test_the_wait_for_an_echo_does_not_follow_that_for_a_transfer(monkeypatch, sickness, lag_s, phase, host):
+    """Nor does lag excuse a node that keeps talking."""
+    lagging(monkeypatch, lag_s)
+    _, coordinator = play(healthy_job(4, 1, 16, 0.1, "even"), Fault(sickness, phase, 0.0, None, (host,), 0))
+    began = first_times(coordinator, host)
+    assert blamed(coordinator) == {f"host{host}": {Cause.SILENT}}
+    assert began["silent"] - max(began["broadcast"], began.get("reduce", 0)) < 2 * PATIENCE_S
+
+
+def test_no_node_waits_for_the_verdict_on_a_gray_relay(monkeypatch):
+    lagging(monkeypatch, 0.06)  # which excuses the time-outs
+    _, coordinator = play(healthy_job(4, 1, 16, 0.1, "even"), Fault("gray_in", "start", 0.0, None, (0,), 0))
+    assert max(first_times(coordinator, host)["map"] for host in (1, 2, 3)) < PATIENCE_S
 
 
 def play_a_crash_after_3_s(nodes, *faults):

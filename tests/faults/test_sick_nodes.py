@@ -3,12 +3,14 @@
 import contextlib
 import time
 from dataclasses import replace
+from unittest import mock
 
 import pytest
-from excuses import let_no_lag_excuse
+from excuses import excuse_stalls, let_no_lag_excuse
 from stage import BULK, PHASES
 from traced_job import MB, TracedJob, wait_until
 
+from testbed.cluster import connection
 from testbed.sickness import IN_FN, LIFE_S, SICKNESSES, fail_if_sick, repeat
 
 HUNG_S = 90
@@ -69,3 +71,26 @@ def test_sick_nodes_are_named_and_the_others_finish(new_stage, sickness, when):
     well = {node.address for node in report.nodes if node.outcome == "ok"}
     assert named == set(map(stage.cluster.address, sick)), said
     assert well - named == set(map(stage.cluster.address, stage.hosts[:-count])), said
+
+
+def test_the_next_call_does_not_wait_for_a_gray_node_again(new_stage):
+    stage = new_stage(workers=2)
+    job, trace, gray = TracedJob(partial_bytes=MB, items=16), stage.trace, stage.hosts[-1]
+    address = stage.cluster.address(gray)
+    excuse_stalls(stage)
+
+    def gives_it_up():
+        _, report = job.run(connection(), trace)
+        return any(node.address == address and "large packets" in node.note for node in report.nodes)
+
+    def call_after_the_verdict():
+        with mock.patch("treefold._driver.run.ABSENCE_S", HUNG_S):  # however long the machine takes between calls
+            wait_until(gives_it_up)
+            return job.run(connection(), trace)
+
+    cure = SICKNESSES["gray-in"](stage.cluster, gray)
+    digest, report = stage.cluster.driver.run(call_after_the_verdict)
+    assert digest == job.expected()
+    assert [activity.kind for activity in stage.node_report(report, gray).timeline] == ["silent"]
+    cure()
+    wait_until(lambda: stage.node_report(stage.cluster.run(job.run, trace)[1], gray).outcome == "ok")

@@ -83,6 +83,8 @@ class Link:
     """When it was first given a job after it was last heard."""
     silent: bool = False
     """A job has given up waiting for it, and nothing has come since."""
+    gray_until: float = 0.0
+    """A job has given it up for a missing echo. Until one comes, or this time, new jobs do not count on it."""
     names: set[str] = field(default_factory=set)
     """All the addresses at which it has answered."""
     is_leaving: bool = False
@@ -109,6 +111,9 @@ class Link:
         """Jobs that can do without it may each be too short to give up on it."""
         self.asked_at = self.asked_at if self.asked_at > self.heard_at else now
         self.silent |= now - self.asked_at > ABSENCE_S
+
+    def is_doubted(self, now: float) -> bool:
+        return self.silent or not self.control or now < self.gray_until
 
     def is_reached_by_chance(self, other: Welcome) -> bool:
         """Whether `other`, which answers where this node did, shows that to be an address for many nodes."""
@@ -519,6 +524,8 @@ class Links:
                 link.heard_at, link.silent = self._loop.time(), False
             if isinstance(message, Status | Beat | Busy):
                 link.lag_s = message.lag_s
+            if isinstance(message, Status) and message.padding:
+                link.gray_until = 0.0
             if isinstance(message, Status) and message.is_leaving and not link.is_leaving:
                 link.is_leaving = True
                 self._listener.began_to_leave()
