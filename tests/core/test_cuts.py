@@ -7,6 +7,7 @@ import pytest
 from simulator.faults import strike
 from simulator.scale import healthy_job
 from simulator.scenario import Fault
+from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
 from treefold._engine.core import ranges
@@ -81,3 +82,7 @@ def test_a_node_that_is_started_again_mends_what_all_others_have_died_with(again
     assert any(
         each.is_newcomer and each.ordered.again.serial for each in world.ended["job0"].coordinator.members.values()
     )
+
+
+def test_a_cut_counts_if_the_round_ends_with_the_value_of_a_node_that_is_still_silent():
+    assert try_seed(200000132) == ""

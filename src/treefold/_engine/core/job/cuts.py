@@ -15,6 +15,8 @@ class Cuts:
         self._items: Ranges = []
         self._if_back: dict[NodeId, Ranges] = {}
         """They count only if that silent node returns."""
+        self._not_redone: Ranges = []
+        """Those of them that no node has reported as done since. A round can end with their values all the same."""
         self._told: dict[Member, Ranges] = {}
         """Whether or not they count."""
         self._hangs: dict[int, str] = {}
@@ -28,7 +30,7 @@ class Cuts:
         """For any thread."""
         if not self._writers.exist:
             return []
-        members, cut = dict(self._roster.members), [self._items]
+        members, cut = dict(self._roster.members), [self._not_redone, self._items]
         for lost in () if self._is_closed else (each for each in members.values() if not each.answers):
             cut += (items for node, items in [*lost.in_common.items()] if self._has_outlasted(node, lost))
         items = ranges.union(*cut)
@@ -47,6 +49,8 @@ class Cuts:
             self.add(ranges.subtract(self._if_back.pop(member.id, []), status.unstarted))
             for lost in (each for each in self._roster.members.values() if member.id in each.in_common):
                 lost.in_common[member.id] = ranges.subtract(lost.in_common[member.id], status.unstarted)
+        if self._not_redone and member.holds:
+            self._not_redone = ranges.subtract(self._not_redone, status.done)
         if not member.answers and earlier and earlier.since != status.since:  # It has forgotten the job and its cuts.
             self._note(member.in_common)
         cuts = {*status.cuts}.difference(earlier.cuts if earlier else ())
@@ -63,11 +67,13 @@ class Cuts:
                 self.add(items)
             else:
                 self._if_back[node] = ranges.union(self._if_back.get(node, []), items)
+                if not (self._is_closed or self._is_in_order):
+                    self._not_redone = ranges.union(self._not_redone, items)
 
     def close(self, *, is_called_off: bool) -> None:
         """From now on every item counts. Those of a repair that is called off always have."""
         self.put_back(self.items())
-        self._is_closed, self._if_back = True, {}
+        self._is_closed, self._if_back, self._not_redone = True, {}, []
         if is_called_off:
             lost = (m.may_have_begun for m in self._roster.members.values() if m.heard.may_map and not m.answers)
             self.add(ranges.subtract(ranges.union(*self._told.values(), *lost), self._roster.done()))
