@@ -21,6 +21,19 @@ A job of 0.9 s on four nodes in the simulator, in seconds before and after:
 
 On the test bed the verdict came 2.5 s after a job's start, where it had taken 3.4 s, and a later job of 0.4 s did not wait at all.
 
+The short soak's margins, on four cores of a busy machine. The first row is from three and five runs of the episode, and the rest from one whole run with the fix:
+
+| Promise | Limit | Measured |
+|---|---|---|
+| `goes_on_without_the_lost` | A job ends before the fault does | The first ended 0.5 to 4.3 s sooner before the fix, and 0.9 to 4.7 s with it. **That is still thin on few cores.** |
+| `no_hang` | 150 s, and 60 with no fault | 11.7 s, and 7.8 |
+| `refused_at_submit`, `timeout_bounds`, `cancel_stops` | 2 s | 0.62 s, 0.13 s and under 0.01 s |
+| `progress_flows` | 3 updates a second | 5.1 |
+| `ended_jobs_are_freed`, `nodes_come_back` | 10 s | Both also held at 0 s |
+| `within_memory_by_kernel` | The node's memory | 85% |
+
+Three more runs of the episode before the fix shared their cores with another soak, and ended no job at all. Those were not repeated with it.
+
 - **Not chosen:** To spare a lone node that lacks the inputs, since others can take its items. They do so only after seconds. To test each node at most every 8 s, which missed a node that turned gray just after its test.
 - **Open:** A node that loses what it sends is not heard, so lag still excuses it in full. Jobs that are already running each reach their own verdict, since each has its own lease. The simulator's caller does not remember verdicts.
 - **Cost:** 16 KiB each way for each node that is tested, a few times in a job.
