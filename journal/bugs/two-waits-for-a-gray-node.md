@@ -21,7 +21,7 @@ A job of 0.9 s on four nodes in the simulator, in seconds before and after:
 
 On the test bed the verdict came 2.5 s after a job's start, where it had taken 3.4 s, and a later job of 0.4 s did not wait at all.
 
-The short soak's margins, on four cores of a busy machine. The first row is from three and five runs of the episode, and the rest from one whole run with the fix:
+The short soak's margins, on four cores of a busy machine. The first row is from three runs of the episode before the fix and five after, four of those with a first draft of it, and the rest from one whole run with the fix:
 
 | Promise | Limit | Measured |
 |---|---|---|
