@@ -306,6 +306,7 @@ def test_a_value_that_is_built_again_keeps_on_first_use_only_what_it_kept_before
 
 
 def test_a_library_in_a_value_that_is_built_again_reads_only_what_earlier_calls_found(run):
+    pytest.importorskip("toolz")
     run("""
         import ctypes, pathlib
         import toolz
