@@ -66,3 +66,20 @@ The rest are as strict. The checkpoint tests' gate was narrowed and put back, so
 | A program may destroy an earlier call's rows | Its test fails. |
 | The first value does not fix the processor | The simulator found wrong bits in 1 of 51 seeds. |
 | A thread asks for an ended job; the wait for nodes' kinds ignores lag | Each one's new test fails. |
+
+## After the last clocks, and restarts that take their files back
+
+Another model read the tests that [lost their clocks](clocks-in-tests.md), those of [restarts](submitted-runs.md), and the changes to the simulator and the soak.
+
+One new test, of a library's memo in a live value, imported `toolz` with no skip. CI would have failed, since it first runs each test with only the `test` extra. It now skips there, and runs with the libraries.
+
+| Changed | Verdict |
+|---|---|
+| Six timeouts that wait for an event | As strict. The product's own deadline still passes, and the errors' words are still checked. |
+| Restarts that must be stopped: five scripts that read their own files, and two that find a folder | The promise changed: a restart no longer sees what it has yet to make. Six now have another change the file, and are still stopped. A new test has the old forms, and requires the first attempt's output. |
+| The simulator asks for no wait's owner in the decision that gives `WoundDown` | The checker was wrong. That command ends the job in the same step, as `Fail` does. |
+| The planted trust in heartbeats | It also turns off the new search for a bad link, and must still be found. |
+| Eight scripts of known bugs | All seven seeds are now ordinary tests, and so are the three restarts' cases. |
+| A long item begins early | The limits are unchanged. The item grows only on a slow machine. |
+| An outage on every node | Looser on a slow machine, where it ends after 30 s with fewer than 15 failures. A job is promised only a minute's wait. |
+| A wait is no cost | Looser: a cost of over 1 s passes on three nodes of four, and the second call has `costs=`. But each node's wait and costs must now fit in the call. It still fails if whole reads get waves, which was planted. |
