@@ -141,6 +141,10 @@ class Hiding:
 
         return returned
 
+    def has_made(self, folder: str) -> bool:
+        """In any attempt."""
+        return folder in self._removed or self.folders.get(folder, _NOT_OURS) != _NOT_OURS
+
     def has_cleared(self, path: str) -> bool:
         """Whether it is missing from a folder that this attempt has removed, whoever removed the file itself."""
         return is_among(path, self._removed) and not os.path.lexists(path)
