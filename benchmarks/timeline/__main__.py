@@ -69,6 +69,7 @@ def main() -> None:
     option = parser.add_argument
     option("--kind", choices=KINDS, nargs="+", default=["noise"], help="of model (noise)")
     option("--runs", type=positive, default=3, help="of each kind (3)")
+    option("--cold", action="store_true", help="no warm-up, so that the first call is a cluster's first")
     args = parser.parse_args()
     with fresh_site(args.layout[0] + 1, args.mbit) as site:
         log = site.scratch / "timeline"
@@ -77,13 +78,16 @@ def main() -> None:
         jobs = [Job(*sizes, args.items, args.seconds, False, str(site.scratch / "maps"), kind) for kind in args.kind]
         setup = Setup(site, "add", *args.layout, jobs[0])
         bench = Bench(setup, on_treefold.start_nodes(setup, None).driver)
-        bench.warm_up()
-        print(*(f"{name:>6}" for name in ("kind", "floors", *steps(read_marks(log)))))
+        if not args.cold:
+            bench.warm_up()
         for job in jobs:
-            for _ in range(args.runs):
+            for run in range(args.runs):
                 log.write_text("")
                 floors = bench.run(job=job)["times_floor"]
-                cells = (f"{1e3 * seconds:6.0f}" for seconds in steps(read_marks(log)).values())
+                took = steps(read_marks(log))
+                if job is jobs[0] and not run:
+                    print(*(f"{name:>6}" for name in ("kind", "floors", *took)))
+                cells = (f"{1e3 * seconds:6.0f}" for seconds in took.values())
                 print(f"{job.kind:>6.6} {floors:6.2f}", *cells, flush=True)
 
 
