@@ -239,6 +239,21 @@ class Arena:
                 return
         self._making = self._chores.submit(lambda: prefault(self.allocate(nbytes).view))
 
+    def stock(self, sizes: list[int], is_wanted: Callable[[], bool]) -> None:
+        """Pools ranges of these sizes until the pool has their sum, as long as that leaves as much again free."""
+        total = sum(sizes)
+        for nbytes in filter(self._may_pool, sizes):
+            with self._lock:
+                self._collect_freed()
+                if self._pool.nbytes + nbytes > total or 2 * total > self._most_pooled_bytes or not is_wanted():
+                    return
+            try:
+                place = self._new_range(nbytes)
+            except NoRoom:
+                return
+            prefault(place.view)
+            self._release(place)
+
     def trim(self, most_bytes: int) -> int:
         """Give back pooled ranges beyond `most_bytes`, and old ones. Returns the bytes that stay pooled."""
         with self._lock:

@@ -16,6 +16,9 @@ from treefold._engine.node.relayed import Relayed
 from treefold._engine.node.set_aside import SetAside
 from treefold._engine.node.shifted import RecentBuffers, Source, pieces_of
 from treefold._engine.node.spare_cores import SpareCores
+from treefold._system.threads import unawaited
+
+LEAST_EXPECTED_BYTES = 1 << 30  # The pages of less take under 0.2 s.
 
 
 def units(start: int, stop: int) -> int:
@@ -69,7 +72,7 @@ class BlockStore:
     def __init__(self, memory: int, chores: Executor) -> None:
         self._storage = Storage(memory, chores, for_values=False)
         self._pages = PagesAhead(self._storage, chores, self._trim_unwritten)
-        self._spare_bytes = 0
+        self._chores, self._spare_bytes = chores, 0
         self.read_only_fds = [os.open(f"/proc/self/fd/{fd}", os.O_RDONLY) for fd in self._storage.fds]
         self.changed = threading.Condition()
         """Guards every block, `relayed`, and the fetches' own state."""
@@ -94,6 +97,11 @@ class BlockStore:
         for key, segment in new.items():
             self._blocks[key] = Block(key, segment, needs.get(key, []))
         return [self._blocks[key] for key in keys]
+
+    def expect(self, sizes: list[int]) -> None:
+        """A model is likely to be followed by another of its size. Until a job comes, the node makes its pages."""
+        if sum(sizes) >= LEAST_EXPECTED_BYTES:
+            unawaited(self._chores.submit(self._storage.memory.stock, sizes, lambda: not self.listeners))
 
     def held(self, keys: list[BlockKey]) -> list[Block]:
         return [self._blocks[key] for key in keys if key in self._blocks]

@@ -81,6 +81,7 @@ class Broadcast:
         self._on_ready, self._on_disputed, self._on_unreachable = on_ready, on_disputed, on_unreachable
         self.blocks: list[Block] = []
         self._unverified: dict[Block, int] = {}
+        self._new_sizes: list[int] = []
         self._lacking = [Lacking(self.blocks, each) for each in traffic.trees]
         self._sources: list[Peer | None] = [None, None]
         self._lanes: set[_Lane] = set()
@@ -104,6 +105,7 @@ class Broadcast:
                 else:
                     self._traffic.model_cached += block.key[1] - block.missing_bytes
                     self._unverified[block] = len(self.blocks) - 1
+                    self._new_sizes.append(block.key[1])
                     self._want(block)
             self._advance()
 
@@ -120,6 +122,7 @@ class Broadcast:
             self._store.listeners.discard(self)
             if not self._store.listeners:
                 self._store.relayed.clear()
+                self._store.expect([] if self._unverified else self._new_sizes)
             self._store.changed.notify_all()
 
     def block_checked(self, block: Block) -> None:
