@@ -21,7 +21,7 @@ for v in variants:
         ps = [psutil.Process(p.pid) for p in (nodes.driver.process, *nodes.processes.values())]
         ts = []
         for k in range(4):
-            nodes.driver.run(roll); time.sleep(0.3)
+            nodes.driver.run(roll); time.sleep(1)
             if k == 2 and "diag" in v: (site.scratch / "diag").write_text("")
             b = np.array([p.cpu_times()[:2] for p in ps]); ts.append(nodes.run(call)[1]); a = np.array([p.cpu_times()[:2] for p in ps]) - b
             if k == 2:

@@ -2,7 +2,9 @@ import functools, importlib.machinery, os, sys, time, threading
 W = set(os.environ.get("W", "").split("+"))
 E_ = "treefold._engine."
 SET = {
- "c8": {E_+"core.blocks": {"CHUNKS_PER_HOP": 50}},
+ "c4": {"treefold._driver.chunking": {"LARGE_CHUNK_BYTES": 1 << 40}},
+ "nostock": {E_+"node.block_store": {"LEAST_EXPECTED_BYTES": 1 << 50}},
+ "s64": {E_+"node.pages_ahead": {"STRETCH_BYTES": 64 << 20}},
  "enc": {E_+"wire.chunks": {"ENCODED_AHEAD": 6}, "treefold._driver.session": {"MOST_ENCODERS": 12}},
  "unsent": {E_+"wire.channel": {"UNSENT_BYTES": 2 << 20}},
  "pages": {E_+"node.pages_ahead": {"THREADS": 4, "PACE": 4}},
