@@ -47,6 +47,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [A node's own processor time](a-nodes-own-time.md)
 - [One driver for 64,000 workers](the-drivers-load.md)
 - [Plain inputs, after the checks](plain-inputs.md)
+- [The slowest ordinary inputs, beside their limits](the-slowest-inputs.md)
 - [Inputs that the engine was not tuned to](untuned-inputs.md)
 - [Fewer mechanisms in values, ops and partials](fewer-walks.md)
 
@@ -142,6 +143,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Groups of MPI ranks](ranks.md)
 - [How far the worker's half of the source can shrink](cutting-the-worker.md)
 - [What could be cut from the caller's side](the-callers-size.md)
+- [The manual's order and length](the-manual.md)
 - [Switches that are off by default](switches.md)
 
 ## Tests

@@ -109,5 +109,5 @@ One node of 8 workers on 32 idle cores. The versions took turns three times. Fig
 ## Not tried
 
 - `imap` and calls over a `Persisted` get the shortcuts for inputs, but no shares.
-- Windows of 1 MB, where held leaves probably leave the cache, and the pages of large results, which are made again in each call.
+- The pages of large results are made again in each call. [Windows of 1 MB](the-slowest-inputs.md) were tried later.
 - Plans for the round are not kept. On many nodes, a small call still pays a transfer and a merge at each level of the tree.

@@ -24,8 +24,10 @@ We first put the excess memory down to starved nodes, which was wrong. It is now
 The records were not kept, so these are causes found since, and not proved to be the soaks':
 
 - `chains_are_freed` broke in 17 of 158 samples of a short soak whose callers had the collector off. An `imap` over the chain had raised. The error of a failed call is in a cycle, and its traceback keeps the frames with the handles, which is a [known issue](../docs/known-issues.md). The cycles go through `Job._exception`, the frames of `_map_reduce` and `_values`, the unpickled traceback's `Loader`, and a callback in `Persisting.pack_as`.
-- `only_changes_travel`: `OldModels` counts calls in the order of their ends. So the model of the newest of three overlapping jobs is dropped if that ends first. To order them by their starts mends a test of it, but the simulator's tests have not all run with that.
+- `only_changes_travel`: [a caller's latest model was taken for an old one](bugs/the-latest-model-was-taken-for-an-old-one.md), which is mended.
 - `chains_grow` is not traced. With light jobs, 150 links under faults kept it.
+
+The long soaks have not run since these mends.
 
 ## The simulator
 

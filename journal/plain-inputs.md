@@ -89,4 +89,4 @@ Only objects that are nothing but their fields qualify. One with compiled state 
 One `gc.get_referents` of all objects takes only 17 ms, but it shows neither a dict's text keys nor where one list ends and the next begins.
 What is left is paid once a call: the caller's pickle, and each worker's load and first mark.
 
-**Not tried.** `persist` of a million numbers pickles and hashes each value by itself, and needs one digest for a run of numbers. `imap` of small arrays takes 0.74 of the time without its last copy, but then one kept value would pin its whole run.
+[Later changes and timings](the-slowest-inputs.md) have their own page. `imap` of small arrays takes 0.74 of the time without its last copy, but then one kept value would pin its whole run.

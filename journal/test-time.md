@@ -150,3 +150,8 @@ That was not enough for the short soak, with a third of the time taken. Its firs
 ones 1 to 4. So the soak now has 22 cores to itself, during the install. "engine" then runs its 15 tests at a time on those cores. The slow start under load is not mended.
 
 Beside the install, which touches gigabytes of new memory, it still failed in one of two runs. It now follows the install, with the machine to itself. Its check, seed and limits are unchanged.
+
+## Where it stands
+
+**The aim of twelve minutes is missed.** `.ci/run` takes 22 to 25 on a quiet machine of 32 cores. Tests of faults need idle cores, so they run before the rest, and the two halves take about as long as each other.
+The miss costs about ten minutes for each change, and leaves time for fewer runs in which to meet a rare race.

@@ -35,7 +35,7 @@ def test_a_known_bug(script, tmp_path):
 
 
 @pytest.mark.known_bug
-@pytest.mark.xfail(reason="small nodes pass their memory limit, and some calls are late", strict=False)
+@pytest.mark.xfail(reason="some calls are late, and a failed call keeps its persisted values", strict=False)
 @pytest.mark.timeout(2400)
 def test_the_long_soak_keeps_every_promise(tmp_path):
     options = ["--minutes=30", "--seed=7009113", "--nodes=6", f"--out={tmp_path / 'soak'}"]
