@@ -39,3 +39,9 @@ About 1,300 tests of faults, nodes, sharing, the wire, ranks and reports then ra
 - a node's drain did not begin within 60 s;
 - a repeat's eight failures outlasted the minute of an outage, since each new worker took 10 s;
 - Ray's longest test, of the few of launchers that ran, passed its 300 s.
+
+## A machine that pins OpenBLAS's kernel
+
+`test_a_newer_node_computes_as_the_jobs_older_kind_by_itself` hung on every run of a machine whose environment sets `OPENBLAS_CORETYPE`. We first suspected a race, and looked for it in vain.
+A node rightly refuses to override that variable, so it sat out, and the test's items waited for it. Four tests had given their older node another kernel.
+Where the kernel is pinned they now leave it alone, and that node differs in numpy's instructions. On other machines they are unchanged.

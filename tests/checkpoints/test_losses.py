@@ -4,7 +4,6 @@ import contextlib
 import errno
 import operator
 import os
-import platform
 import secrets
 import signal
 import sys
@@ -17,13 +16,14 @@ import pytest
 
 import treefold
 from tests.deadlines import PUT_OFF_S, restoring_at
+from tests.older_processor import OLDER_BLAS, OLDER_NUMPY
 from treefold._driver.saver import Saver
 from treefold._launch.local import LocalNodes
 from treefold._libraries.arithmetic import processor
 from treefold._stores.checkpoint.script import script
 from treefold._stores.checkpoint.work import FinishedWork
 
-OLDER = {"OPENBLAS_CORETYPE": "Nehalem" if platform.machine() == "x86_64" else "ARMV8"}
+OLDER = OLDER_BLAS or OLDER_NUMPY
 
 
 class Gated:

@@ -12,6 +12,7 @@ import pytest
 
 import treefold
 from tests.checkpoints.test_what_resumed_items_left import restart
+from tests.older_processor import OLDER_BLAS, OLDER_NUMPY
 from tests.usercode.test_programs_builds import build
 
 
@@ -33,7 +34,7 @@ def node_with(solver, version, key, **variables):
 @pytest.mark.filterwarnings("ignore:.*sat the job out")
 @pytest.mark.parametrize(
     ("variables", "same_inputs"),
-    [({}, False), ({}, True), ({"OPENBLAS_CORETYPE": "Nehalem", "SITE_ARCH": "old"}, False)],
+    [({}, False), ({}, True), ({**(OLDER_BLAS or OLDER_NUMPY), "SITE_ARCH": "old"}, False)],
 )
 def test_a_restart_goes_on_with_the_build_that_made_the_save(tmp_path, variables, same_inputs):
     if variables and os.uname().machine != "x86_64":

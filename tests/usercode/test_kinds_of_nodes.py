@@ -25,10 +25,10 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
+from tests.older_processor import DISPATCHED, OLDER_BLAS, OLDER_NUMPY, UMATH
 
-UMATH = sys.modules.get("numpy._core._multiarray_umath") or sys.modules["numpy.core._multiarray_umath"]
-DISPATCHED = [name for name in UMATH.__cpu_dispatch__ if UMATH.__cpu_features__[name]]
-OLDER = ["env", f"NPY_DISABLE_CPU_FEATURES={' '.join(DISPATCHED)}"]
+OLDER = ["env", *map("=".join, OLDER_NUMPY.items())]
+OLDER_IN_BLAS_TOO = [*OLDER, *map("=".join, OLDER_BLAS.items())]
 needs_a_choice = pytest.mark.skipif(not DISPATCHED, reason="numpy has no choice on this processor")
 
 
@@ -133,7 +133,7 @@ def test_a_newer_node_computes_as_the_jobs_older_kind_by_itself(tmp_path):
     def marked_draw(item):
         return mark(item) and draw(item)
 
-    older = [*OLDER, "OPENBLAS_CORETYPE=Nehalem", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA", "TREEFOLD_NAME=older"]
+    older = [*OLDER_IN_BLAS_TOO, "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2,-FMA", "TREEFOLD_NAME=older"]
     mark = on_both_nodes(int, tmp_path / "draws")
     with nodes(older) as (cluster, _):
         expected = cluster.map_reduce(lambda _: {bits()}, operator.or_, [0])
@@ -250,7 +250,7 @@ def test_a_node_that_gets_the_folder_later_joins_in(without_folder):
 
 @pytest.mark.skipif("x86" not in os.uname().machine or not DISPATCHED, reason="it names an x86 kernel")
 def test_the_settings_that_the_warning_gives_make_the_nodes_alike():
-    older = [*OLDER, "OPENBLAS_CORETYPE=Nehalem"]
+    older = OLDER_IN_BLAS_TOO
     with nodes(older, []) as (cluster, _), pytest.warns(UserWarning, match="start every node with") as caught:
         cluster.map_reduce(abs, operator.add, range(4))
     settings = ["env", *shlex.split(str(caught[0].message).partition("start every node with")[2])]
