@@ -7,7 +7,7 @@ import itertools
 import re
 import sys
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -58,10 +58,6 @@ def _new_jax_function(kind: Any, state: dict[str, Any]) -> Any:
 
 def recipe_of_jax_function(obj: Any) -> Recipe | None:
     return (_new_jax_function, (type(obj), obj.__getstate__())) if type(obj).__name__ == "PjitFunction" else None
-
-
-def has_jax(modules: Iterable[str]) -> bool:
-    return any(each.partition(".")[0] in ("jax", "jaxlib") for each in modules)
 
 
 class Traced(NamedTuple):

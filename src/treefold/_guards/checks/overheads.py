@@ -13,15 +13,12 @@ from treefold._system.lifetimes import Lifetime
 BUILDING, CHECKING = "building", "checking"
 _LEAST_TOLD_S, _GROWTH = 0.01, 1.05
 """So a job of any length sends few notes."""
-_MOST_REASONS = 8
 
 
 class _OfAJob:
     def __init__(self, job: str) -> None:
         self.job, self.token = job, secrets.token_bytes(8)
         self.seconds, self.told_s = dict.fromkeys((BUILDING, CHECKING), 0.0), 0.0
-        self.reasons: dict[str, str] = {}
-        self.told_reasons = 0
 
 
 class Overheads(Guard):
@@ -65,18 +62,13 @@ class Overheads(Guard):
         self._kind, self._since = kind, now
         return before
 
-    def explain(self, function: str, why: str) -> None:
-        """Why a slow cached call had to be made, or will have to be again."""
-        if len(self._own.reasons) < _MOST_REASONS:
-            self._own.reasons.setdefault(function, why)
-
     def take_news(self) -> tuple[bytes, ...]:
         own = self._own
         total_s = sum(own.seconds.values())
-        if total_s < _GROWTH * own.told_s + _LEAST_TOLD_S and len(own.reasons) == own.told_reasons:
+        if total_s < _GROWTH * own.told_s + _LEAST_TOLD_S:
             return ()
-        own.told_s, own.told_reasons = total_s, len(own.reasons)
-        return (Overhead(own.token, own.seconds[BUILDING], own.seconds[CHECKING], own.reasons).encode(),)
+        own.told_s = total_s
+        return (Overhead(own.token, own.seconds[BUILDING], own.seconds[CHECKING]).encode(),)
 
 
 guard = Overheads()

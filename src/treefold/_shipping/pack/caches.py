@@ -9,7 +9,6 @@ from typing import Any
 from treefold._libraries.row import Recipe
 from treefold._libraries.table import recipe_of_kernel
 from treefold._python.frames import add_to_recursion_limit
-from treefold._python.lru_caches import uncleared_since
 from treefold._shipping.pack.cache_entries import CACHE as CACHE
 from treefold._shipping.pack.cache_entries import CacheEntry, pairs_in
 
@@ -18,8 +17,6 @@ ONE_COPY_ONLY = ""
 
 fill_listeners: list[Callable[[Any, Any], None]] = []
 """Each is called with a worker's cache and a value that it is about to keep."""
-callers_tokens: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
-"""In a worker: the `lasting_token_of` each of its jobs' caches."""
 
 _FRAMES_OF_A_FILL = 2
 _given: dict[int, Any] = {}
@@ -65,11 +62,6 @@ def token_of(cache: Any) -> str:
     return _tokens.setdefault(cache, secrets.token_hex(8))
 
 
-def lasting_token_of(cache: Any) -> str:
-    """The cache's token, and when it was last found to have been cleared."""
-    return f"{token_of(cache)} {uncleared_since(cache)}"
-
-
 def listened_to(cache: Any) -> Any:
     """An empty one like it, which tells the `fill_listeners`."""
     return _new_cache(cache.__wrapped__, cache.cache_parameters())
@@ -79,7 +71,7 @@ def is_listened_to(cache: Any) -> bool:
     return cache in _listened_to
 
 
-def _new_cache(function: Any, parameters: dict[str, Any], token: str = "") -> Any:
+def _new_cache(function: Any, parameters: dict[str, Any]) -> Any:
     def fill(*arguments: Any, **keywords: Any) -> Any:
         if id(own()) in _given:
             return _given.pop(id(own()))
@@ -95,6 +87,4 @@ def _new_cache(function: Any, parameters: dict[str, Any], token: str = "") -> An
     cache = functools.update_wrapper(_lru_cache(**parameters)(fill), function)
     own = weakref.ref(cache)  # A cycle would keep its values until a collection.
     _listened_to.add(cache)
-    if token:
-        callers_tokens[cache] = token
     return cache
