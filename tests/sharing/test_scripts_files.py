@@ -16,8 +16,8 @@ from treefold._stores.places.opening import open_store
 def test_a_listing_takes_no_more_steps_for_files_that_were_written_elsewhere(tmp_path):
     """A walk lists each folder, so its time would grow with the square of their number."""
     store = open_store(str(tmp_path / "run"))
-    submission = types.SimpleNamespace(path=bytes(tmp_path / "script.py"))
-    record = types.SimpleNamespace(store=store, attempts=store / "attempts", submission=submission)
+    submission = types.SimpleNamespace(path=bytes(tmp_path / "script.py"), folder=bytes(tmp_path))
+    record = types.SimpleNamespace(id="run", store=store, attempts=store / "attempts", submission=submission)
     files = ScriptsFiles(record, 1, f"{tmp_path}/attempt", pytest.fail)
 
     def tell(call, path):
@@ -26,14 +26,14 @@ def test_a_listing_takes_no_more_steps_for_files_that_were_written_elsewhere(tmp
 
     def steps_after_writing(numbers):
         for number in numbers:
-            tell("truncate", f"{tmp_path}/results/{number}/image.npy")
+            tell("mkdir", f"{tmp_path}/results/{number}")
         (inputs := tmp_path / f"inputs-{numbers.start}").mkdir()
         (inputs / "shot.sgy").touch()
         steps = []
         gc.disable()  # Finalisers would count too.
         sys.setprofile(lambda frame, *_: steps.append(frame.f_code.co_filename))
         try:
-            tell("access", f"{tmp_path}/attempt/listing{inputs}/*")
+            tell("access", f"{tmp_path}/attempt/tell/globs/0/{inputs}/*")
         finally:
             sys.setprofile(None)
             gc.enable()
