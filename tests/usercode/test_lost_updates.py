@@ -113,8 +113,12 @@ def test_items_may_each_write_their_own_bytes(cluster, path):
     assert path.read_text() == "xx"
 
 
-def test_or_put_the_same_file_in_its_place(cluster, path):
-    cluster.map_reduce(at_once(renew, path), max, range(2))
+def test_equal_bytes_may_be_two_counts_so_only_a_listed_file_may_be_renewed_by_both(cluster, path):
+    with pytest.raises(treefold.ImpureFunction, match="would undo that change"):
+        cluster.map_reduce(at_once(renew, path), max, range(2))
+    (path := path.parent / "listed" / path.name).parent.mkdir()
+    path.write_text("old")
+    cluster.map_reduce(at_once(renew, path), max, range(2), ignore_files=[path])
     assert path.read_text() == "new"
 
 

@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 from collections import Counter
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -141,6 +142,22 @@ def test_a_probe_runs_to_its_end_and_changes_no_file(one_worker, tmp_path, tries
 
     (ended, before), _ = one_worker.imap(simulate, range(2), timeout=100, **ON_ERROR)
     assert tries("ended", 0) > ended and states(tmp_path) == before
+
+
+@pytest.mark.parametrize("variable", ["XDG_CACHE_HOME", "NUMBA_CACHE_DIR", "HF_HOME", "TMPDIR"])
+def test_nor_one_in_a_folder_that_a_variable_names(tmp_path, tries, monkeypatch, variable):
+    def simulate(item):
+        if item:
+            raise ValueError("corrupt record")
+        with open(path := f"{os.environ[variable]}/image", "w") as image:
+            image.write(f"try {tries(item)}")
+        return path
+
+    if variable != "TMPDIR":  # Each worker has its own.
+        monkeypatch.setenv(variable, str(tmp_path))
+    with treefold.Cluster.local(1, 1) as cluster:
+        path, _ = cluster.imap(simulate, range(2), timeout=100, **ON_ERROR)
+        assert tries(0, 0) > 1 and Path(path).read_text() == "try 1"
 
 
 def test_none_runs_beside_a_map_that_the_worker_has_had_before(tmp_path):

@@ -353,6 +353,7 @@ def test_outputs_are_kept_in_a_folder_that_has_libraries_caches_too(tmp_path, mo
 
 def test_set_ups_and_items_may_replace_one_entry_of_a_cache(tmp_path, out, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(out))
+    (out := out / "huggingface").mkdir()
     start = functools.cache(lambda: replace_the_table(out))
     with treefold.Cluster.local(workers=2) as cluster:
         fn = in_turns(lambda *_: start() or replace_the_table(out), tmp_path)

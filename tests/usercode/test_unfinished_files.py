@@ -175,6 +175,7 @@ def test_a_job_with_no_output_saves_its_work_and_survives_its_worker(one_worker,
 
 
 def test_nor_is_a_file_in_a_librarys_cache_an_output(folder, monkeypatch):
+    (folder := folder / "ComputeCache").mkdir()
     monkeypatch.setenv("CUDA_CACHE_PATH", str(folder))
     fn = killed_once_in_the_last(lambda folder, _: own_plain(folder, "bare"), folder)
     with treefold.Cluster.local(workers=1) as cluster:

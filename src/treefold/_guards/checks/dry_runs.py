@@ -10,6 +10,7 @@ from treefold._guards.open_files import files
 from treefold._guards.open_files.descriptors import descriptors, new_handles
 from treefold._guards.tracing import tracing, write_guard
 from treefold._guards.tracing.dry_run import DryRun
+from treefold._libraries.cache_folders import cache_starts, is_in_a_cache
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.guard import NO_CHECK, Check, Guard, Task
 from treefold._system.lifetimes import Lifetime
@@ -61,8 +62,8 @@ def _way_past_a_tracer(workers_own: Container[int], logs: Container[str]) -> str
     handles = new_handles({}, descriptors(but=workers_own))
     paths = [path for each, path in handles.items() if each.is_a_file() and not each.only_reads() and path not in logs]
     paths += (each.path for each in memory_maps(only_shared=True) if each.is_writable and os.path.isfile(each.path))
-    own = os.path.join(os.path.realpath(tempfile.gettempdir()), "")
-    return next((path for path in paths if not path.startswith(own)), "a running program" * has_a_child())
+    caches = (*cache_starts(*write_guard.cache_places()),)
+    return next((path for path in paths if not is_in_a_cache(path, caches)), "a running program" * has_a_child())
 
 
 guard = DryRuns()

@@ -20,12 +20,12 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from treefold._engine.supervision.tempfolder import devitos_caches
 from treefold._errors import JobError
 from treefold._guards.tracing import tracing
 from treefold._guards.tracing.damage import Damage, is_precious
 from treefold._guards.tracing.tracer import Orders
-from treefold._guards.tracing.write_guard import flush_open_files, refuse_unless_vouched_for
+from treefold._guards.tracing.write_guard import cache_places, flush_open_files, refuse_unless_vouched_for
+from treefold._libraries.cache_folders import cache_starts
 from treefold._python.frames import callers
 from treefold._shipping.loading.guard import Check, Guard, Import
 from treefold._shipping.loading.importer import finder
@@ -120,11 +120,10 @@ class ImportGuard:
         self.left_in_place: set[str] = set()
         """What it has asked to remove or rename, in vain."""
         self._unwritable: set[int] = set()
-        caches = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
-        folders = ("/proc", "/sys", caches, tempfile.gettempdir())
+        folders = ("/proc", "/sys", tempfile.gettempdir())
         self._free_starts = (
             *(f"{os.path.realpath(each)}/" for each in folders),
-            *devitos_caches(os.path.realpath(nodes_temp_folder)),
+            *cache_starts(cache_places()[0], [nodes_temp_folder]),
         )
         self._made: set[str] = set()
         self._key = os.urandom(8)

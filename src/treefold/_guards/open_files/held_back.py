@@ -2,15 +2,14 @@
 
 import contextlib
 import io
-import os
 import sys
-import tempfile
 import weakref
 from typing import Any, NamedTuple
 
 from treefold._guards.open_files import files
 from treefold._guards.open_files.descriptors import Handle
-from treefold._libraries import cache_folders
+from treefold._guards.tracing.write_guard import cache_places
+from treefold._libraries.cache_folders import cache_starts, is_in_a_cache
 from treefold._libraries.writers import descriptor_of_a_tar_stream, is_buffering, passes_writes_on
 from treefold._python import collector, finalizers
 from treefold._python.appended_files import Appended, AppendedAndRead
@@ -43,10 +42,8 @@ def outputs_among(handles: list[Handle]) -> list[Handle]:
     """Libraries can make their caches again."""
     if not (written := [each for each in handles if not each.only_reads() and each.is_open()]):
         return []
-    variables = os.environ.copy()  # To read one by name would count as a use.
-    folders = {name: os.path.realpath(variables[name]) for name in cache_folders.VARIABLES if variables.get(name)}
-    spared = tuple(cache_folders.cache_starts(folders, [os.path.realpath(tempfile.gettempdir())]))
-    return [each for each in written if not each.path().startswith(spared)]
+    caches = (*cache_starts(*cache_places()),)
+    return [each for each in written if not is_in_a_cache(each.path(), caches)]
 
 
 def held_back_among(outputs: list[Handle]) -> dict[Handle, HeldBack]:

@@ -4,7 +4,6 @@ Under a lock from before the read they never have. A machine's workers take turn
 """
 
 import contextlib
-import filecmp
 import io
 import os
 import posix
@@ -18,7 +17,7 @@ from typing import Any, NamedTuple
 from treefold._engine.core.position import NO_ITEM
 from treefold._errors import ImpureFunction
 from treefold._guards.tracing.write_guard import cache_places
-from treefold._libraries.cache_folders import cache_starts
+from treefold._libraries.cache_folders import cache_starts, is_in_a_cache
 from treefold._python.contexts import around_users_code
 from treefold._python.wrapped_calls import WrappedCall
 from treefold._shipping.loading.guard import NO_CHECK, Check, Guard, Task
@@ -85,22 +84,21 @@ class WriteBacks(Guard):
                 elif type(buffer := getattr(file, "buffer", file)) is io.BufferedRandom and "r" in buffer.mode:
                     _Updates(buffer.raw, path)
 
-    def replacing(self, path: Any, by: Any = None) -> Check:
+    def replacing(self, path: Any) -> Check:
         """Around the call that empties it, or puts another file in its place."""
         if self._read and not isinstance(path, int) and self._turn_to_the_item():
             with contextlib.suppress(OSError, TypeError):  # The call will raise.
                 if version := self._read.get(path := _whole(path)):
-                    return self._replacing(path, version, by)
+                    return self._replacing(path, version)
         return NO_CHECK
 
     @around_users_code
-    def _replacing(self, path: str, version: _Version, by: Any) -> Iterator[None]:
+    def _replacing(self, path: str, version: _Version) -> Iterator[None]:
         with unnoticed():
             real = os.path.realpath(path)
         with in_turn("write", real):
             with unnoticed(), contextlib.suppress(OSError):
-                # Workers may all renew one stale file, as they do a cache's.
-                if _has_changed(real, version) and not (by and filecmp.cmp(by, real, shallow=False)):
+                if _has_changed(real, version):
                     self.refuse(real)
             self._read.pop(path, None)
             yield
@@ -108,9 +106,7 @@ class WriteBacks(Guard):
     def refuse(self, real_path: str) -> None:
         """Unless its loss does not matter, or no other item can have made the change."""
         with unnoticed():
-            variables, temp_folders = cache_places()
-            folders = {name: os.path.realpath(each) for name, each in variables.items()}
-            is_a_cache = real_path.startswith((*cache_starts(folders, map(os.path.realpath, temp_folders)),))
+            is_a_cache = is_in_a_cache(real_path, (*cache_starts(*cache_places()),))
             is_own = self._task and real_path.startswith(f"{os.path.realpath(self._task.temp_folder)}/")
         if self._task and not (is_own or is_a_cache or self._task.ignored_files.matches(real_path)):
             self._refusal = ImpureFunction(
@@ -142,7 +138,7 @@ def _has_changed(path: str, version: _Version) -> bool:
 
 class _Renaming(WrappedCall):
     def __call__(self, src: Any, dst: Any, **folders: int | None) -> Any:
-        with NO_CHECK if any(folders.values()) else guard.replacing(dst, by=src):
+        with NO_CHECK if any(folders.values()) else guard.replacing(dst):
             return self.function(src, dst, **folders)
 
 

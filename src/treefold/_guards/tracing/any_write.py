@@ -8,7 +8,7 @@ from collections.abc import Collection, Sequence
 
 from treefold._guards.tracing.damage import WRITES, descriptor_in, entry_in, made_by
 from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
-from treefold._libraries.cache_folders import cache_starts
+from treefold._libraries.cache_folders import cache_starts, is_a_folder_for_caches, is_in_a_cache
 
 
 class AnyWrite:
@@ -43,13 +43,18 @@ class AnyWrite:
 
     def changed_by(self, thread: int, call: str, arguments: Sequence[int]) -> list[str]:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The call will fail too.
-            return [path for path in _targets(thread, call, arguments) if self._holds_data(path)]
+            paths = [path for path in targets_of(thread, call, arguments) if self._holds_data(path)]
+            return [
+                it for it in paths if not (call.startswith("mkdir") and is_a_folder_for_caches(it, self._free_starts))
+            ]
         return []
 
     def _holds_data(self, path: str) -> bool:
-        if not path.startswith("/") or path in self._logs or "/__pycache__/" in f"{path}/":
-            return False
-        if f"{path}/".startswith((*self._free_starts, *self._temporary)):
+        if (
+            not path.startswith("/")
+            or path in self._logs
+            or is_in_a_cache(path, (*self._free_starts, *self._temporary))
+        ):
             return False
         try:
             return not stat.S_ISCHR(os.lstat(path).st_mode)
@@ -57,7 +62,8 @@ class AnyWrite:
             return not path.endswith(" (deleted)")
 
 
-def _targets(thread: int, call: str, arguments: Sequence[int]) -> list[str]:
+def targets_of(thread: int, call: str, arguments: Sequence[int]) -> list[str]:
+    """The real paths that the call would make, change or remove."""
     width = width_of_a_path(call)
     if call.startswith(("open", "creat", "truncate")):
         flags = os.O_TRUNC if call == "truncate" else flags_of_an_open(thread, call, arguments)

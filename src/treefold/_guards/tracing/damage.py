@@ -10,6 +10,7 @@ import sys
 from collections.abc import Sequence
 
 from treefold._guards.tracing.system_calls import bytes_at, flags_of_an_open, path_in, path_of, width_of_a_path
+from treefold._libraries.cache_folders import is_in_a_cache
 
 WRITES: dict[str, tuple[int, int | None]] = dict.fromkeys(("write", "writev", "sendfile"), (0, None))
 WRITES |= dict.fromkeys(("splice", "copy_file_range"), (2, 3))
@@ -21,7 +22,7 @@ HOLDS_NO_DATA = re.compile(r"/__pycache__/|([./_-]lock|/lock\.mdb|-shm)$|^/dev/s
 
 def is_precious(path: str, free_starts: tuple[str, ...]) -> bool:
     try:
-        is_free = path.startswith(free_starts) or "/__pycache__/" in path
+        is_free = is_in_a_cache(path, free_starts)
         return not is_free and stat.S_IFMT(os.lstat(path).st_mode) in (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK)
     except (OSError, ValueError):
         return False

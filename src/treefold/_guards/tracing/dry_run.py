@@ -33,7 +33,7 @@ class DryRun(AnyWrite):
         super().__init__(thread, variables, temp_folders, logs)
         self._folder, self._own = os.path.realpath(folder), set[str]()
         """With the paths whose copies, or the lack of them, stand for the real ones."""
-        self._free_starts += (f"{os.path.dirname(self._folder)}/",)
+        self._free_starts += (f"{self._folder}/",)
         column = MACHINES[os.uname().machine].column
         self.more_calls = {number: name for name, numbers in _MORE_CALLS.items() for number in numbers[column]}
 
@@ -119,6 +119,8 @@ class DryRun(AnyWrite):
             return
         if not self._holds_data(path) or not os.path.isdir(os.path.dirname(path)):
             return
+        if os.path.dirname(path) == os.path.dirname(self._folder) and not os.path.lexists(path):
+            return self._temporary.add(f"{path}/")  # What was in its `$TMPDIR` before may be a finished item's output.
         os.makedirs(os.path.dirname(copy := self._folder + path), exist_ok=True)
         if with_data and os.path.lexists(path):
             if not os.path.isfile(path) or os.path.getsize(path) > _MOST_COPIED_BYTES:
