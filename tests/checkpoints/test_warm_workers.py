@@ -84,14 +84,14 @@ print(total, treefold.last_report().items_resumed)
 """
 
 
-def test_a_kept_entrys_file_is_an_input_of_the_call_that_never_opens_it(tmp_path, run_script):
+def test_a_cached_functions_file_is_an_input_of_each_call(tmp_path, run_script):
     (tmp_path / "job.py").write_text(READER)
     (tmp_path / "gain").write_text("1")
-    assert run_script(STEPS="1, 2") == ("built\n16 0\n", "")
-    assert run_script(STEPS="2,")[0] == "16 8\n"
+    assert run_script(STEPS="1, 2") == ("built\n" * 2 + "16 0\n", "")
+    assert run_script(STEPS="2,")[0] == "built\n16 8\n"  # The save has what the items printed.
     (tmp_path / "gain").write_text("3")
     printed, said = run_script(STEPS="2, 3, 4")
-    assert printed == "built\n96 0\n" and said.count("starting afresh") == 1
+    assert printed == "built\n" * 3 + "96 0\n" and said.count("starting afresh") == 1
 
 
 def test_what_a_worker_looked_for_only_in_an_earlier_call_is_an_input(tmp_path, run_script):

@@ -145,7 +145,6 @@ def split_a_grid(is_gathered, shot):
 @functools.cache
 def built_together(folder):
     """Only rank 1 reads the file."""
-    sum(range(5_000_000))  # Quicker calls are not worth keeping.
     print("built on rank", world().rank)
     return world().allreduce(int(Path(folder, "weight").read_text()) if world().rank else 0)
 

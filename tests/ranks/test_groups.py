@@ -166,8 +166,7 @@ def test_a_rank_that_hangs_shows_although_the_other_spins():
         leader.wait()
 
 
-@only_mpich
-def test_ranks_keep_a_collective_build_between_calls_or_all_make_it_again(cluster, tmp_path, capfd):
+def test_all_ranks_repeat_a_collective_build_in_each_call(cluster, tmp_path, capfd):
     def call(first):
         fn = functools.partial(items.use_what_was_built, str(tmp_path), first)
         return cluster.map_reduce(fn, operator.add, [0], **TWO), capfd.readouterr().out.count("built on rank")
@@ -178,7 +177,7 @@ def test_ranks_keep_a_collective_build_between_calls_or_all_make_it_again(cluste
 
     write(1)
     assert call(0) == (2, 2)
-    assert (2, 0) in (call(0) for _ in range(3))
+    assert [call(0) for _ in range(2)] == [(2, 2)] * 2
     for first, weight in ((0, 20), (1, 300)):
         write(weight)
         assert call(first) == (2 * weight, 2)

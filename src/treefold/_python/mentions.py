@@ -54,21 +54,6 @@ def nested_code(code: types.CodeType) -> list[types.CodeType]:
     return [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
 
 
-def parts_read(code: types.CodeType, name: str) -> set[str] | None:
-    """The attributes, as ".n", and the keys, as "[n", that it takes of a global. None if it does more with that."""
-    steps, parts = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"], set()
-    for first, second, third in zip(steps, steps[1:], [*steps[2:], steps[-1]], strict=False):
-        if first.opname == "LOAD_GLOBAL" and first.argval == name:
-            is_indexed = third.opname == "BINARY_SUBSCR" or (third.opname, third.argrepr) == ("BINARY_OP", "[]")
-            if second.opname in ("LOAD_ATTR", "LOAD_METHOD"):
-                parts.add(f".{second.argval}")
-            elif second.opname == "LOAD_CONST" and type(second.argval) is str and is_indexed:
-                parts.add(f"[{second.argval}")
-            else:
-                return None
-    return parts or None
-
-
 @functools.lru_cache(maxsize=1024)
 def owners_of(code: types.CodeType, attribute: str) -> frozenset[str]:
     """The globals of which it reads that attribute, and "" if it mentions the name in any other way."""

@@ -90,7 +90,7 @@ class ProcessState:
 
     def _changed_settings(self) -> list[str]:
         now = capture_settings()
-        return [name for name in now if name in self._settings and differ(now[name], self._settings[name])]
+        return [name for name in now if name in self._settings and _differ(now[name], self._settings[name])]
 
     def changed_variables(self) -> dict[str, str | None]:
         """One that has come from the caller meanwhile is no change."""
@@ -119,7 +119,7 @@ class ProcessState:
         apply_settings(self._settings, self._changed_settings())
 
 
-def differ(one: bytes, other: bytes) -> bool:
+def _differ(one: bytes, other: bytes) -> bool:
     """Equal values may have different pickles."""
     return one != other and repr(pickle.loads(one)) != repr(pickle.loads(other))
 

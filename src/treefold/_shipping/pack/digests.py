@@ -46,7 +46,7 @@ _LITERALS = frozenset({type(None), bool, int, float, complex, str, bytes})
 _NUMBERS = frozenset({bool, int, float})
 _WITHOUT_REFERENCES = 2  # Later versions of marshal also write which objects are shared or interned.
 _LARGEST_HASHED_MAP_BYTES = 8 << 30
-NO_PART_OF_A_CLASS = frozenset(
+_NO_PART_OF_A_CLASS = frozenset(
     {"__dict__", "__doc__", "__firstlineno__", "__slotnames__", "__weakref__", "_abc_impl"}
     | {"__annotate__", "__annotate_func__", "__annotations_cache__"}
 )
@@ -253,7 +253,7 @@ class Digester:
                 name += "'"
             self._class_names[kind], self.classes[name] = name, ""
             members = self._shipment.reach.read(kind, vars(kind))
-            own = {key: members[key] for key in sorted(members.keys() - NO_PART_OF_A_CLASS, key=str)}
+            own = {key: members[key] for key in sorted(members.keys() - _NO_PART_OF_A_CLASS, key=str)}
             states = [vars(each) for each in own.values() if type(each) is kind and hasattr(each, "__dict__")]
             names = self._shipment.reach.names  # A dataclass's own text may hold addresses, so only if it is read.
             text = kind.__doc__ if names & {"__doc__", "getdoc"} else None

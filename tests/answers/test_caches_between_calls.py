@@ -1,19 +1,12 @@
-"""A worker keeps a cache's entry from call to call, but only while a new worker would make the same."""
+"""A cache's entry lasts one call, so each call gives what a fresh loop would."""
 
-import contextlib
 import csv
 import functools
 import operator
-import os
-import secrets
 import socket
-import subprocess
-import sys
 import textwrap
-import time
 
 import numpy as np
-import psutil
 import pytest
 from program_tables import Program, loaded
 
@@ -31,7 +24,7 @@ PROGRAM = """
     from timeit import default_timer
     Made = collections.namedtuple("Made", "serial value")
     def build(value):
-        threading.Event().wait(0.11)  # A quicker call is not worth keeping.
+        threading.Event().wait(0.11)  # It would be worth keeping.
         return Made(default_timer(), value)
     {before}
 
@@ -158,17 +151,15 @@ def settings_are_put_back():
 
 
 @pytest.mark.parametrize(("before", "value", "change"), QUIET_CHANGES.values(), ids=QUIET_CHANGES)
-def test_an_entry_lasts_until_what_it_used_changes(calls, before, value, change):
+def test_a_call_follows_what_its_cached_function_uses(calls, before, value, change):
     call = calls(before=before, value=value, change=change)
-    call()  # It may import something, and so list a folder.
     first = call()
-    assert call() == first
     call.names["change"]()
     assert call() != first
 
 
 @pytest.mark.parametrize("home", ["script", "module"])
-def test_it_outlasts_a_model_that_it_does_not_use_and_its_objects_keep_their_classes(calls, home):
+def test_its_objects_have_each_calls_classes(calls, home):
     before = """
         model = np.ones(400_000)
         @dataclasses.dataclass
@@ -179,41 +170,25 @@ def test_it_outlasts_a_model_that_it_does_not_use_and_its_objects_keep_their_cla
     """.replace("model[7]", "2")
     use = "(isinstance(made.value, Solver), made.value == Solver(3), made.value.solve() * model[7])"
     call = calls(home, before=before, value="Solver(3)", use=use, change="model[7] += 1")
-    call()
     first = call()
-    for _ in range(2):
-        call.names["change"]()
-        assert call() == first
-
-
-def test_scratch_space_lasts_but_serves_no_call_that_only_reads_it(calls):
-    call = calls(
-        before="writes = True", value="np.ones(3)", use="made.value.fill(shot) if writes else made.value.sum()"
-    )
-    scratch = {"scratch": [call.names["table"]]}
-    call(**scratch)
-    assert call(**scratch) == (first := call(**scratch))
-    call.names["writes"] = False
+    call.names["change"]()
     assert call() != first
 
 
-def test_an_object_lasts_as_scratch_space_while_items_only_write_to_its_arrays(calls):
-    before = """
-        class Solver:
-            def __init__(self):
-                self.field = np.ones(3)
-    """
-    call = calls(before=before, value="Solver()", use="made.value.field.fill(shot)")
-    builds = [call(scratch=[call.names["table"]]) for _ in range(3)]
-    assert builds[1] == builds[2]
+def test_scratch_space_serves_no_later_call(calls):
+    call = calls(
+        before="writes = True", value="np.ones(3)", use="made.value.fill(shot) if writes else made.value.sum()"
+    )
+    first = call(scratch=[call.names["table"]])
+    call.names["writes"] = False
+    assert call() != first
 
 
 def test_entries_that_share_an_object_still_do(calls):
     before = "grid = functools.cache(lambda: np.ones(3))"
     call = calls(before=before, value="grid()", use="made.value is grid()", parameters="_", arguments="grid().size")
     run = lambda: call._cluster.map_reduce(call.names["fn"], operator.add, [0])[0]  # noqa: E731
-    run()
-    assert run() == (first := run()) and first[2]
+    assert (first := run())[2]
     call.names["grid"].cache_clear()
     assert (later := run()) != first and later[2]
 
@@ -236,7 +211,7 @@ NOT_KEPT = {
 
 @pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("parts", NOT_KEPT.values(), ids=NOT_KEPT)
-def test_one_that_a_later_call_could_not_use_is_made_again(cluster, calls, parts):
+def test_each_call_makes_its_own(cluster, calls, parts):
     fn = calls(**parts).names["fn"]
     rounds = [cluster.map_reduce(fn, operator.add, range(2)) for _ in range(3)]
     assert len({rows[0][:2] for rows in rounds}) == 3
@@ -249,11 +224,10 @@ def test_nor_one_that_has_asked_a_server(calls):
         assert len({call() for _ in range(3)}) == 3
 
 
-def test_setup_keeps_its_own_value_but_none_that_it_could_change(cluster, calls):
+def test_setup_changes_only_its_own_calls_value(cluster, calls):
     names = calls(value="[]", use="len(made.value)").names
     table, run = names["table"], functools.partial(cluster.map_reduce, names["fn"], operator.add, [0])
     assert [run(setup=lambda: table().value.append(1))[0][2] for _ in range(3)] == [1, 1, 1]
-    assert len({run(setup=table)[0] for _ in range(3)}) <= 2
 
 
 def test_a_task_that_fails_takes_the_entry_that_it_may_have_changed(cluster, calls):
@@ -264,22 +238,9 @@ def test_a_task_that_fails_takes_the_entry_that_it_may_have_changed(cluster, cal
     assert call() != first
 
 
-def test_a_kernel_that_a_quick_call_has_made_lasts_too(cluster, calls):
-    before = "serial = functools.cache(lambda: functools.partial(float, default_timer()))"
-    serial = calls(before=before).names["serial"]
-    runs = [cluster.map_reduce(lambda _: serial()(), max, [0], scratch=[serial]) for _ in range(3)]
-    assert runs[1] == runs[2]
-
-
-def test_the_report_sets_building_apart_and_says_why_it_was_needed(cluster, calls):
-    call = calls(value="os.path.exists('v.npy')", change="np.save('v.npy', 2)")
-    call(), call(), call()
-    assert (cluster.last_report.building_s, cluster.last_report.rebuilt) == (0, {})
-    call.names["change"]()
-    call()
-    report = cluster.last_report
-    assert report.building_s > 0.11 and report.rebuilt == {"table": f"{os.path.abspath('v.npy')} has changed"}
-    assert "% building" in str(report) and "Not kept between calls: `table`" in str(report)
+def test_the_report_sets_building_apart(cluster, calls):
+    calls()()
+    assert cluster.last_report.building_s > 0.11 and "% building" in str(cluster.last_report)
 
 
 MIXED = """
@@ -321,36 +282,6 @@ def test_warm_and_new_workers_agree_with_a_fresh_loop_while_some_are_killed(tmp_
                 assert cluster.map_reduce(fn, operator.add, range(8)) == names["fresh_loop"]()
                 change() if dies is None else None
         assert len([*tmp_path.glob("died *")]) == len(names["CHANGES"])
-
-
-def test_what_is_kept_gives_way_to_a_job_that_needs_the_memory(tmp_path):
-    with (
-        loaded(program(value="np.ones(250_000_000, 'u1')", use="0"), tmp_path, "script", 1) as names,
-        treefold.Cluster.local(1, 1, memory="600MB") as cluster,
-    ):
-        kept = [cluster.map_reduce(names["fn"], operator.add, [0], scratch=[names["table"]]) for _ in range(3)]
-        assert kept[1] == kept[2]
-        assert cluster.map_reduce(lambda size: np.ones(size, "u1").sum(dtype=int), max, [350_000_000]) == 350_000_000
-
-
-def test_it_serves_no_other_caller_and_goes_with_its_own(tmp_path, monkeypatch):
-    monkeypatch.setenv("TREEFOLD_KEY", secrets.token_hex(32))
-    command = [sys.executable, "-m", "treefold", "node", "--listen", "127.0.0.1:0", "--workers", "1"]
-    with (
-        subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as node,
-        contextlib.ExitStack() as stack,
-        loaded(program(), tmp_path, "script", 2) as names,
-    ):
-        stack.callback(node.terminate)
-        address = node.stdout.readline().split()[-1]
-        with treefold.Cluster(address) as own, treefold.Cluster(address) as other:
-            call, others_call = Calls(own, names), Calls(other, names)
-            call()
-            assert (kept := call()) == call()
-            pid, serial = others_call()
-            assert pid != kept[0] and serial != kept[1]
-        while psutil.pid_exists(pid):
-            time.sleep(0.01)
 
 
 READS_LATER = """
