@@ -26,7 +26,7 @@ from treefold._shipping.loading.guard import Check, Guard
 from treefold._shipping.loading.other_files import unnoticed
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._shipping.pack.question import Ask
-from treefold._shipping.pack.recipe_questions import FilesOfBuilds, FileState
+from treefold._shipping.pack.recipe_questions import FileState, FirstBuilt, FirstStates, OpenedAtFirst
 from treefold._system.file_stamps import digest_at, is_in_memory, times_at, times_of
 from treefold._system.lifetimes import Lifetime
 from treefold._system.machine import installs
@@ -126,9 +126,12 @@ class RecipesFiles(Guard):
         """The first that has changed of these paths, and of those that the first build of these items found."""
         found = {key: self._state(key, how) for key, how in opened.items() if how != WRITTEN}
         found |= {path: self._now(path)._replace(is_written=True) for path in opened.keys() - found.keys()}
-        if not (answer := self._ask(FilesOfBuilds(span, tuple(sorted(found.items()))))):
-            return ""  # This is their first build.
-        began_ns, first = answer
+        if not (first_built := self._ask(FirstBuilt())):
+            if (files := tuple(sorted(found.items()))) and self._ask(OpenedAtFirst(span, files)) != span:
+                self._ask(OpenedAtFirst(None, files))
+            return ""
+        began_ns, has_files = first_built
+        first = self._ask(FirstStates(span, tuple(found))) if has_files else {}
         inputs = {key for key, state in first.items() if not state.is_written} | found.keys()
         for key in sorted(each for each in inputs if opened.get(each) != WRITTEN):
             now, path = found.get(key) or self._now(key), path_of_key(key)

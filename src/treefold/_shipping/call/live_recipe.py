@@ -13,10 +13,12 @@ from treefold._shipping.call.repeated_job import RepeatedJob
 from treefold._shipping.pack.question import Question
 from treefold._shipping.pack.recipe_questions import (
     ComputedLookUps,
-    FilesOfBuilds,
     FileState,
     FilledOnFirstUse,
     Findings,
+    FirstBuilt,
+    FirstStates,
+    OpenedAtFirst,
     ReadThroughValues,
     RecipesVariables,
 )
@@ -34,10 +36,11 @@ class LiveRecipe:
         self.environment = job.environment
         self.digests = b"".join(block.name for block in self._blocks)
         self._lock, self._files = threading.Lock(), dict[str, FileState]()
-        self._paths: dict[Span, list[str]] = {}
+        self._paths: dict[Span | None, set[str]] = {}
+        """Those that several spans have opened count for all."""
         self._state: dict[str, object] = {}
         self._filled: dict[bytes, bytes] = {}
-        self._builds, self._look_ups = 0, frozenset[str]()
+        self._is_built_again, self._look_ups = False, frozenset[str]()
         self._read, self._unsteady = dict[str, FileState](), set[str]()
         """What tasks over the values first found of each file, and those that another has found otherwise."""
         self._for_scratch: set[str] = set()
@@ -47,8 +50,9 @@ class LiveRecipe:
         """They are valid while this object lasts."""
         return [block.view() for block in self._blocks]
 
-    def settle(self) -> None:
-        """Every value has been built."""
+    def settle(self, *, is_built_again: bool) -> None:
+        """Every value has been built, and some perhaps twice."""
+        self._is_built_again = is_built_again
         (job := self._first[0]).check()
         self._recipe.append(Recipe(job, b""))
         self.requirements = job.requirements
@@ -77,15 +81,18 @@ class LiveRecipe:
             match question:
                 case RecipesVariables():
                     return question.reply(self._variables)
-                case FilesOfBuilds(span, files):
+                case FirstBuilt():
+                    self._is_built_again |= bool(repeated)
+                    return question.reply((self._began_ns, bool(self._files)) if repeated else None)
+                case OpenedAtFirst(span, files):
                     with self._lock:
-                        self._builds += span[1] - span[0]
-                        if repeated:
-                            return question.reply((self._began_ns, self._first_states(span, dict(files))))
                         for path, state in files:
                             self._files.setdefault(path, state)
-                            self._paths.setdefault(span, []).append(path)
-                    return question.reply(None)
+                            self._paths.setdefault(span, set()).add(path)
+                    return question.reply(span)
+                case FirstStates(span, paths):
+                    with self._lock:
+                        return question.reply(self._first_states(span, paths))
                 case ReadThroughValues():
                     with self._lock:
                         return question.reply(self._first_doubtful(question))
@@ -109,11 +116,11 @@ class LiveRecipe:
             key for key, now in found.items() if not (now and now.is_like(self._read.setdefault(key, now)))
         }
         doubtful = found.keys() & self._unsteady & (reads.unseen | self._for_scratch)
-        if doubtful and self._builds > self.count:
+        if doubtful and self._is_built_again:
             return min(doubtful)
         self._for_scratch.update(found if reads.is_scratch else ())
         return ""
 
-    def _first_states(self, span: Span, opened: dict[str, FileState]) -> dict[str, FileState]:
-        near = (paths for (start, stop), paths in self._paths.items() if start < span[1] and span[0] < stop)
+    def _first_states(self, span: Span, opened: tuple[str, ...]) -> dict[str, FileState]:
+        near = (paths for it, paths in self._paths.items() if not it or (it[0] < span[1] and span[0] < it[1]))
         return {path: self._files[path] for path in {*opened}.union(*near) if path in self._files}

@@ -123,14 +123,16 @@ class SetUpRecord:
         return self._earlier[key]
 
     def begin(self, call: SetUpCall, runner: Writer, run: bytes) -> Runs:
-        """A call with arguments may be its item's work, which a retry has to do again."""
-        runner = runner if call.arguments else runner._replace(items=range(0))
         runs = self._first_runs.setdefault(call, _FirstRuns(runner))
         runs.has_a_rival |= runs.first.is_a_rival_of(runner)
         is_earlier = any(at < self._called_at for at in self.earlier(call, runner.items).succeeded_in)
-        if not (is_a_repeat := is_earlier or (runs.has_a_rival and runs.awaited_until > 0)):
+        is_a_repeat = run not in runs.under_way and (is_earlier or (runs.has_a_rival and runs.awaited_until > 0))
+        if not is_a_repeat:
             runs.under_way.add(run)
-        return self._runs(call, is_a_repeat, must_wait=is_a_repeat and runs.must_wait())
+        return self._runs(call, run, runner, is_a_repeat, must_wait=is_a_repeat and runs.must_wait())
+
+    def note_rivals(self, call: SetUpCall) -> None:
+        self._first_runs[call].has_a_rival = True
 
     def end(self, told: SetUpEnds) -> Runs:
         """A run asks until it need not wait. It is wary if it could have overwritten, or has seen a new file."""
@@ -139,7 +141,9 @@ class SetUpRecord:
         if not told.has_begun and self.begin(call, told.runner, run).is_a_repeat:
             self._first_runs[call].late.add(run)
         runs, now = self._first_runs[call], time.monotonic()
-        runs.under_way.discard(run)
+        if told.is_last or not told.has_begun:
+            runs.under_way.discard(run)
+        is_late = run in runs.late
         if has_returned:
             runs.awaited_until = runs.awaited_until or now + 2 * (now - runs.began_at) + _PATIENCE_S
             runs.are_awaited |= told.is_wary
@@ -148,11 +152,11 @@ class SetUpRecord:
         must_wait = has_returned and runs.must_wait()
         if has_returned and not must_wait:
             runs.late |= runs.under_way
-        return self._runs(call, run in runs.late, must_wait=must_wait)
+        return self._runs(call, run, told.runner, is_late, must_wait=must_wait)
 
-    def _runs(self, call: SetUpCall, is_a_repeat: bool, *, must_wait: bool) -> Runs:
+    def _runs(self, call: SetUpCall, run: bytes, runner: Writer, is_a_repeat: bool, *, must_wait: bool) -> Runs:
         ages = (time.monotonic() - at for at in (self.earlier(call).called_at, self._called_at))
-        return Runs(self._first_runs[call].has_a_rival, next(ages), next(ages), is_a_repeat, must_wait)
+        return Runs(self._first_runs[call].has_a_rival, next(ages), next(ages), is_a_repeat, must_wait, run, runner)
 
     def add(self, call: SetUpCall, writer: Writer, news: list[tuple[str, str, int]]) -> str:
         """Each has a path and its disk. It gives one on which a set-up could destroy items' output, or nothing."""
