@@ -46,7 +46,7 @@ def map_reduce(
     def run(fn: Callable[[Any], Result], op: Callable[[Result, Result], Result], items: Any, options: Any) -> Result:
         return Call(options.get("timeout")).run(lambda call: _map_reduce(call, fn, op, items, cluster, options))
 
-    if not _worker.inside and (tensors := tensors_to_differentiate(fn, op, options)):
+    if tensors := tensors_to_differentiate(fn, op, options):
         return differentiable_sum(run, tensors, fn, op, items, options, is_held=Zipped.of(items) is not None)
     return Call(options.get("timeout")).run(lambda call: _map_reduce(call, fn, op, items, cluster, options))
 

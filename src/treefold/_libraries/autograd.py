@@ -85,17 +85,24 @@ captured = _Captured()
 
 def node_of(tensor: Any) -> Any:
     """The one that takes its gradient."""
+    torch = sys.modules["torch"]
     with recording():
-        return tensor.grad_fn or sys.modules["torch"].autograd.graph.get_gradient_edge(tensor).node
+        if tensor.is_leaf and tensor.layout is not torch.strided:  # torch would take a view, which these lack.
+            return tensor.clone().grad_fn.next_functions[0][0]
+        return tensor.grad_fn or torch.autograd.graph.get_gradient_edge(tensor).node
 
 
 def nodes_behind(tensors: Iterable[Any], ends: Iterable[Any] = ()) -> set[Any]:
-    """Those that their gradients flow into, from their own nodes on, as far as the tensors at the `ends`."""
+    """Those that their gradients flow into, from their own nodes on, as far as the tensors at the `ends`.
+
+    With `ends`, it leaves out the inputs that a sum has only so as to refuse them.
+    """
     stops = {(node_of(each), each.output_nr) for each in ends}
     found, pending = set(), [each.grad_fn for each in tensors if each.grad_fn]
     pending = [node for node in pending if all(node is not stop for stop, _ in stops)]
     while pending:
-        for node, number in pending.pop().next_functions:
+        edges = (outer := pending.pop()).next_functions
+        for node, number in edges[: getattr(outer, "saved_inputs", None) if stops else None]:
             if node and node not in found and (node, number) not in stops:
                 found.add(node)
                 pending.append(node)
@@ -166,6 +173,11 @@ def refuse(why: str) -> NoReturn:
     )
 
 
+def _keeps_the_graph() -> bool:
+    ask = getattr(sys.modules["torch"]._C._autograd, "_get_current_graph_task_keep_graph", None)
+    return not ask or bool(ask())
+
+
 def _refuse(*_: Any) -> NoReturn:
     refuse("Only a sum by map_reduce over captured tensors can be differentiated, and only once.")
 
@@ -199,7 +211,7 @@ def _joining_function() -> Any:
         @staticmethod
         def forward(node: Any, boxed: tuple[Any, ...], *inputs: Any) -> Any:
             values, node.differentiate, saved = boxed
-            node.junction, node.count = None, len(inputs)
+            node.junction, node.count, node.saved_inputs = None, len(inputs), len(saved) or None
             node.set_materialize_grads(False)
             node.save_for_backward(*saved)
             return tuple(each.detach() for each in values)
@@ -207,7 +219,10 @@ def _joining_function() -> Any:
         @staticmethod
         def backward(node: Any, *seeds: Any) -> Any:
             has_seeds = any(each is not None for each in seeds)
-            gradients = node.differentiate(seeds, node.saved_tensors) if has_seeds else ()
+            saved = node.saved_tensors if has_seeds else ()
+            gradients = node.differentiate(seeds, saved) if has_seeds else ()
+            if saved and not _keeps_the_graph():  # A list of past losses must not hold each call's inputs.
+                node.differentiate = None
             return None, *gradients, *[None] * (node.count - len(gradients))
 
     return MapReduce

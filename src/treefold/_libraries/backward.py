@@ -1,12 +1,19 @@
 """The steps of differentiating a call that only torch can take."""
 
 import contextlib
+import functools
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
+from treefold._errors import NotSerializable
 from treefold._libraries import autograd
-from treefold._libraries.torch import get_torch, is_tensor
+from treefold._libraries.torch import get_torch, hooks_of, is_tensor
+
+_BY_ITSELF = (
+    "a backward step in fn adds to `.grad` by itself, as a reentrant `checkpoint` does, and that part of the gradient "
+    "cannot reach the caller. Pass `use_reentrant=False`, or give the Function its weights as inputs."
+)
 
 
 def is_recording() -> bool:
@@ -17,8 +24,14 @@ def settings_now() -> tuple[Any, ...]:
     return get_torch(sys.modules["torch"])
 
 
-def unit_seed() -> Any:
-    return sys.modules["torch"].ones(())
+def plain_seed(seed: Any) -> Any:
+    functorch = sys.modules["torch"]._C._functorch
+    if functorch.is_legacy_batchedtensor(seed) or autograd.is_under_a_transform(seed):
+        raise NotSerializable(
+            "a sum from treefold cannot be differentiated for a batch of seeds at once. Pass `vectorize=False`, or "
+            "leave out `is_grads_batched` and `vmap`."
+        )
+    return seed.detach()
 
 
 def is_equal(value: Any, tensor: Any) -> bool:
@@ -26,25 +39,32 @@ def is_equal(value: Any, tensor: Any) -> bool:
     return bool(is_alike and sys.modules["torch"].allclose(value, tensor, rtol=0, atol=0, equal_nan=True))
 
 
-def gradients_of(terms: list[Any], seeds: list[Any], tensors: list[Any]) -> list[Any]:
-    """Each as if the other tensors were constant, or None if no term depends on it."""
+def gradients_of(terms: list[Any], seeds: list[Any], tensors: list[Any], others: list[Any]) -> list[Any]:
+    """Each as if the other tensors were constant, or None if no term depends on it.
+
+    It asks about the graph's `others` leaves too, so that every node runs, as in `backward()`.
+    """
     if not terms:
         return [None] * len(tensors)
-    with _ending_at(tensors):
+    torch, roots = sys.modules["torch"], [each.clone() for each in terms]
+    with contextlib.ExitStack() as stack:
+        for device in (each for each, (is_on, _) in settings_now()[3].items() if is_on):
+            stack.enter_context(torch.autocast(device, enabled=False))
+        stack.enter_context(_ending_at(tensors, roots))
+        stack.enter_context(_refusing_accumulation(tensors))
         # In the caller's own process the graph may lead into the caller's, which has to stay.
-        gradients = sys.modules["torch"].autograd.grad(
-            terms, tensors, [*map(seed_of, terms, seeds)], retain_graph=True, allow_unused=True
+        gradients = torch.autograd.grad(
+            roots, [*tensors, *others], [*map(seed_of, terms, seeds)], retain_graph=True, allow_unused=True
         )
-    return [each if each is None or each.is_sparse else each.contiguous() for each in gradients]
+    return [
+        each.contiguous() if each is not None and each.layout is torch.strided else each
+        for each in gradients[: len(tensors)]
+    ]
 
 
 def seed_of(term: Any, seed: Any) -> Any:
     """The sum may have broadcast the term, or widened its type."""
     return (seed if term.is_complex() else seed.real).sum_to_size(term.shape).to(term)
-
-
-def scaled(gradients: Sequence[Any], seed: Any) -> list[Any]:
-    return [None if each is None else each * seed.detach().to(each.device) for each in gradients]
 
 
 def for_one_derivative(gradients: list[Any], sources: list[Any]) -> list[Any]:
@@ -69,16 +89,60 @@ def not_to_be_asked_about(output: Any) -> Any:
 
 
 @contextlib.contextmanager
-def _ending_at(tensors: Sequence[Any]) -> Iterator[None]:
-    """One of them may come from another. The caller's own graph accounts for that."""
+def with_flags(flags: Mapping[Any, bool]) -> Iterator[None]:
+    """Meanwhile, each tensor needs a gradient or not as given."""
+    with contextlib.ExitStack() as stack:
+        for each, flag in flags.items():
+            if each.is_leaf and each.requires_grad != flag:
+                stack.callback(each.requires_grad_(flag).requires_grad_, not flag)
+        yield
 
-    def stop(tensor: Any) -> Any:
-        at = tensor.output_nr
-        return tensor.grad_fn.register_prehook(lambda seeds: (*seeds[:at], None, *seeds[at + 1 :]))
+
+@contextlib.contextmanager
+def without_hooks(tensors: Iterable[Any]) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for hooks in (hooks for each in tensors for hooks in hooks_of(each)):
+            stack.callback(hooks.update, hooks.copy())
+            hooks.clear()
+        yield
+
+
+@contextlib.contextmanager
+def _ending_at(tensors: Sequence[Any], roots: Sequence[Any]) -> Iterator[None]:
+    """One of them may come from another. The caller's own graph accounts for that.
+
+    A backward step may begin a pass of its own, which goes on.
+    """
+    this_pass, passes = sys.modules["torch"]._C._current_graph_task_id, set[int]()
+    for each in roots:
+        each.register_hook(lambda _: passes.add(this_pass()))
+
+    def stop(at: int, seeds: tuple[Any, ...]) -> Any:
+        return (*seeds[:at], None, *seeds[at + 1 :]) if this_pass() in passes else None
 
     with contextlib.ExitStack() as stack:
         for each in (each for each in tensors if each.grad_fn):
-            stack.callback(stop(each).remove)
+            stack.callback(each.grad_fn.register_prehook(functools.partial(stop, each.output_nr)).remove)
             if each.retains_grad:
                 stack.callback(setattr, each, "grad", each.grad)
         yield
+
+
+@contextlib.contextmanager
+def _refusing_accumulation(tensors: Sequence[Any]) -> Iterator[None]:
+    leaves = {*autograd.leaves_among(autograd.nodes_behind(tensors)), *(each for each in tensors if each.is_leaf)}
+    with contextlib.ExitStack() as stack:
+        for each in (each for each in leaves if each.grad is not None):
+            stack.callback(setattr, each, "grad", each.grad)
+            each.grad = None
+        try:
+            yield
+        except RuntimeError as error:
+            if "use_reentrant" in str(error):  # torch would blame a `.grad()` that the user has never called.
+                raise NotSerializable(_BY_ITSELF) from error
+            raise
+        finally:
+            for each in (filled := [each for each in leaves if each.grad is not None]):
+                each.grad = None
+        if filled:
+            raise NotSerializable(_BY_ITSELF)

@@ -90,11 +90,13 @@ def reduce_tensor(tensor: Any) -> Any:
             "it would lose the graph that leads to its parameters. Use `.detach()`, or compute it and its gradient "
             "inside fn."
         )
-    if _has_hooks(tensor):
+    if has_hooks(tensor):
         raise pickle.PicklingError("it would lose its gradient hooks. Apply them inside fn, or to the result.")
     torch = sys.modules["torch"]
     if tensor.requires_grad:
         autograd.sent_leaves.add(tensor)
+    if tensor.requires_grad and tensor.layout is not torch.strided:  # torch's own pickle drops the flag.
+        return _as_kind, (tensor.detach(), type(tensor), True), _state_of(tensor), None, None, _set_attributes
     if not _is_plain(tensor):
         return NotImplemented
     array = _when_ready(tensor).detach().cpu().view(getattr(torch, _SAME_WIDTH[tensor.element_size()])).numpy()
@@ -108,7 +110,7 @@ def reduce_to_a_cut(tensor: Any, *sources: Any) -> Any:
 
 def view_of_tensor(tensor: Any) -> gpu_arrays.View | None:
     """None also for one that `reduce_tensor` refuses."""
-    if not (_is_plain(tensor) and tensor.is_cuda and tensor.numel()) or tensor.grad_fn or _has_hooks(tensor):
+    if not (_is_plain(tensor) and tensor.is_cuda and tensor.numel()) or tensor.grad_fn or has_hooks(tensor):
         return None
     if autograd.has_a_tangent(tensor) or autograd.met_tensors.get() is not None:
         return None
@@ -143,8 +145,8 @@ def _when_ready(tensor: Any) -> Any:
 
 def can_take_gradients(tensor: Any) -> bool:
     """From a call. Hooks would not travel, and transforms and forward mode have ways of their own."""
-    has_hooks = _has_hooks(tensor) and not autograd.is_cut(tensor)
-    return not (has_hooks or autograd.is_under_a_transform(tensor) or autograd.has_a_tangent(tensor))
+    is_hooked = has_hooks(tensor) and not autograd.is_cut(tensor)
+    return not (is_hooked or autograd.is_under_a_transform(tensor) or autograd.has_a_tangent(tensor))
 
 
 @contextlib.contextmanager
@@ -158,8 +160,13 @@ def under(state: tuple[Any, ...]) -> Iterator[None]:
         set_torch_in_thread(torch, before)
 
 
-def _has_hooks(tensor: Any) -> bool:
-    return bool(tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None))
+def has_hooks(tensor: Any) -> bool:
+    return bool(hooks_of(tensor))
+
+
+def hooks_of(tensor: Any) -> list[dict[int, Any]]:
+    """Those of its tables of hooks that have any."""
+    return [each for each in (tensor._backward_hooks, getattr(tensor, "_post_accumulate_grad_hooks", None)) if each]
 
 
 def _is_plain(tensor: Any) -> bool:

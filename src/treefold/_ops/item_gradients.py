@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from treefold._libraries import autograd
-from treefold._libraries.backward import gradients_of, unit_seed
-from treefold._libraries.torch import is_a_leaf, is_tensor
+from treefold._libraries.backward import gradients_of
+from treefold._libraries.torch import has_hooks, is_a_leaf, is_tensor
 from treefold._python.collector import collect
 from treefold._python.containers import summed_kind, take_apart
 from treefold._python.objects import walk
@@ -15,6 +15,7 @@ Path = tuple[Any, ...]
 """The keys that lead to a part of a value."""
 _HIDDEN = "It adds objects whose tensors treefold cannot find."
 _NOT_CAPTURED = "It also depends on a tensor that fn does not capture, such as an item's, a cache's or a library's."
+_HOOKED = "fn or setup has put a hook on a captured tensor, which only the caller can run. Put it on a `.clone()`."
 
 
 class Share(NamedTuple):
@@ -25,6 +26,23 @@ class Share(NamedTuple):
     gradients: list[Any]
     counts: dict[Path, tuple[int, int]]
     """How many items have a term there, and in how many of those another part of the value comes from it."""
+
+
+class _Sparse:
+    """torch adds a sparse tensor to a dense one only if the dense one comes first."""
+
+    def __init__(self, tensor: Any) -> None:
+        self.tensor = tensor
+
+    def __add__(self, other: Any) -> Any:
+        return _Sparse(self.tensor + other.tensor) if type(other) is _Sparse else other + self.tensor
+
+    __radd__ = __add__
+
+
+def summed(gradients: list[Any]) -> list[Any]:
+    """The tensors in a sum of shares."""
+    return [each.tensor if type(each) is _Sparse else each for each in gradients]
 
 
 def parts_of(value: Any, *, is_leafwise: bool, path: Path = ()) -> Iterator[tuple[Path, Any]]:
@@ -59,8 +77,8 @@ def share_of(
     return share
 
 
-def scalars_share(fn: Callable[[Any], Any], tensors: list[Any], item: Any) -> tuple[Share | None, int]:
-    """For a unit seed, before anyone has asked for it. With 1 in its place if that cannot be had."""
+def scalars_share(fn: Callable[[Any], Any], tensors: list[Any], seed: Any, item: Any) -> tuple[Share | None, int]:
+    """Before anyone has asked for it. With a count of 1 if it cannot be had."""
     has_returned = False
 
     def scalar(item: Any) -> Any:
@@ -71,7 +89,7 @@ def scalars_share(fn: Callable[[Any], Any], tensors: list[Any], item: Any) -> tu
         return value
 
     try:
-        return share_of(scalar, tensors, {(): unit_seed()}, False, item), 0
+        return share_of(scalar, tensors, {(): seed}, False, item), 0
     except Exception:  # The loop would raise that only in `backward`.
         if not has_returned:
             raise
@@ -85,9 +103,12 @@ def _share_of(value: Any, tensors: list[Any], seeds: dict[Path, Any], is_leafwis
     held = [each for each in walk([value]) if is_tensor(each) and each.requires_grad]
     if any(is_a_leaf(each) and id(each) not in known for each in held):
         autograd.refuse(_NOT_CAPTURED)
-    others = [*map(weakref.ref, autograd.leaves_among(autograd.nodes_behind(roots.values(), tensors)))]
+    if any(map(has_hooks, tensors)):
+        autograd.refuse(_HOOKED)
+    others = autograd.leaves_among(autograd.nodes_behind(roots.values(), tensors))
     inner = autograd.nodes_behind(held, tensors) if len(held) > 1 else ()
     counts = {path: (1, int(path in roots and term.grad_fn in inner)) for path, term in terms.items()}
-    gradients = gradients_of([*roots.values()], [seeds[path] for path in roots], tensors)
+    gradients = gradients_of([*roots.values()], [seeds[path] for path in roots], tensors, others)
+    gradients = [_Sparse(each) if each is not None and each.is_sparse else each for each in gradients]
     detached = {path: term.detach() if is_tensor(term) else term for path, term in terms.items()}
-    return Share(detached, gradients, counts), others
+    return Share(detached, gradients, counts), [*map(weakref.ref, others)]

@@ -1,11 +1,13 @@
 """Lets torch differentiate a sum over the tensors that `fn` captures.
 
 `backward` runs a second job, which maps each item again and sums the items' gradients in the tree. Once a scalar has
-been differentiated, the next call of that code does both in one job. A scalar's seed is 1 in both, so the bits agree.
+been differentiated, the next call of that code does both in one job, for the same seed. That gradient is used only if
+the seed and the inputs turn out to be the same, so the bits agree.
 """
 
 import contextlib
 import functools
+import sys
 import time
 import types
 import weakref
@@ -19,13 +21,15 @@ from treefold._libraries.backward import (
     is_equal,
     is_recording,
     not_to_be_asked_about,
-    scaled,
+    plain_seed,
     seed_of,
     settings_now,
+    with_flags,
+    without_hooks,
 )
 from treefold._libraries.torch import can_take_gradients, has_a_graph, is_tensor, under
 from treefold._ops.initial import NO_INITIAL
-from treefold._ops.item_gradients import Path, Share, parts_of, scalars_share, share_of, terms_of
+from treefold._ops.item_gradients import Path, Share, parts_of, scalars_share, share_of, summed, terms_of
 from treefold._ops.plan import OpPlan
 from treefold._python.containers import replace_leaves
 from treefold._python.iterators import STORED
@@ -42,19 +46,22 @@ Run = Callable[[Any, Any, Any, Any], Result]
 """A call with `fn`, `op`, the items and the options."""
 _NEAREST_OBJECTS = 20_000
 _IN_THE_WAY = ("on_error", "out", "ranks_per_worker")
-_was_differentiated = weakref.WeakKeyDictionary[Any, bool]()
-"""By the code of `fn`: whether its last result was a scalar, and has been."""
+_last_seeds = weakref.WeakKeyDictionary[Any, tuple[Any, bool]]()
+"""By the code of `fn`: the last seed of a scalar result, and whether the next call is to count on that."""
 
 
 def tensors_to_differentiate(fn: Any, op: Any, options: Mapping[str, Any]) -> dict[Any, str]:
-    """With a name for each. Without any, the result's graphs are cuts."""
-    if not (is_recording() and callable(fn) and callable(op)):
+    """With a name for each. Without any, the result's graphs are cuts.
+
+    Under `no_grad` nothing is differentiated, but a tensor that has a graph still has to travel.
+    """
+    if not ("torch" in sys.modules and callable(fn) and callable(op)):
         return {}
-    if any(options.get(name) is not None for name in _IN_THE_WAY) or not OpPlan(op).is_a_sum:
+    if is_recording() and (any(options.get(name) is not None for name in _IN_THE_WAY) or not OpPlan(op).is_a_sum):
         return {}
     # Most calls have none, and should not be pickled twice to learn that.
     near = walk([fn], _held_or_named_by, ends=(), most=_NEAREST_OBJECTS)
-    if not any(is_tensor(each) and each.requires_grad for each in near):
+    if not any(is_tensor(each) and (each.requires_grad if is_recording() else each.grad_fn) for each in near):
         return {}
     tensors = {each: name for each, name in _survey(fn)[1].items() if each.requires_grad}
     return tensors if all(map(can_take_gradients, tensors)) else {}
@@ -71,14 +78,19 @@ def differentiable_sum(
     is_held: bool = False,
 ) -> Result:
     """Items that `is_held` are on the nodes, and cannot change."""
+    if not is_recording():
+        with autograd.captured.travelling(tensors):
+            return run(fn, op, items, options)
     deadline = time.monotonic() + timeout if (timeout := options.get("timeout")) else None
     rows = items if is_held else as_sequence(items, {"fn": fn, "op": op}, deadline)
     if isinstance(costs := options.get("costs"), Iterator):
         options = {**options, "costs": [*costs]}
     total = _Sum(run, tensors, fn, rows, options, is_leafwise=op is add, is_held=is_held)
     is_plain = len(rows) and options.get("checkpoint") is None and total.initial is NO_INITIAL
+    seed, is_expected = _last_seeds.get(code := _code_of(fn), (None, False))
+    _last_seeds[code] = seed, False
     with autograd.captured.travelling(tensors):
-        if _was_differentiated.pop(_code_of(fn), False) and is_plain and (result := total.in_one_pass()) is not None:
+        if is_expected and is_plain and (result := total.in_one_pass(seed)) is not None:
             return cast(Result, result)
         result = run(fn, op, items if type(items) in STORED else rows, options)
     return cast(Result, total.in_place_of(result)) if len(rows) else result
@@ -102,14 +114,17 @@ class _Sum:
         self._options = {name: each for name, each in options.items() if name not in ("checkpoint", "same_inputs")}
         self._options |= {"initial": NO_INITIAL, "check_op": False}
         self._settings, self._inputs = settings_now(), (fn, None if is_held else rows)
+        self._ahead: tuple[Any, Share] | None = None
+        """The seed that one pass has assumed, and what it gave."""
 
-    def in_one_pass(self) -> Any:
+    def in_one_pass(self, seed: Any) -> Any:
         """None if some item's value is no scalar, or has no gradient that can be had."""
-        share, misses = self._map(functools.partial(scalars_share, self._fn, self._tensors), "{}")
+        with without_hooks(self._tensors):
+            share, misses = self._map(functools.partial(scalars_share, self._fn, self._tensors, seed), "{}")
         if misses or all(each is None for each in share.gradients):
             return None
-        backward = functools.partial(_scale_the_saved, _code_of(self._fn))
-        return autograd.joined([share.terms[()]], backward, self._tensors, [*self._tensors, *share.gradients])[0]
+        self._ahead = seed, share
+        return self._joined(share.terms, [])[0]
 
     def in_place_of(self, result: Any) -> Any:
         """The same value, whose cuts can be differentiated."""
@@ -117,37 +132,49 @@ class _Sum:
         cuts = {path: each for path, each in parts if has_a_graph(each) and not vars(each)}
         if not cuts or len({*map(id, cuts.values())}) < len(cuts):
             return result
-        self._values, self._digest = {path: each.detach().clone() for path, each in cuts.items()}, _digest(self._inputs)
-        initial = None if self.initial is NO_INITIAL else self.initial
-        starts = terms_of(initial, cuts, is_leafwise=self._is_leafwise)
-        self._starts = {path: each.detach().clone() if is_tensor(each) else each for path, each in starts.items()}
-        self._live_starts = {path: each for path, each in starts.items() if is_tensor(each) and each.requires_grad}
-        inputs = [*self._tensors, *self._live_starts.values()]
         # These get no gradient. But torch runs only the nodes that lead to what it is asked about, and this one must
         # run to refuse a sum that depends on one of them.
-        others = autograd.leaves_among(autograd.nodes_behind(cuts.values()))
-        outputs = autograd.joined([*cuts.values()], self._backward, [*inputs, *others], inputs)
+        outputs = self._joined(cuts, autograd.leaves_among(autograd.nodes_behind(cuts.values())))
         if len(outputs) > 1:
             outputs = [*map(not_to_be_asked_about, outputs)]
         new = dict(zip(map(id, cuts.values()), outputs, strict=True))
         return replace_leaves(result, lambda each: new.get(id(each), each))
 
+    def _joined(self, values: dict[Path, Any], others: list[Any]) -> Any:
+        """One pass saves the same tensors as two, since a checkpoint of torch's compares them when it calls again."""
+        self._values = {path: each.detach().clone() for path, each in values.items()}
+        self._digest, self._flags = _state_of(self._inputs)
+        initial = None if self.initial is NO_INITIAL else self.initial
+        starts = terms_of(initial, values, is_leafwise=self._is_leafwise)
+        self._starts = {path: each.detach().clone() if is_tensor(each) else each for path, each in starts.items()}
+        self._live_starts = {path: each for path, each in starts.items() if is_tensor(each) and each.requires_grad}
+        inputs = [*self._tensors, *self._live_starts.values()]
+        return autograd.joined([*values.values()], self._backward, [*inputs, *others], inputs)
+
     def _backward(self, given: Sequence[Any], saved: Sequence[Any]) -> list[Any]:
         seeds = {path: each for path, each in zip(self._values, given, strict=True) if each is not None}
-        (path, seed), *others = seeds.items()
-        is_a_scalar = not others and seed.ndim == 0 and seed.is_floating_point()
-        sent = {path: seed.new_ones(())} if is_a_scalar else {path: each.detach() for path, each in seeds.items()}
-        if _digest(self._inputs) != self._digest:
-            raise _changed("something that fn captures, or an item, has changed since the call")
-        with under(self._settings), autograd.captured.travelling(self._names):
-            fn = functools.partial(share_of, self._fn, self._tensors, sent, self._is_leafwise)
-            share = self._map(fn, "gradient of {}")
-        self._check(share, seeds)
-        if is_a_scalar and path == ():
-            _was_differentiated[_code_of(self._fn)] = True
-        gradients = scaled(share.gradients, seed) if is_a_scalar else [*share.gradients]
+        sent = {path: plain_seed(each) for path, each in seeds.items()}
+        # The forward pass has fixed the graph. The caller's own graph runs the hooks, on the whole gradient.
+        with with_flags(self._flags), without_hooks(self._flags):
+            gradients = summed(self._share_for(sent).gradients)
+        if (seed := sent.get(())) is not None and seed.ndim == 0 and seed.is_floating_point():
+            last, _ = _last_seeds.get(code := _code_of(self._fn), (None, False))
+            _last_seeds[code] = seed.clone(), last is None or is_equal(last, seed)
         gradients += (seed_of(each, seeds[at]) if at in seeds else None for at, each in self._live_starts.items())
         return for_one_derivative(gradients, [*saved, *seeds.values()])
+
+    def _share_for(self, seeds: dict[Path, Any]) -> Share:
+        """A backward step need not be linear, and may round or overflow. So no gradient is scaled afterwards."""
+        if _state_of(self._inputs)[0] != self._digest:
+            raise _changed("something that fn captures, or an item, has changed since the call")
+        ahead, self._ahead = self._ahead, None  # Its gradients become the caller's to change.
+        if ahead and is_equal(ahead[0], seeds[()]):
+            return ahead[1]
+        with under(self._settings), autograd.captured.travelling(self._names):
+            fn = functools.partial(share_of, self._fn, self._tensors, seeds, self._is_leafwise)
+            share: Share = self._map(fn, "gradient of {}")
+        self._check(share, seeds)
+        return share
 
     def _map(self, fn: Any, name: str) -> Any:
         own = self._options.get("name") or getattr(self._fn, "__name__", "")
@@ -164,13 +191,9 @@ class _Sum:
 
 
 def _changed(what: str) -> InputChanged:
-    return InputChanged(f"this gradient has to map the items again, but {what}. Differentiate before any change.")
-
-
-def _scale_the_saved(code: Any, seeds: Sequence[Any], saved: Sequence[Any]) -> list[Any]:
-    """The tensors are saved before their gradients."""
-    _was_differentiated[code], count = True, len(saved) // 2
-    return for_one_derivative(scaled(saved[count:], seeds[0]), [*saved[:count], *seeds])
+    return InputChanged(
+        f"this gradient needs the call's inputs as they were, but {what}. Differentiate before any change."
+    )
 
 
 def _survey(value: Any) -> tuple[list[Any], dict[Any, str]]:
@@ -184,10 +207,14 @@ def _survey(value: Any) -> tuple[list[Any], dict[Any, str]]:
     return [b"".join(frames), layout.arrays], {each: names.get(id(each), "a captured tensor") for each in met}
 
 
-def _digest(value: Any) -> bytes:
-    """It leaves out `.grad`, which is often cleared between a call and its `backward`."""
+def _state_of(value: Any) -> tuple[bytes, dict[Any, bool]]:
+    """Its digest, and whether each of its tensors needs a gradient. An equal copy of one that does is another input.
+
+    The digest leaves out `.grad`, which is often cleared between a call and its `backward`.
+    """
     rest, tensors = _survey(value)
-    return Snapshot([rest, [each.detach() for each in tensors]], is_a_mark=True).digest()
+    numbers = [(each.detach(), each.requires_grad and id(each)) for each in tensors]
+    return Snapshot([rest, numbers], is_a_mark=True).digest(), {each: each.requires_grad for each in tensors}
 
 
 def _held_or_named_by(obj: Any) -> Iterable[Any]:
