@@ -38,9 +38,11 @@ class BuildKernels(build_ext):
                 stale.unlink()
 
 
+LOOPBACK = "src/treefold/_native/loopback.c"
+loopback = Extension("treefold._native.loopback", sources=[LOOPBACK], py_limited_api=IS_ABI3)
 kernels = Extension(
     "treefold._native.kernels",
-    sources=sorted(glob("src/treefold/_native/*.c")),
+    sources=sorted({*glob("src/treefold/_native/*.c")} - {LOOPBACK}),
     depends=sorted(glob("src/treefold/_native/*.h")),
     include_dirs=[numpy.get_include()],
     define_macros=[("Py_LIMITED_API", "0x030B0000")] if IS_ABI3 else [],
@@ -52,6 +54,6 @@ kernels = Extension(
 if runpy.run_path("src/treefold/_system/platform.py")["IS_SUPPORTED"]:
     # Not cp311 on a newer Python, whose headers make calls that fail on an older one.
     options = {"bdist_wheel": {"py_limited_api": f"cp3{sys.version_info.minor}"}} if IS_ABI3 else {}
-    setup(ext_modules=[kernels], cmdclass={"build": Build, "build_ext": BuildKernels}, options=options)
+    setup(ext_modules=[kernels, loopback], cmdclass={"build": Build, "build_ext": BuildKernels}, options=options)
 else:
     setup()

@@ -141,6 +141,8 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [A job's source, typed questions, and no upward imports](a-jobs-source.md)
 - [One interface for the worker's guards, and an executor](guards-and-executors.md)
 - [Groups of MPI ranks](ranks.md)
+- [Ranks that behave as under `mpiexec`](ranks-like-mpiexec.md)
+- [Items get the real seed](real-seeds.md)
 - [How far the worker's half of the source can shrink](cutting-the-worker.md)
 - [What could be cut from the caller's side](the-callers-size.md)
 - [The manual's order and length](the-manual.md)

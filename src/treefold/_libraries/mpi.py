@@ -1,6 +1,7 @@
 """What is known of MPICH and its descendants, of Open MPI, and of mpi4py."""
 
 import contextlib
+import functools
 import importlib
 import os
 import re
@@ -14,9 +15,18 @@ PMI_FD = "PMI_FD"
 """The variable that names the descriptor at which MPICH's `mpiexec` serves a rank."""
 UNBOUND = dict.fromkeys(["OMPI_MCA_hwloc_base_binding_policy", "PRTE_MCA_hwloc_default_binding_policy"], "none")
 """Each `mpiexec` of Open MPI would bind its ranks to the machine's first cores, whichever it has been given."""
-_OF_A_BATCH_SYSTEM = re.compile(r"(SLURM|PBS|LSB|SGE|PE|COBALT|LOADL)_|HYDRA_HOST_FILE$")
-"""With these, `mpiexec` would start ranks all over the allocation."""
-_ON_THIS_MACHINE = dict.fromkeys(["HYDRA_LAUNCHER", "I_MPI_HYDRA_BOOTSTRAP"], "fork")
+_OF_A_LAUNCHER = re.compile(r"(SLURM|PBS|LSB|SGE|PE|COBALT|LOADL)_|HYDRA_HOST_FILE$|OMPI_(?!MCA_|ALLOW_)")
+"""With these, `mpiexec` would start ranks all over the allocation, or refuse to run under another."""
+_ON_THIS_MACHINE = {
+    **dict.fromkeys(["HYDRA_LAUNCHER", "I_MPI_HYDRA_BOOTSTRAP"], "fork"),
+    **dict.fromkeys(["HYDRA_IFACE", "I_MPI_HYDRA_IFACE", "FI_TCP_IFACE"], "lo"),
+    "FI_PROVIDER": "tcp",  # Its `shm` would leave files behind a killed group. MPICH has shared memory of its own.
+    "I_MPI_FABRICS": "shm",
+    "OMPI_MCA_pml": "ob1",
+    "OMPI_MCA_btl": "self,vader",
+    "UCX_TLS": "self,sm",
+}
+"""MPI takes connections with no key, so only transports that no other machine can reach are allowed."""
 _LONGEST_NAP_S = 0.001
 _ENDS_BY_ITSELF = {"MPIR_CVAR_COREDUMP_ON_ABORT": "1", "OMPI_MCA_opal_signal": ""}
 """MPICH's `Abort` would return, and leave the kill to `mpiexec`. Open MPI's stack would crowd out Python's."""
@@ -48,14 +58,15 @@ def on_this_machine(mpiexec: str, ranks: int) -> list[str]:
     return [mpiexec, "-host", f"localhost:{ranks}", "-n", str(ranks)]
 
 
-def variables_for_mpiexec(folder: str, *, lacks_cores: bool) -> dict[str, str]:
+def variables_for_mpiexec(folder: str, preloaded: str, *, lacks_cores: bool) -> dict[str, str]:
     """The ranks get them from it. Each MPI passes over the others'. What a killed one leaves lies in `folder`."""
     defaults = {
         **dict.fromkeys(["OMPI_ALLOW_RUN_AS_ROOT", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM"], "1"),
         **{f"OMPI_MCA_{each}_backing_directory": folder for each in ("btl_vader", "btl_sm", "osc_sm", "osc_rdma")},
         **dict.fromkeys(["OMPI_MCA_mpi_yield_when_idle", "MPIR_CVAR_ENABLE_HEAVY_YIELD"], str(int(lacks_cores))),
     }
-    own = {name: value for name, value in os.environ.items() if not _OF_A_BATCH_SYSTEM.match(name)}
+    own = {name: value for name, value in os.environ.items() if not _OF_A_LAUNCHER.match(name)}
+    own["LD_PRELOAD"] = f"{preloaded} {own.get('LD_PRELOAD', '')}".rstrip()
     return defaults | own | UNBOUND | _ON_THIS_MACHINE | _ENDS_BY_ITSELF | _FIXED_SUMS | {"TMPDIR": folder}
 
 
@@ -71,6 +82,9 @@ def callers_variables() -> dict[str, str | None]:
 class World:
     """This process as a rank. It starts MPI."""
 
+    is_joined = False
+    """Whether this process is a rank. Then it must not run the user's code unless the others do."""
+
     def __init__(self) -> None:
         self._mpi = mpi = importlib.import_module("mpi4py.MPI")
         self._own = mpi.COMM_WORLD.Dup()
@@ -78,7 +92,8 @@ class World:
         self.size: int = self._own.size
         self.library: str = " ".join(mpi.Get_library_version().strip("\0").splitlines()[0].split()[:3]).rstrip(",")
         self.meet()
-        _unlink_segments()
+        World.is_joined = True
+        unlink_segments()
 
     def meet(self) -> None:
         """A rank that has long to wait gives up its core, which `Barrier` would not."""
@@ -100,8 +115,22 @@ class World:
         return issubclass(type(value), self._mpi.Comm) and bool(value) and value.size > 1
 
 
-def _unlink_segments() -> None:
-    """MPICH would only in `MPI_Finalize`, and a group ends by being killed. All its ranks have mapped them."""
+def has_started() -> bool:
+    is_initialized = getattr(sys.modules.get("mpi4py.MPI"), "Is_initialized", bool)
+    return bool(is_initialized())
+
+
+def unlink_segments() -> None:
+    """MPICH would only in `MPI_Finalize`, and a worker ends by being killed. All ranks have mapped them.
+
+    A world of one has a segment too, which would count as an output that `fn` has left open.
+    """
+    if has_started():
+        _unlink_once()
+
+
+@functools.cache
+def _unlink_once() -> None:
     for path in set(re.findall(rb"/dev/shm/mpich_shm_\w+$", Path("/proc/self/maps").read_bytes(), re.MULTILINE)):
         with contextlib.suppress(FileNotFoundError):
             os.unlink(path)

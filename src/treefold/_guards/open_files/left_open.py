@@ -23,7 +23,7 @@ from treefold._guards.open_files.held_back import (
     outputs_among,
     writing_finalizers,
 )
-from treefold._libraries import fortran
+from treefold._libraries import fortran, mpi
 from treefold._libraries.writers import parquet_writers_class
 from treefold._python import collector, finalizers
 from treefold._python.contexts import around_users_code
@@ -115,6 +115,7 @@ class LeftOpen(Guard):
             yield
         finally:
             with contextlib.suppress(OSError):  # fn may have used up the descriptors.
+                mpi.unlink_segments()
                 self._note(before, now := descriptors(but=task.workers_own))
         self._flush_fortrans_units()
         exit_handlers.refuse_writers(now, self._ignored)

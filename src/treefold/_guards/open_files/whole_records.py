@@ -3,7 +3,7 @@
 import contextlib
 import os
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._engine.core.position import NO_ITEM
@@ -23,13 +23,24 @@ _SPLIT = (
 )
 
 
+def refusal_of_half_a_record(what: str, path: str) -> JobError:
+    return JobError(
+        f"{what} may have left half a record in {path}. Another attempt would hide that, so none is made. Compute the "
+        "whole record first, and then open the file and write it. If half a record does no harm, list the file in "
+        "ignore_files=."
+    )
+
+
 class WholeRecords(Guard):
     lifetime = Lifetime.WORKER
 
     def __init__(self) -> None:
         self._files: weakref.WeakSet[Any] = weakref.WeakSet()
-        self._appending = Appending()
+        self._appending = Appending(self._note_a_record)
         self._task: Task | None = None
+        self.tell_the_leader: Callable[[str], None] | None = None
+        """A rank is killed for another's failure. So it tells beforehand of a file that this would spoil, or of ""."""
+        self._begun: set[str] = set()
 
     def watch(self, file: Any, newline: str | None) -> Any:
         """It has just been opened to append. This gives the file to use in its place."""
@@ -54,6 +65,8 @@ class WholeRecords(Guard):
             self._task = None
         if os.getpid() == pid and not task.order.is_dry:
             self._refuse_split_records()
+            for path in [*self._begun]:
+                self._note_a_record(path, True)
 
     def before_on_error(self, error: Exception) -> None:
         """Its item is tried again too. The task goes on, so what its files hold cannot be dropped."""
@@ -63,15 +76,20 @@ class WholeRecords(Guard):
                     file.flush()
             self._refuse_half_a_record(self._task, error)
 
+    def _note_a_record(self, path: str, is_whole: bool) -> None:
+        if not self.tell_the_leader:
+            return
+        if is_whole:
+            self._begun.discard(path)
+        elif (task := self._task) and not (task.order.is_dry or task.ignored_files.matches(path)):
+            self._begun.add(path)
+        self.tell_the_leader(min([*self._begun], default=""))
+
     def _refuse_half_a_record(self, task: Task, error: BaseException) -> None:
         """To cut the file back could remove what another worker has appended meanwhile."""
         paths = (path for path, item in self._appending.halves.items() if item == task.position[0] != NO_ITEM)
         if not task.order.is_dry and (path := next((it for it in paths if not task.ignored_files.matches(it)), "")):
-            raise JobError(
-                f"fn raised {summary_of(error)}, and may have left half a record in {path}. Another attempt would "
-                "hide that, so none is made. Compute the whole record first, and then open the file and write it. "
-                "If half a record does no harm, list the file in ignore_files=."
-            ) from error
+            raise refusal_of_half_a_record(f"fn raised {summary_of(error)}, and", path) from error
 
     def _refuse_split_records(self) -> None:
         for file in [*self._files] if self._appending.with_arrays else ():

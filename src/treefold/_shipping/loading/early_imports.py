@@ -5,6 +5,7 @@ import importlib.abc
 import sys
 import warnings
 
+from treefold._libraries import mpi
 from treefold._shipping.loading.code_paths import without_strangers
 from treefold._shipping.loading.fetching import add_bundles
 from treefold._shipping.loading.importer import finder
@@ -41,6 +42,7 @@ def import_libraries(ask: Ask) -> None:
     warnings.simplefilter("ignore")  # The caller's imports have shown theirs, and loading the job sets the filters.
     for name in job.libraries:
         importlib.import_module(name)
+    mpi.unlink_segments()
     if own.was_met:
         raise _TooEarly
     sys.meta_path.remove(own)

@@ -1,6 +1,7 @@
 """Has the site's `mpiexec` make a place in one MPI job for each rank."""
 
 import contextlib
+import importlib.util
 import json
 import os
 import select
@@ -42,6 +43,9 @@ class Mpiexec:
                 f"ranks_per_worker needs `mpiexec`, and {socket.gethostname()} has none beside {sys.executable} or on "
                 "the node's PATH. Load the site's MPI before the nodes start, or run `pip install mpich`."
             )
+        if not (loopback := importlib.util.find_spec("treefold._native.loopback")):
+            raise EnvironmentMismatch("treefold's C modules have not all been built: install it again with pip")
+        library = os.open(str(loopback.origin), os.O_RDONLY)  # $LD_PRELOAD takes no path with a space or a colon.
         self.program, self._ranks = program, ranks
         self._door, opened = socket.socket(socket.AF_UNIX), os.open(folder, os.O_PATH)
         self._door.bind(f"/proc/self/fd/{opened}/{_DOOR}")  # A socket's path has 107 bytes at most.
@@ -51,7 +55,7 @@ class Mpiexec:
         self._process = subprocess.Popen(
             [*mpi.on_this_machine(program, ranks), sys.executable, "-IS", _PLACEHOLDER, _DOOR, mpi.PMI_FD],
             cwd=folder,
-            env=mpi.variables_for_mpiexec(folder, lacks_cores=lacks_cores),
+            env=mpi.variables_for_mpiexec(folder, f"/proc/{os.getpid()}/fd/{library}", lacks_cores=lacks_cores),
             stdin=subprocess.DEVNULL,
             stdout=its_output,
             stderr=its_output,
