@@ -16,6 +16,10 @@ _BY_ITSELF = (
 )
 
 
+def has_tensors() -> bool:
+    return "torch" in sys.modules
+
+
 def is_recording() -> bool:
     return bool(getattr(sys.modules.get("torch"), "is_grad_enabled", bool)())
 

@@ -7,7 +7,6 @@ the seed and the inputs turn out to be the same, so the bits agree.
 
 import contextlib
 import functools
-import sys
 import time
 import types
 import weakref
@@ -18,6 +17,7 @@ from treefold._errors import InputChanged
 from treefold._libraries import autograd
 from treefold._libraries.backward import (
     for_one_derivative,
+    has_tensors,
     is_equal,
     is_recording,
     not_to_be_asked_about,
@@ -55,7 +55,7 @@ def tensors_to_differentiate(fn: Any, op: Any, options: Mapping[str, Any]) -> di
 
     Under `no_grad` nothing is differentiated, but a tensor that has a graph still has to travel.
     """
-    if not ("torch" in sys.modules and callable(fn) and callable(op)):
+    if not (has_tensors() and callable(fn) and callable(op)):
         return {}
     if is_recording() and (any(options.get(name) is not None for name in _IN_THE_WAY) or not OpPlan(op).is_a_sum):
         return {}
