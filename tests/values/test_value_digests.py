@@ -6,9 +6,10 @@ import pickle
 
 import numpy as np
 import pytest
+from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 import treefold
-from treefold._engine.partials import value_digests
 from treefold._engine.partials.parcels import encode_value, pack, row_of_number, unpack
 from treefold._shipping.pack.identity import Originals
 from treefold._shipping.pack.persistence import ValueCodec
@@ -61,9 +62,8 @@ def test_the_identity_of_strings_and_the_order_of_sets_do_not_count():
     assert digest_of_value(["ab", "ab", {0, 8}]) == digest_of_value(["ab", "".join("ab"), {8, 0}])
 
 
-def test_any_bit_of_a_large_array_counts_and_so_does_the_order_of_its_parts(monkeypatch):
-    monkeypatch.setattr(value_digests, "_TAGGED_BYTES", part := 1 << 16)
-    random = np.random.default_rng(0)
+def test_any_bit_of_a_large_array_counts_and_so_does_the_order_of_its_parts():
+    part, random = 1 << 16, np.random.default_rng(0)
     array = random.integers(256, size=3 * part + 5, dtype="u1")
     others = [np.concatenate([array[part : 2 * part], array[:part], array[2 * part :]]), array.view("i1")]
     for at in (0, part - 1, part, -1):
@@ -71,6 +71,14 @@ def test_any_bit_of_a_large_array_counts_and_so_does_the_order_of_its_parts(monk
         others[-1][at] ^= 1
     assert digest_of_value([array]) == digest_of_value([array.copy()])
     assert len({digest_of_value(each) for each in [array, *others]}) == 1 + len(others)
+
+
+def test_a_change_that_a_linear_tag_would_miss_counts():
+    """Under GMAC with a known key, a one that is added to a block is undone by adding that key's H to the next."""
+    cipher = Cipher(algorithms.AES(blake3(b"treefold's digests of values").digest(16)), modes.ECB())
+    array, other = np.arange(20_000), np.arange(20_000)
+    other[:4] ^= np.frombuffer(b"\x80" + bytes(15) + cipher.encryptor().update(bytes(16)), np.int64)
+    assert digest_of_value(array) != digest_of_value(other)
 
 
 class Gather(np.ndarray):

@@ -12,7 +12,6 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from treefold._engine.core.blocks import DIGEST_BYTES, digest
 from treefold._values.arrays import memory_order
@@ -21,12 +20,9 @@ _WRITTEN_OUT = {int, float, bool, str, bytes, type(None), pickle.PickleBuffer}
 _MOST_IN_A_SMALL_TUPLE = 16
 _MOST_READINGS = 64
 """Of one member of sets. It is read once for each path to it, and a small graph has billions."""
-_LEAST_TAGGED_BYTES, _TAGGED_BYTES = 64 << 10, 64 << 20
 _LONG_DOUBLE = np.dtype(np.longdouble)
 _LONG_DOUBLE_BYTES = 10 if np.finfo(_LONG_DOUBLE).nmant == 63 else _LONG_DOUBLE.itemsize
 """On x86 it has arbitrary bytes behind it."""
-_CIPHER = AESGCM(blake3(b"treefold's digests of values").digest(16))
-"""Its key is fixed, so that a checkpoint can compare the values of two runs. No value may be made to suit it."""
 
 
 def is_plain_array(value: Any) -> bool:
@@ -118,10 +114,4 @@ def _of_an_array(array: Any) -> bytes:
     data = (array.transpose(order) if order else array).ravel().view(np.uint8)
     if array.dtype.char in "gG" and array.dtype.isnative:
         data = data.reshape(-1, _LONG_DOUBLE.itemsize)[:, :_LONG_DOUBLE_BYTES].ravel()
-    return digest(memoryview(form), data.data if len(data) < _LEAST_TAGGED_BYTES else _tags(data.data))
-
-
-def _tags(data: memoryview) -> memoryview:
-    """GMAC keeps up with memory, and BLAKE3 does not. Two different parts get one tag under 1 key in 2 ** 105."""
-    starts = range(0, len(data), _TAGGED_BYTES)
-    return memoryview(b"".join(_CIPHER.encrypt(at.to_bytes(12), b"", data[at : at + _TAGGED_BYTES]) for at in starts))
+    return digest(memoryview(form), data.data)
