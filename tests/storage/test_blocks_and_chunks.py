@@ -16,6 +16,7 @@ from test_every_target import SHAPE, ones, opened, skip_without_attributes, stor
 from test_failed_calls import MARK, UNTOUCHED
 
 import treefold
+from treefold._libraries import hdf5_index
 from treefold._libraries.datasets import dataset_of
 from treefold._stores.out import file_marks, in_file, out
 
@@ -99,18 +100,13 @@ def test_a_kill_leaves_no_index_that_points_past_the_files_end(tmp_path, monkeyp
         assert np.array_equal(places(killed), before) and np.array_equal(file["a"], value)
 
 
-# It strikes once the index of chunks is written, and before the superblock that has the file's new end.
-KILLED_IN_THE_FLUSH = r"""
+LOOKS_AT_WRITES = r"""
 #define _GNU_SOURCE
 #include <signal.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-static void look(const void *data, size_t size) {
-    static int has_an_index;
-    if (has_an_index && size > 4 && !memcmp(data, "\211HDF", 4)) raise(SIGKILL);
-    has_an_index |= memmem(data, size, "TREE\1", 5) != 0;
-}
+static void look(const void *data, size_t size);
 ssize_t write(int file, const void *data, size_t size) {
     return look(data, size), syscall(SYS_write, file, data, size);
 }
@@ -118,6 +114,14 @@ ssize_t pwrite(int file, const void *data, size_t size, off_t offset) {
     return look(data, size), syscall(SYS_pwrite64, file, data, size, offset);
 }
 ssize_t pwrite64(int, const void *, size_t, off_t) __attribute__((alias("pwrite")));
+"""
+# It strikes once the index of chunks is written, and before the superblock that has the file's new end.
+KILLED_IN_THE_FLUSH = r"""
+static void look(const void *data, size_t size) {
+    static int has_an_index;
+    if (has_an_index && size > 4 && !memcmp(data, "\211HDF", 4)) raise(SIGKILL);
+    has_an_index |= memmem(data, size, "TREE\1", 5) != 0;
+}
 """
 KILLED_CALLER = """
 import sys, numpy
@@ -146,7 +150,7 @@ def test_after_a_kill_in_hdf5s_flush_the_rerun_spares_a_later_dataset(tmp_path, 
     with h5py.File(path, "w", track_order=True, **options) as file:  # or netCDF would not write to it
         file.create_dataset("a", data=0 * noise, chunks=(8, 8), compression=1, track_order=True)
     command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "kill.so"]
-    subprocess.run(command, input=KILLED_IN_THE_FLUSH, text=True, check=True)
+    subprocess.run(command, input=LOOKS_AT_WRITES + KILLED_IN_THE_FLUSH, text=True, check=True)
     variables = os.environ | {"LD_PRELOAD": str(tmp_path / "kill.so")}
     assert subprocess.call([sys.executable, "-c", KILLED_CALLER, kind, path], env=variables) == -signal.SIGKILL
     with h5py.File(path, "r+") as file:
@@ -156,6 +160,54 @@ def test_after_a_kill_in_hdf5s_flush_the_rerun_spares_a_later_dataset(tmp_path, 
     with h5py.File(path) as file:
         assert np.array_equal(file["later"], -noise) and np.array_equal(file["a"], noise)
     assert "fs_strategy" not in options or path.stat().st_size % 4096 == 0
+
+
+# It strikes before each write in turn of an index, a header or the superblock, in a fork.
+KILLED_AT_EACH_WRITE = r"""
+int left;
+static void look(const void *data, size_t size) {
+    int has_a_sign = memmem(data, size, "TREE", 4) || memmem(data, size, "OHDR", 4) || memmem(data, size, "HDF\r", 4);
+    if (left && has_a_sign && !--left) raise(SIGKILL);
+}
+"""
+KILLS_AND_RERUNS = """
+import ctypes, itertools, os, sys, tempfile, h5py, numpy
+from treefold._stores.out.out import Out
+library, filled, value = __import__(sys.argv[1]), int(sys.argv[2]), numpy.random.default_rng(0).random((400, 50), "f4")
+
+def store():
+    name = {"h5py": "File", "netCDF4": "Dataset", "tables": "open_file"}[library.__name__]
+    with getattr(library, name)("a.h5", "r+") as file:
+        call = Out(file.root.a if name == "open_file" else file["a"])
+        call.open(is_submitted=False, is_in_an_item=False)
+        call.finish(value)
+        call.close()
+
+for kill in itertools.count(int(sys.argv[3])):
+    os.chdir(tempfile.mkdtemp(dir=sys.argv[4]))
+    with h5py.File("a.h5", "w", track_order=True) as file:
+        file.create_dataset("a", value.shape, "f4", chunks=(2, 50), compression=1, track_order=True)[:filled] = 1
+    if not (child := os.fork()):
+        ctypes.c_int.in_dll(ctypes.CDLL(None), "left").value = kill
+        store()
+        os._exit(0)
+    if not os.WIFSIGNALED(os.waitpid(child, 0)[1]):
+        sys.exit(kill < 10)
+    store()
+    with h5py.File("a.h5") as file:
+        assert numpy.array_equal(file["a"], value), kill
+"""
+
+
+@pytest.mark.parametrize("filled", [0, 100], ids=["a new index", "one that grows"])
+@pytest.mark.parametrize(("kind", "first_kill"), [("h5py", 1), ("tables", 1), ("netCDF4", 5)])
+def test_a_rerun_mends_a_dataset_after_a_kill_at_any_write(tmp_path, kind, first_kill, filled):
+    """netCDF writes the mark in an order of its own, which is a known issue."""
+    pytest.importorskip(kind), pytest.importorskip("h5py")
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "kill.so"]
+    subprocess.run(command, input=LOOKS_AT_WRITES + KILLED_AT_EACH_WRITE, text=True, check=True)
+    command = [sys.executable, "-c", KILLS_AND_RERUNS, kind, str(filled), str(first_kill), tmp_path]
+    subprocess.run(command, env=os.environ | {"LD_PRELOAD": str(tmp_path / "kill.so")}, check=True)
 
 
 @pytest.mark.parametrize("prefix", [0, 512], ids=["plain", "behind a block that was put there later"])
@@ -174,7 +226,7 @@ def test_the_end_that_is_recorded_ahead_is_the_one_that_hdf5_records(tmp_path, f
     path.write_bytes(b"u" * prefix + path.read_bytes())  # as by h5jam
     with h5py.File(path, "r+") as file:
         (array := file["a"])[...] = 1
-        dataset_of(array, None).record_the_end()
+        hdf5_index.record_the_end(*dataset_of(array, None).hdf5_file())
         shutil.copy(path, killed)
     end = killed.stat().st_size
     assert path.stat().st_size == end and (form != "paged" or end % 4096 == 0)

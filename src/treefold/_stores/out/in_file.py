@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from treefold._engine.core.grid import Box
 from treefold._engine.partials.staging import as_stored
+from treefold._libraries import hdf5_index
 from treefold._libraries.datasets import Dataset
 from treefold._stores.out.assigned import Assigned
 from treefold._stores.out.file_marks import FileMark, Turn
@@ -205,12 +206,16 @@ class InDataset(InFile):
                 Assigned._assign(self, check)
             else:
                 self._assign(check)
-            for dataset in datasets:
-                dataset.record_the_end()
-                self._sync(dataset, is_written=True)
+            for file in filter(None, (dataset.hdf5_file() for dataset in datasets)):
+                hdf5_index.record_the_end(*file)
+        for dataset in datasets:
+            self._sync(dataset, is_written=True)
 
     def _sync(self, dataset: Dataset, *, is_written: bool) -> None:
         """With no retry. A failure may drop the file's index or the user's own writes, which nobody would repeat."""
+        if hdf5_file := dataset.hdf5_file():
+            hdf5_index.record_the_end(*hdf5_file)
+            hdf5_index.write_the_leaves(*hdf5_file)
         dataset.flush()
         file = dataset.file()
         if (descriptor := file if isinstance(file, int) else _descriptor_of(_path_of(file))) is not None:
