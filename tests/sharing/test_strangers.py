@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+import sysconfig
 from types import SimpleNamespace
 
 import pytest
@@ -56,6 +57,50 @@ def test_workers_run_only_the_code_of_the_accounts_that_the_caller_has_there(sit
     got = site.caller(environment)(WAYS[way].replace("LIBS", repr(str(libs))).replace("ANA", repr(str(ana))))
 
     assert ((nodes_disk / "ran").exists(), got == {1}) == (owner == "caller",) * 2, got
+
+
+LINKED = {
+    "a module": "sys.path.append(HOME) or call(lambda _, solver=__import__('solver'): {solver.one()})",
+    "a C library": "call(lambda _: {__import__('ctypes').CDLL(HOME + '/solver.so').main() + 1})",
+    "its library's library": "call(lambda _: {__import__('ctypes').CDLL(HOME + '/outer.so').main() + 1})",
+    "a program": "call(lambda _: {os.system('env ' + HOME + '/solver') + 1})",
+}
+SOLVER = """
+int one(); int main() { return one() - 1; }
+#ifdef MODULE
+#include <Python.h>
+static PyObject *call(PyObject *self, PyObject *none) { return PyLong_FromLong(one()); }
+static PyMethodDef methods[] = {{"one", call, METH_NOARGS, 0}, {0}};
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, "solver", 0, -1, methods};
+PyMODINIT_FUNC PyInit_solver(void) { return PyModule_Create(&module); }
+#endif
+"""
+
+
+@pytest.mark.parametrize("way", LINKED)
+@pytest.mark.parametrize("owner", ["stranger", "caller"])
+def test_nor_a_library_that_was_linked_by_its_folder(site, tmp_path, way, owner):
+    def link(name, library, *options):
+        command = ["cc", "-fPIC", "-o", home / name, *options, "-xc", "-", "-Wl,--no-as-needed", f"-l:{library.name}"]
+        subprocess.run(
+            [*command, f"-L{library.parent}", f"-Wl,-rpath,{library.parent}"], input=SOLVER.encode(), check=True
+        )
+
+    (ana := tmp_path / "scratch/ana").mkdir(parents=True), (home := tmp_path / "home").mkdir()
+    install(ana, tmp_path / "scratch/ran")
+    as_a_module = ["-DMODULE", f"-I{sysconfig.get_path('include')}"] * (way == "a module")
+    link("solver.so", ana / "libone.so", "-shared", *as_a_module)
+    link("outer.so", home / "solver.so", "-shared")
+    link("solver", ana / "libone.so")
+    shutil.copytree(ana.parent, nodes_disk := tmp_path / "nodes", symlinks=True)
+    subprocess.run(["chown", "-hR", "54320", ana], check=True)
+    subprocess.run(["chown", "-hR", "54320" if owner == "caller" else "54321", nodes_disk / "ana"], check=True)
+    site.node(*having(nodes_disk, ana.parent))
+
+    got = site.caller(SAME_PYTHON)(LINKED[way].replace("HOME", repr(str(home))))
+
+    assert (nodes_disk / "ran").exists() == (owner == "caller")
+    assert got == {1} if owner == "caller" else "belongs to another account" in str(got)
 
 
 SAME_PYTHON = SimpleNamespace(python=sys.executable)

@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from treefold._guards.checks import program_builds
+from treefold._guards.checks import program_builds, run_paths
 from treefold._shipping.loading.guard import Guard
 from treefold._shipping.pack.packages import top_of
 from treefold._system.lifetimes import Lifetime
@@ -104,6 +104,8 @@ def _note(command: list[str], folder: Any, variables: Any) -> None:
     """Another Python, or another search path, has other packages than the worker can see."""
     folder, path = os.path.abspath(os.fsdecode(folder or ".")), os.pathsep.join(os.get_exec_path(variables))
     program_builds.note(command, folder, path)
+    for word in command:
+        run_paths.guard.check(os.path.join(folder, word) if "/" in word else word, path)
     if os.path.basename(program := command[0]).startswith("python"):
         is_inherited = variables is None or variables.get("PYTHONPATH") == os.environ.get("PYTHONPATH")
         if is_inherited and os.path.dirname(shutil.which(program, path=path) or "") == os.path.dirname(sys.executable):

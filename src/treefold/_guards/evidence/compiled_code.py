@@ -3,11 +3,9 @@
 Every job loads installed libraries that call it. For those, the names and parts of names among their constants count.
 """
 
-import contextlib
 import functools
 import os
 import re
-import struct
 from collections.abc import Iterable
 
 from treefold._guards.evidence.whereabouts import (
@@ -15,9 +13,9 @@ from treefold._guards.evidence.whereabouts import (
     is_a_search_path_or_locale,
     is_a_sessions_variable,
 )
-from treefold._system.file_stamps import opened, times_at
+from treefold._system.elf import section_of
+from treefold._system.file_stamps import times_at
 
-_HEADER, _SECTION = struct.Struct("<6s34xQ12xHH"), struct.Struct("<I12xQQQ24x")
 _READS_VARIABLES = re.compile(rb"getenv|environ|get_env")
 _OF_CONSTANTS = b".rodata", b".data"
 _INSTALLED = re.compile(r"(/usr)?/lib\d*/|.*/(site|dist)-packages/")
@@ -46,7 +44,7 @@ def variables_named_by(library: str, names: Iterable[bytes], prefixes: Iterable[
 @functools.lru_cache(1 << 12)
 def _words_in(library: str, _times: str) -> tuple[set[bytes], tuple[bytes, ...], tuple[bytes, ...]]:
     """Whole names, their heads and their tails."""
-    constants = b"".join(b"\0" + _section_of(library, each) for each in _OF_CONSTANTS)
+    constants = b"".join(b"\0" + section_of(library, each) for each in _OF_CONSTANTS)
     words = {*constants.translate(_ONLY_CAPITALS).split()}
     words = {word for word in words if len(word) > 3 and (b"_" in word or len(constants) <= _SMALL_BYTES)}
     ends = (each.end() for each in _END_OF_A_HEAD.finditer(constants))
@@ -55,16 +53,4 @@ def _words_in(library: str, _times: str) -> tuple[set[bytes], tuple[bytes, ...],
 
 
 def reads_variables(library: str) -> bool:
-    return bool(_READS_VARIABLES.search(_section_of(library, b".dynstr")))
-
-
-def _section_of(library: str, name: bytes) -> bytes:
-    with contextlib.suppress(OSError, struct.error, IndexError), opened(os.fsencode(library)) as file:
-        magic, table, count, of_names = _HEADER.unpack(os.pread(file, _HEADER.size, 0))
-        if magic == b"\x7fELF\2\1":  # of 64 bits, and little-endian
-            sections = [*_SECTION.iter_unpack(os.pread(file, count * _SECTION.size, table))]
-            names = os.pread(file, sections[of_names][3], sections[of_names][2])
-            for at, _, start, size in sections:
-                if names.startswith(name + b"\0", at):
-                    return os.pread(file, size, start)
-    return b""
+    return bool(_READS_VARIABLES.search(section_of(library, b".dynstr")))
