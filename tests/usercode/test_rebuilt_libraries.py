@@ -13,6 +13,7 @@ import pytest
 
 import treefold
 from tests.memory.gauge import wait_until
+from tests.usercode.test_kinds_of_nodes import nodes
 
 pytestmark = pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
 IN_CODE, IN_DATA = "int version(void) { return %d; }", "int number = %d; int version(void) { return number; }"
@@ -163,3 +164,20 @@ def test_a_relative_library_path_gives_no_build_of_an_earlier_folder(tmp_path):
     output = subprocess.check_output([sys.executable, "-c", TWO_FOLDERS], cwd=tmp_path, env=variables, text=True)
     first, second = output.splitlines()
     assert first == "1" and (second == "2" or "$LD_LIBRARY_PATH absolute" in second)
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_library_on_a_nodes_own_disk_must_be_the_callers_build(tmp_path, version):
+    (folder := tmp_path / "scratch").mkdir()
+    build(path := folder / "libk.so", 1)
+    build(tmp_path / "libk.so", version)
+    copying = 'mount -t tmpfs none "$0" && cp "$0/../libk.so" "$0" && exec "$@"'
+    if subprocess.call([*(own_disk := ["unshare", "-r", "--mount", "sh", "-c", copying, str(folder)]), "true"]):
+        pytest.skip("it needs mount namespaces")
+    assert by_ctypes(path) == 1
+    with nodes(own_disk) as (cluster, _):
+        if version == 1:
+            assert cluster.map_reduce(lambda _: ctypes.CDLL(str(path)).version(), max, [0]) == 1
+        else:
+            with pytest.raises(treefold.EnvironmentMismatch, match="its own disk has another build"):
+                cluster.map_reduce(lambda _: ctypes.CDLL(str(path)).version(), max, [0])
