@@ -3,6 +3,7 @@
 import ast
 import contextlib
 import importlib.util
+import marshal
 import os
 import pickle
 import pkgutil
@@ -16,6 +17,7 @@ from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
+from treefold._errors import InputChanged
 from treefold._python.mentions import all_code, mentions
 from treefold._shipping.pack.packages import (
     SCRIPT_NAMES,
@@ -25,6 +27,7 @@ from treefold._shipping.pack.packages import (
     is_user_spec,
 )
 from treefold._system.accounts import owners_of
+from treefold._system.loaded_texts import text_of
 from treefold._system.memory_maps import memory_maps
 from treefold._system.waiting import renew_after_fork
 
@@ -47,6 +50,11 @@ class ModuleFile(NamedTuple):
     @property
     def is_compiled(self) -> bool:
         return (self.path or "").endswith(tuple(EXTENSION_SUFFIXES))
+
+    def code(self, path: str) -> types.CodeType:
+        if self.content.startswith(importlib.util.MAGIC_NUMBER):  # See `loaded_texts`.
+            return marshal.loads(self.content[16:])  # type: ignore[no-any-return]
+        return compile(self.content, path, "exec", dont_inherit=True)
 
 
 class Importable(NamedTuple):
@@ -106,6 +114,7 @@ class _Catalogue:
                         visited.add(name)
                         pending.append(name.rpartition(".")[0])
                         if known := self._look_up(name):
+                            _refuse_if_lost(known)
                             found[name], self._sent[name] = known.file, known
                             pending += (each for each in known.imports if each in sys.modules or not known.loaded_spec)
                 if len(self._bundles) > 64:
@@ -166,6 +175,14 @@ class _Catalogue:
                 return None
             self._known[name] = known
         return known
+
+
+def _refuse_if_lost(entry: _Entry) -> None:
+    if entry.file.is_edited and entry.loaded_spec and (text := text_of(entry.loaded_spec)) and not text.is_sure:
+        raise InputChanged(
+            f"{entry.file.path} was saved again between its import and treefold's, so workers cannot run the text "
+            "that this process has. Reload the module, or import treefold first."
+        )
 
 
 def importable(folders: Iterable[tuple[str, str]], paths: Iterable[str]) -> Importable:
@@ -233,7 +250,9 @@ def _read(name: str, spec: ModuleSpec) -> _Entry:
     defined: set[types.CodeType] = set()
     registered: tuple[str, ...] = ()
     try:
-        if path:
+        if loaded := text_of(spec):
+            file = file._replace(content=loaded.content)
+        elif path:
             file = file._replace(content=getattr(spec.loader, "get_data", lambda path: Path(path).read_bytes())(path))
         if path and file.is_compiled and re.search(rb"\$\{?ORIGIN", file.content):
             file = file._replace(libraries=_libraries_beside(path))
@@ -242,9 +261,11 @@ def _read(name: str, spec: ModuleSpec) -> _Entry:
                 is_edited=f"{os.path.realpath(path)} (deleted)" in {each.path for each in memory_maps()}
             )
         if path and not file.is_compiled:
-            code = compile(file.content, path, "exec", dont_inherit=True)
+            code = file.code(path)
             imports, defined = mentions(code, False).absolute_imports(spec.parent), set(all_code(code))
-            registered = _registered_in(file.content) if b"register" in file.content else ()
+            if b"register" in file.content:
+                is_bytecode = file.content.startswith(importlib.util.MAGIC_NUMBER)
+                registered = (*mentions(code, False).names,) if is_bytecode else _registered_in(file.content)
             if file.is_loaded:
                 file = file._replace(is_edited=not defined.issuperset(_loaded_code(sys.modules[name], path)))
     except (OSError, SyntaxError, ValueError):  # A worker's import reports these, if the caller's would.
