@@ -2,8 +2,9 @@
 
 import contextlib
 import reprlib
+import traceback
 
-_PLACE = "_treefold_place"
+_PLACE, _UNPICKLED = "_treefold_place", "_treefold_unpickled"
 _BRIEF = reprlib.Repr()
 _BRIEF.maxstring = _BRIEF.maxother = 200
 
@@ -29,6 +30,18 @@ def show_item(error: BaseException, item: object) -> None:
 
 def take_place(error: BaseException) -> str:
     return str(vars(error).pop(_PLACE, ""))
+
+
+def note_unpickled(error: BaseException) -> None:
+    """The class of the object that the outermost code beyond treefold's was working on."""
+    frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
+    frame = next((each for each in frames if not str(each.f_globals.get("__name__")).startswith("treefold.")), None)
+    if frame and frame.f_code.co_argcount and (first := frame.f_locals.get(frame.f_code.co_varnames[0])) is not None:
+        vars(error).setdefault(_UNPICKLED, (first if issubclass(type(first), type) else type(first)).__qualname__)
+
+
+def take_unpickled(error: BaseException) -> str:
+    return str(vars(error).pop(_UNPICKLED, ""))
 
 
 def add_note(error: BaseException, note: str) -> None:

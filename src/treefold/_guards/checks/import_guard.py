@@ -26,6 +26,7 @@ from treefold._guards.tracing.damage import Damage, is_precious
 from treefold._guards.tracing.tracer import Orders
 from treefold._guards.tracing.write_guard import cache_places, flush_open_files, refuse_unless_vouched_for
 from treefold._libraries.cache_folders import cache_starts
+from treefold._libraries.tqdm import only_redraws_bars
 from treefold._python.frames import callers
 from treefold._shipping.loading.guard import Check, Guard, Import
 from treefold._shipping.loading.importer import finder
@@ -445,7 +446,7 @@ def _install() -> None:
 
     @functools.wraps(start_thread)
     def start_guarded(self: threading.Thread) -> None:
-        if type(self).__module__ != "tqdm._monitor" and (guard := current()):  # That one only redraws bars.
+        if not only_redraws_bars(self) and (guard := current()):
             imports.of_threads[self] = guard
             is_a_server = getattr(getattr(self, "_target", None), "__module__", None) in _SERVERS
             is_a_librarys = threading.current_thread() in imports.serving or _is_a_librarys_call()

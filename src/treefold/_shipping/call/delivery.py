@@ -14,7 +14,8 @@ from treefold._ops.fold import Folder
 from treefold._ops.initial import NO_INITIAL
 from treefold._ops.trial import WriteGuard
 from treefold._python.frames import callers
-from treefold._python.notes import show_item
+from treefold._python.notes import add_note, show_item, take_unpickled
+from treefold._python.objects import reachable
 from treefold._shipping.call.copies import InputCopies
 from treefold._shipping.call.findings import holds_a_generator
 from treefold._shipping.call.globals_at_submit import GlobalsAtSubmit
@@ -24,6 +25,7 @@ from treefold._shipping.call.rerun import offer_rerun
 from treefold._shipping.pack.exceptions import call_here, rebuild
 from treefold._shipping.pack.packet import copy_memory
 from treefold._shipping.pack.snapshot import freeze
+from treefold._shipping.pack.variables import leaves
 from treefold._values.arrays import copying_arrays
 from treefold._values.ownership import Ownership
 
@@ -63,7 +65,18 @@ class Delivery:
         self._bad_items.update(errors)
 
     def reraise(self, data: bytes, node: str) -> NoReturn:
-        raise self._with_an_offer(rebuild(data, node, self._inputs.originals()))
+        error = rebuild(data, node, self._inputs.originals())
+        if kind := take_unpickled(error):
+            with contextlib.suppress(Exception):  # Nothing may hide the error itself.
+                add_note(error, f"It came from unpickling the {kind} in `{self._holder_of(kind)}`.")
+        raise self._with_an_offer(error)
+
+    def _holder_of(self, kind: str) -> str:
+        variables = [*self._inputs.shipment.reach.variables(), ("fn", self._inputs.fn), ("op", self._inputs.op)]
+        parts = (leaf for name, value in variables for leaf in leaves(name, value, ()))
+        return next(
+            name for name, value in (*parts, *variables) if kind in (type(it).__qualname__ for it in reachable(value))
+        )
 
     def fail(self, error: JobError) -> NoReturn:
         if isinstance(error, WorkerCrashed) and error.item_index is not None:

@@ -19,6 +19,7 @@ import numpy as np
 from treefold._errors import NotSerializable
 from treefold._libraries.hints import RESOLVE_HINTS
 from treefold._libraries.table import TABLE
+from treefold._libraries.tqdm import only_redraws_bars
 from treefold._python.frames import callers, callers_globals, running_code, running_globals
 from treefold._python.mentions import collected_in, counted_in, mentions, nested_code
 from treefold._python.objects import ATOMS, walk
@@ -230,7 +231,7 @@ def _import_keeps_its_own(name: str | None = None, value: Any = ABSENT) -> bool:
 def _has_other_threads() -> bool:
     """Any may be about to run the job's code, but for treefold's own and the one that redraws tqdm's bars."""
     others = (each for each in threading.enumerate() if each is not threading.current_thread())
-    return any(not each.name.startswith("treefold-") and type(each).__module__ != "tqdm._monitor" for each in others)
+    return any(not (each.name.startswith("treefold-") or only_redraws_bars(each)) for each in others)
 
 
 def _empty(name: str) -> None:

@@ -37,6 +37,8 @@ class Manifest(NamedTuple):
     kept_outputs: list[str]
     """Of the caller's earlier calls: the files that were emptied and kept open, and the caches that set up outputs."""
     persistence: Persistence
+    figures: list[int | str]
+    """Those that the caller has open in pyplot."""
     out: Any = None
     """A `_ops.wanted.Expected`, if the call has `out=`."""
 

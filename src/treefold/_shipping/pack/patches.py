@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from treefold._libraries.tqdm import TQDM
 from treefold._native.kernels import have_values
 from treefold._python.frames import running_code
 from treefold._python.mentions import attributes_set_in, mentions, owners_of
@@ -20,7 +21,7 @@ from treefold._shipping.pack.reach import Reach
 
 USERS = "your "
 """The description of the user's own code begins so."""
-_ONLY_REPORT = frozenset(("treefold", "builtins", "sys", "warnings", "logging", "threading", "traceback", "tqdm"))
+_ONLY_REPORT = frozenset(("treefold", "builtins", "sys", "warnings", "logging", "threading", "traceback", TQDM))
 """What programs put into these changes how things are shown."""
 _ROUTINES = (types.FunctionType, types.BuiltinFunctionType, type(np.sum), np.ufunc, functools.partial)
 _WRAPPERS = {

@@ -1,0 +1,142 @@
+"""Modules that are saved again under a running script, and libraries whose objects do not travel by themselves."""
+
+import subprocess
+import sys
+
+import pytest
+from program_tables import table
+from whole_programs import run
+
+PICKS = """
+    # file: picks.py
+    import csv
+    csv.field_size_limit(4000)
+    @dataclasses.dataclass
+    class Config:
+        gain: int = 2
+    def limit(shot):
+        return Config().gain * csv.field_size_limit()
+    # main
+    import picks
+    edit("picks.py", {!r}, {!r})
+    assert cluster.map_reduce(picks.limit, max, range(2)) == 8000
+"""
+EVENTS = """
+    # needs: obspy
+    import obspy
+    from obspy.core.event import Catalog, Event, Origin
+    def event(depth):
+        origins = [Origin(time=obspy.UTCDateTime(0), latitude=6, longitude=2, depth=each) for each in (9000, depth)]
+        return Event(origins=origins, preferred_origin_id=origins[1].resource_id.id)
+    if not os.path.exists("events.xml"):
+        Catalog([*map(event, (10, 20))]).write("events.xml", format="QUAKEML")
+    events = obspy.read_events("events.xml")
+    depth = lambda event: (event.preferred_origin() or event.origins[0]).depth
+"""
+PROGRAMS = {
+    "an edit of what the import sets": PICKS.format("4000", "1000"),
+    "a new field": PICKS.format("    gain: int = 2", "    gain: int = 2\n    aperture: int = 9"),
+    "a new import": PICKS.format("import csv", "import csv, to_be_written"),
+    "a reload that fails": PICKS.format("gain: int", "gain:: int")
+    + """
+    with raises(SyntaxError, ""):
+        importlib.reload(picks)
+    assert cluster.map_reduce(picks.limit, max, range(2)) == 8000
+    """,
+    "preferred origins": EVENTS
+    + """
+    assert cluster.map_reduce(depth, operator.add, events) == 30
+    assert cluster.map_reduce(lambda at: depth(events[at]), operator.add, range(2)) == 30
+    for live in (False, True):
+        read = cluster.persist(lambda at: obspy.read_events("events.xml")[at], range(2), live=live)
+        assert cluster.map_reduce(depth, operator.add, read) == 30
+    assert [*map(depth, cluster.imap(lambda event: event.copy(), events))] == [10, 20] == [*map(depth, events)]
+    """,
+    "SEG-Y headers": """
+    # needs: obspy segyio
+    import obspy, segyio
+    segyio.tools.from_array2D("line.sgy", np.ones((4, 50), np.float32))
+    with segyio.open("line.sgy", "r+", ignore_geometry=True) as file:
+        file.header = [{segyio.su.gx: 25 * index} for index in range(4)]
+    read = lambda _=0: obspy.read("line.sgy", format="SEGY")
+    total = lambda stream: sum(trace.stats.segy.trace_header.group_coordinate_x for trace in stream)
+    line, cached = read(), functools.cache(read)
+    for fn in (lambda _: total(line), lambda _: total(cached())):
+        assert cluster.map_reduce(fn, max, range(2)) == 150
+    for live in (False, True):
+        assert cluster.map_reduce(total, max, cluster.persist(read, [0], live=live)) == 150
+    with raises(treefold.ImpureFunction, "`line`"):
+        cluster.map_reduce(lambda _: setattr(line[0].stats.segy.trace_header, "group_coordinate_x", 7) or 0, max, [0])
+    """,
+    "a bar": """
+    # needs: tqdm
+    from tqdm import tqdm
+    class Inversion:
+        def __init__(self):
+            self.bar = tqdm(total=9, initial=2)
+        def shot(self, index):
+            return self.bar.write("a shot") or self.bar.n * index
+    bar = tqdm(total=4)
+    assert cluster.map_reduce(Inversion().shot, operator.add, range(4)) == 12
+    count = lambda shot: (bar.update(), shot)[1]
+    with raises(treefold.ImpureFunction, "`bar`"):
+        cluster.map_reduce(count, operator.add, range(4))
+    assert cluster.map_reduce(count, operator.add, range(4), scratch=[bar]) == 6
+    """,
+    "the script's figure": """
+    # needs: matplotlib pandas
+    os.environ["MPLBACKEND"] = "Agg"
+    import matplotlib.pyplot as plt, pandas
+    def width(begin):
+        return cluster.map_reduce(lambda _: (begin(), plt.plot([0, 1]), plt.gcf().get_figwidth())[2], max, range(2))
+    assert width(plt.clf) == 6.4
+    plt.figure("section", figsize=(12, 3))
+    for begin in (plt.clf, lambda: plt.figure(1), lambda: plt.figure("section"), lambda: pandas.Series([1]).plot()):
+        with raises(treefold.ImpureFunction, "open in your own process"):
+            width(begin)
+    assert width(lambda: plt.subplots(figsize=(5, 3))) == 5 and width(lambda: plt.close("all")) == 6.4
+    """,
+    "an error in unpickling": """
+    class Proxy:
+        def __init__(self):
+            self.wrapped = 1
+        def __setstate__(self, state):
+            self.wrapped = state["gone"]
+    settings = {"gain": Proxy()}
+    with raises(KeyError, "the Proxy in `settings"):
+        cluster.map_reduce(lambda _: len(settings), max, [0])
+    """,
+}
+
+
+@table(PROGRAMS)
+def test_it_gives_the_loops_answer_or_a_refusal_that_names_the_cause(tmp_path, program):
+    run(program, tmp_path)
+
+
+@table({"events": EVENTS + "\n    cluster.map_reduce(depth, max, events, checkpoint='saved')"})
+def test_a_catalogue_is_the_same_in_another_run(tmp_path, program):
+    counts = [run(program, tmp_path, "print(cluster.last_report.items_resumed)").stdout for _ in range(2)]
+    assert counts == ["0\n", "2\n"]
+
+
+BEFORE_TREEFOLD = """
+import pathlib, sys
+sys.dont_write_bytecode = {}
+text = "import csv\\ncsv.field_size_limit(4000)\\nlimit = lambda _: csv.field_size_limit()"
+pathlib.Path("picks.py").write_text(text)
+import picks
+pathlib.Path("picks.py").write_text(text.replace("4000", "10") + " + 1")
+import treefold
+try:
+    print(treefold.Cluster.local(1, 1).map_reduce(picks.limit, max, [0]))
+except treefold.InputChanged as error:
+    print("picks.py was saved again" in str(error))
+"""
+
+
+@pytest.mark.parametrize(("has_no_bytecode", "printed"), [(False, "4000\n"), (True, "True\n")])
+def test_a_module_that_was_saved_again_before_treefold_came(tmp_path, has_no_bytecode, printed):
+    (tmp_path / "main.py").write_text(BEFORE_TREEFOLD.format(has_no_bytecode))
+    done = subprocess.run([sys.executable, "main.py"], cwd=tmp_path, capture_output=True, text=True)
+    assert done.stdout == printed, done.stderr
