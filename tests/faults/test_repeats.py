@@ -133,7 +133,7 @@ def test_two_that_write_nothing_do_not_both_go_on_after_a_pause(cluster, tmp_pat
     node_of(tmp_path, 0, 1)
     node_of(tmp_path, 0, 0).resume()
     (tmp_path / "resumed").touch()
-    assert (job.result(), len([*tmp_path.glob("ended *")])) == (1, 1)
+    assert (job.result(), len([*tmp_path.glob("ended [01]")])) == (1, 1)
 
 
 def test_nor_do_two_that_overwrite_one_file(cluster, tmp_path):

@@ -65,15 +65,15 @@ def meeting(folder, count):
 
 @pytest.fixture
 def start_node(monkeypatch):
-    """It has one worker, and `site` first on its path."""
+    """It has one worker unless told otherwise, and `site` first on its path."""
     monkeypatch.setenv("TREEFOLD_KEY", secrets.token_hex(32))
     with contextlib.ExitStack() as stack:
 
-        def start(site, listen="127.0.0.1:0", join=""):
+        def start(site, listen="127.0.0.1:0", join="", workers=1):
             site.mkdir(exist_ok=True)
             path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))
             variables = os.environ | {"PYTHONPATH": path, "PYTHONDONTWRITEBYTECODE": "1"}
-            command = [sys.executable, "-m", "treefold", "node", "--listen", listen, "--workers=1"]
+            command = [sys.executable, "-m", "treefold", "node", "--listen", listen, f"--workers={workers}"]
             command += ["--join", join] if join else []
             node = stack.enter_context(subprocess.Popen(command, env=variables, stdout=subprocess.PIPE, text=True))
             stack.callback(node.send_signal, signal.SIGINT)

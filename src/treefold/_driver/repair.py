@@ -2,6 +2,7 @@
 
 import functools
 import secrets
+import time
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -47,7 +48,17 @@ def start_repair(
     if launch := launch_if_open():
         admits = [run.coordinator.admit for run in session.runs.values() if run.coordinator.admit.reads]
         priority = max(admit.priority for admit in (repair.series.recipe.admit, *admits))
+        _tell_the_readers(session, job)
         in_background_for(functools.partial(fail, job), _launch, session, launch, repair, homes, priority, job)
+
+
+def _tell_the_readers(session: Session, job: Job[Any]) -> None:
+    """Calls that begin later have to ask where the values are, and then wait."""
+    holdings = session.custody.holdings
+    for run in session.runs.values():
+        if any(map(holdings.being_rewritten, filter(None, map(holdings.kept.get, run.coordinator.admit.reads)))):
+            run.coordinator.repair_began(time.monotonic())
+            job.add_done_callback(lambda _, run=run: run.post(run.coordinator.repair_ended))  # type: ignore[misc]
 
 
 def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, priority: int, job: Job[Any]) -> None:

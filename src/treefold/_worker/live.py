@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from treefold._engine.core.form import Checking
 from treefold._engine.core.parcels import SeriesId
-from treefold._engine.core.position import NO_ITEM, new_position
+from treefold._engine.core.position import IS_A_REBUILD, NO_ITEM, new_position
 from treefold._engine.core.tree import Span, first_span
 from treefold._engine.supervision.protocol import Compute
 from treefold._errors import ImpureFunction
@@ -31,7 +31,7 @@ from treefold._shipping.loading.loaded import LoadedJob
 from treefold._shipping.pack.cache_entries import all_parts
 from treefold._shipping.pack.caches import recipe_of
 from treefold._shipping.pack.manifest import Manifest
-from treefold._shipping.pack.persistence import ValueCodec
+from treefold._shipping.pack.persistence import Columns, ValueCodec
 from treefold._shipping.pack.question import Ask, Question
 from treefold._shipping.pack.questions import NamedByValues
 from treefold._shipping.pack.recipe_questions import Findings, OfRecipe, RecipesVariables
@@ -44,7 +44,7 @@ _NOTHING = Checking(may_have_written=False)
 class _Builder:
     """One loaded copy of a recipe. It stays for as long as its values, which may point into it."""
 
-    def __init__(self, series: SeriesId, name: str, buffers: Buffers, ask: Ask) -> None:
+    def __init__(self, series: SeriesId, name: str, buffers: Buffers, ask: Ask, *, is_a_rebuild: bool) -> None:
         def ask_the_recipe(question: Question[Any]) -> Any:
             return ask(OfRecipe(series, question))
 
@@ -56,7 +56,7 @@ class _Builder:
         self._loaded: list[tuple[LoadedJob, ValueCodec]] = []
         self._of_items: dict[int, dict[int, Any]] = {}
         """The tables of objects with tokens that the items have brought, by id."""
-        self._workers_position, self._shows_items = new_position(), False
+        self._workers_position, self._shows_items, self._is_a_rebuild = new_position(), False, is_a_rebuild
         variables = ask_the_recipe(RecipesVariables())
         self._manifest: Manifest = pickle.loads(read_extents(buffers[0]))
         self._files = RecipesFiles(name, self._manifest.ignored_files, ask_the_recipe)
@@ -105,8 +105,12 @@ class _Builder:
         def keep(item: Any) -> int:
             index, position = self._position[0] - 1, self._workers_position
             position[0] = index + 1 if self._shows_items else NO_ITEM
-            with filling.building():
-                self._new[index] = LiveItem(build(item), job.inputs)
+            position[IS_A_REBUILD] = self._is_a_rebuild
+            try:
+                with filling.building():
+                    self._new[index] = LiveItem(build(item), job.inputs)
+            finally:
+                position[IS_A_REBUILD] = False
             self._of_items[id(job.local)] = job.local
             position[0], self._position[1] = NO_ITEM, position[1]
             return 0
@@ -146,7 +150,7 @@ class LiveValues:
                     stop = start + 1
                 else:
                     end = next((each for each in range(index, end) if self.find(series, each)), end)
-                    builder = self._builder(series, columns.names[series], its_own, ask, order.job)
+                    builder = self._builder(series, columns, its_own, ask, order.job)
                     builder.is_spent = has_built = True
                     self.notes = _together(
                         self.notes, builder.build((index, end), task, begin, shows_items=shows_items)
@@ -201,11 +205,12 @@ class LiveValues:
             del self._jobs[each]
         return all([each.close() for each in builders])  # noqa: C419
 
-    def _builder(self, series: SeriesId, name: str, buffers: Buffers, ask: Ask, job: str) -> _Builder:
+    def _builder(self, series: SeriesId, columns: Columns, buffers: Buffers, ask: Ask, job: str) -> _Builder:
         builders = self._builders[series]
         if builder := next((each for each in builders if self._jobs[each] == job and not each.is_spent), None):
             return builder
-        builders.append(builder := _Builder(series, name, buffers, ask))
+        is_a_rebuild = not columns.is_their_first_build
+        builders.append(builder := _Builder(series, columns.names[series], buffers, ask, is_a_rebuild=is_a_rebuild))
         self._jobs[builder] = job
         return builder
 

@@ -153,11 +153,20 @@ class Holdings:
                 if ranges.touching(left, parcel.span) and (source := self._source(series.holders[parcel], asker)):
                     found.append((parcel, source))
                     left = ranges.subtract(left, [parcel.span])
-            if left or ranges.intersect(items, series.unmended):
+            if left or ranges.intersect(items, ranges.union(series.unmended, self.being_rewritten(series))):
                 if series.users and series.id not in self._wanted:
                     self._wanted[series.id], self._has_news = series, True
                 return None
         return found
+
+    def being_rewritten(self, series: Series) -> Ranges:
+        """The items whose files a repair is writing again. A value may name an ancestor's."""
+        if not (repair := self._repair) or not (items := ranges.intersect(repair.items, repair.series.written)):
+            return []
+        pending = {series.id: series}
+        while pending and max(pending) > repair.series.id:  # A child is younger than its parents.
+            pending |= {parent.id: parent for parent in pending.pop(max(pending)).parents}
+        return items if repair.series.id in pending else []
 
     def not_fetched(self, asker: NodeId, parcel: Parcel, source: Peer) -> None:
         """The next try goes through the driver. After that the copy counts as lost, unless its node is silent."""
@@ -204,9 +213,12 @@ class Holdings:
 
     def note_nodes(self, answering: Mapping[NodeId, str]) -> None:
         if answering != self._nodes:
-            self._tell_of_live(answering.keys() - self._nodes.keys())
+            self._tell_of_live(back := answering.keys() - self._nodes.keys())
             self._nodes, self._has_news, self._may_lack_copies = answering, True, True
             self._stop_copies(lambda node: node not in answering)
+            if back and (repair := self._repair) and not repair.digests and self.being_rewritten(repair.series):
+                # Calls wait for its end, so it begins no more items if they have all their values again.
+                self._served = self._served if self._needs(self._served).get(repair.series) else []
 
     def heard(self, node: NodeId, holds: Holds) -> None:
         if holds.is_whole:

@@ -340,6 +340,8 @@ class Orders(Message):
     """While its driver is silent, these items are wanted too, and go last."""
     heard_clock: float = 0.0
     """The `clock` of the last status that the driver has seen."""
+    renews_the_lease: bool = True
+    """Not while a node that was away has yet to learn which of its attempts still count."""
     repeats: list[Span] = field(default_factory=list)
     """Another node may have mapped these."""
     block_order: list[int] = field(default_factory=list)

@@ -52,6 +52,8 @@ class Series:
     """Of every value. From then on repairs are taken to start here."""
     is_live: bool = False
     """It has no parcels, and needs no repair: a worker builds the values that it lacks."""
+    rewrites_files: bool = False
+    """Those builds write in place what values may be using, so calls over it take turns."""
     is_loaded: bool = False
     """Workers may keep some of its plain values from call to call."""
     _by_bucket: dict[tuple[int, int], dict[Parcel, None]] = field(default_factory=dict)

@@ -14,19 +14,21 @@ from treefold._guards.tracing import tracing, write_guard
 from treefold._guards.tracing.opened_files import (
     LISTED,
     LOOKED_AT,
+    REWRITTEN,
     UNSEEN,
     WRITTEN,
     OpenedFiles,
     path_of_key,
     what_shows,
 )
-from treefold._libraries.cache_folders import cache_starts
+from treefold._libraries.cache_folders import cache_starts, is_in_a_cache
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.guard import Check, Guard
 from treefold._shipping.loading.other_files import unnoticed
 from treefold._shipping.pack.ignored_files import IgnoredFiles
 from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.recipe_questions import FileState, FirstBuilt, FirstStates, OpenedAtFirst
+from treefold._system.durable_files import STAGING
 from treefold._system.file_stamps import digest_at, is_in_memory, times_at, times_of
 from treefold._system.lifetimes import Lifetime
 from treefold._system.machine import installs
@@ -91,7 +93,7 @@ class RecipesFiles(Guard):
     def states_of(self, opened: dict[str, str]) -> dict[str, FileState]:
         """A look at a file and an open of it have one key, since one that was missing may have come."""
         with unnoticed():
-            read = {key: how for key, how in self._inputs(opened).items() if how != WRITTEN}
+            read = {key: how for key, how in self._inputs(opened).items() if how not in (WRITTEN, REWRITTEN)}
             return {key.removeprefix(LOOKED_AT): self._state(key, how) for key, how in read.items()}
 
     def _inputs(self, opened: dict[str, str]) -> dict[str, str]:
@@ -119,13 +121,14 @@ class RecipesFiles(Guard):
             self._opened = dict(batch) | self._opened
 
     def _counts(self, path: str) -> bool:
-        is_code = path.endswith(_CODE) or "/__pycache__/" in f"{path}/" or "/site-packages/" in f"{path}/"
-        return not (is_code or self._ignored.matches(path))
+        is_code = path.endswith(_CODE) or "/site-packages/" in f"{path}/"
+        return not (is_code or STAGING in path or is_in_a_cache(path, ()) or self._ignored.matches(path))
 
     def _compare(self, span: Span, opened: dict[str, str]) -> str:
         """The first that has changed of these paths, and of those that the first build of these items found."""
-        found = {key: self._state(key, how) for key, how in opened.items() if how != WRITTEN}
-        found |= {path: self._now(path)._replace(is_written=True) for path in opened.keys() - found.keys()}
+        found = {key: self._state(key, how) for key, how in opened.items() if how not in (WRITTEN, REWRITTEN)}
+        for path in opened.keys() - found.keys():
+            found[path] = self._now(path)._replace(is_written=True, is_rewritten=opened[path] == REWRITTEN)
         if not (first_built := self._ask(FirstBuilt())):
             if (files := tuple(sorted(found.items()))) and self._ask(OpenedAtFirst(span, files)) != span:
                 self._ask(OpenedAtFirst(None, files))
@@ -133,7 +136,7 @@ class RecipesFiles(Guard):
         began_ns, has_files = first_built
         first = self._ask(FirstStates(span, tuple(found))) if has_files else {}
         inputs = {key for key, state in first.items() if not state.is_written} | found.keys()
-        for key in sorted(each for each in inputs if opened.get(each) != WRITTEN):
+        for key in sorted(each for each in inputs if opened.get(each) not in (WRITTEN, REWRITTEN)):
             now, path = found.get(key) or self._now(key), path_of_key(key)
             if then := first.get(key):
                 is_same = now.is_like(then)

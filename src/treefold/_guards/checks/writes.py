@@ -1,12 +1,13 @@
-"""Whether a task has written files or run programs. The kernel's counts show compiled code's writes too."""
+"""Whether a task has written files, reached a server or run programs. The kernel counts compiled code's writes too."""
 
 import contextlib
 import functools
 import io
 import os
 import resource
+import socket
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from treefold._engine.core.form import Effects
@@ -30,6 +31,7 @@ class Writes(Guard):
 
     def __init__(self) -> None:
         self._descriptor, self._sent_bytes = -1, 0
+        self._has_connected = False
         self.effects = Effects(0)
         """Of the last task."""
         self.shows_none = False
@@ -42,6 +44,18 @@ class Writes(Guard):
             buffer = getattr(stream, "buffer", None)
             if isinstance(raw := getattr(buffer, "raw", buffer), io.FileIO):
                 vars(raw)["write"] = functools.partial(self._print, raw)
+        for name in ("connect", "connect_ex"):
+            setattr(socket.socket, name, self._noting(getattr(socket.socket, name)))
+
+    def _noting(self, method: Callable[..., Any]) -> Callable[..., Any]:
+        """The kernel counts no byte of a `send`."""
+
+        @functools.wraps(method)
+        def connect(*arguments: Any) -> Any:
+            self._has_connected = True
+            return method(*arguments)
+
+        return connect
 
     def note_sent(self, nbytes: int) -> None:
         """To the node."""
@@ -49,10 +63,12 @@ class Writes(Guard):
 
     @around_users_code
     def computing(self, task: Task) -> Iterator[None]:
-        before, faults = self._counts(), _programs_faults()
+        before, faults, self._has_connected = self._counts(), _programs_faults(), False
         yield
         after, has_run = self._counts(), _programs_faults() != faults
-        self.shows_none = before is not None and before == after and not (has_run or has_a_child())
+        self.shows_none = (
+            before is not None and before == after and not (has_run or self._has_connected or has_a_child())
+        )
         self.effects = Effects.RAN_A_PROGRAM if has_run else Effects(0)
         # A program's bytes may have gone only into a pipe.
         if before and after and (before.dirtied_bytes != after.dirtied_bytes if has_run else before != after):

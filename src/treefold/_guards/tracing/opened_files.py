@@ -8,7 +8,8 @@ from collections.abc import Sequence
 
 from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
 
-WRITTEN, UNSEEN = "written", "unseen"
+WRITTEN, REWRITTEN, UNSEEN = "written", "rewritten", "unseen"
+"""The second is for a file that is written in place, and not as a log is."""
 LOOKED_AT, LISTED = "stat ", "list "
 """Either comes before a path that was not opened for its content."""
 _OPENS, _MAKES = ("open", "creat", "exec"), ("mkdir", "rename")
@@ -41,7 +42,7 @@ class OpenedFiles:
         """Paths that begin so hold no data of the user's."""
         self._passed_over = passed_over
         self.changes: dict[str, str] = {}
-        """By path: `WRITTEN`, or the file's size and times when it was first opened. For a look, `what_shows`."""
+        """By path: how it is written, or its size and times when it was first opened. For a look, `what_shows`."""
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
         if call.startswith("getdents"):
@@ -57,7 +58,7 @@ class OpenedFiles:
         flags = flags_of_an_open(thread, call, arguments) if call.startswith(("open", "creat")) else 0
         is_new = flags & os.O_CREAT and not os.path.exists(path)
         if is_new or flags & (os.O_WRONLY | os.O_TRUNC) or call.startswith(_MAKES):
-            self.changes[path] = WRITTEN
+            self.changes[path] = REWRITTEN if flags and not flags & os.O_APPEND else WRITTEN
             return None
         with contextlib.suppress(OSError):
             if stat.S_ISREG((status := os.stat(path)).st_mode):

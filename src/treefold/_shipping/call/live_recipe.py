@@ -59,6 +59,9 @@ class LiveRecipe:
         self._state = state_read_by(code := [*self.named.code.values()])
         self._look_ups = computed_look_ups(code) if code else frozenset()
 
+    def rewrites_files(self) -> bool:
+        return any(each.is_rewritten for each in self._files.values())
+
     def check_globals(self, name: str) -> None:
         """Before a call over the values."""
         now = state_read_by([*self.named.code.values()])

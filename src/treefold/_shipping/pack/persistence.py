@@ -38,6 +38,7 @@ class Columns(NamedTuple):
     scratch: tuple[SeriesId, ...] = ()
     """The live ones that `fn` may write to."""
     has_on_error: bool = False
+    is_their_first_build: bool = False
     lasting: tuple[SeriesId, ...] = ()
     """The plain ones that a worker may keep loaded. They hold libraries' objects, and nothing of any job's."""
 

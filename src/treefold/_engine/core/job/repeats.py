@@ -35,6 +35,8 @@ class Repeats:
         """While no node can map: the bytes of the inputs that nodes have received, and since when that is so."""
         self.is_put_off = False
         """A later job is to map the `unmended` items, since this one has lost its inputs."""
+        self.repairs = 0
+        """Those that are writing the files of values that the job reads. It returns after them."""
         self.error: JobError | None = None
 
     @property
@@ -43,7 +45,7 @@ class Repeats:
 
     def hold_up_the_end(self, now: float) -> bool:
         """For any thread."""
-        return bool(self._may_run_on(now) or self.unmended())
+        return bool(self._may_run_on(now) or self.unmended() or self.repairs)
 
     def unmended(self) -> Ranges:
         """For any thread, and so it looks at the cuts twice: an item may be going either way."""
@@ -78,6 +80,8 @@ class Repeats:
         begun = member.may_have_begun if was_away else member.heard.mapping
         if not (unwanted := ranges.subtract(begun, member.ordered.wanted)):
             return []
+        if member in self._roster.unsettled:  # Even a finished file may be another attempt's, and it might add to that.
+            return unwanted
         others = [each for each in self._roster.members.values() if each is not member]
         if self._needs_items:
             moved = ranges.subtract(unwanted, self._roster.done())
@@ -88,6 +92,23 @@ class Repeats:
             self._cuts.add(twice := ranges.subtract(ranges.intersect(member.repeating, repeated), moved))
             return ranges.union(moved, twice)
         return moved
+
+    def settle_returns(self, awaits_an_offer: Callable[[Member], bool], now: float) -> None:
+        """A node that was away gets a lease once it has been told which of its attempts still count."""
+        roster = self._roster
+        for member, serial in [*roster.unsettled.items()]:
+            if self._is_lost(member, now) or (self._needs_items and awaits_an_offer(member)):
+                continue
+            told = ranges.union(*(orders.wanted for orders, _ in member.ordered.in_force))
+            if member.ordered.serial < serial:
+                roster.touched.add(member.id)
+            elif member.heard.acknowledged >= serial and not ranges.intersect(member.repeating, told):
+                del roster.unsettled[member]
+                roster.touched.add(member.id)
+                if going_on := ranges.intersect(member.heard.mapping, member.ordered.wanted):
+                    others = (each.heard for each in roster.members.values() if each is not member)
+                    begun = ranges.union(*(items for each in others for items in (each.mapping, each.done)))
+                    self._cuts.add(ranges.intersect(going_on, begun))  # It goes on in a file that it did not begin.
 
     def wind_down(self, now: float, *, is_called_off: bool) -> None:
         """Nodes begin no more items."""
@@ -103,13 +124,14 @@ class Repeats:
         for member in self._awaited:
             if self._is_lost(member, now):
                 self._cuts.add(member.may_have_begun)
+                self._roster.unsettle(member)
         self._note_unstoppable_workers()
         self._review(allowances_s, now)
         woken = (each for each in self._may_run_on(now) if each.heard.runs_a_map)
         awaited = dict.fromkeys((*self._awaited, *woken, *self._mending))
         self._awaited = [each for each in awaited if not self._is_lost(each, now) and self._is_at_work(each)]
         if self._awaited or self.error or self.is_put_off or not (items := self._cuts.items()):
-            return not self._awaited
+            return not (self._awaited or (self.repairs and not self._is_called_off))
         self._map_again(items, now)
         return False
 
@@ -139,6 +161,8 @@ class Repeats:
             left = member.to_map_again
             if not left or self.is_put_off or self._is_lost(member, now) or self._gives_up(member, allowances_s, now):
                 self._cuts.put_back(left)
+                if self._is_lost(member, now):
+                    self._roster.unsettle(member)
                 self._order_again(member, [])
 
     def _gives_up(self, member: Member, allowances_s: tuple[float, float], now: float) -> bool:

@@ -203,7 +203,7 @@ class Dispatch:
         wanting = (job for job in jobs if job.is_queued or (job.may_map and job.folding.backlog.queue))
         for worker in self._workers.busy.values() if silent and any(job not in silent for job in wanting) else ():
             is_waiting = worker.is_asking or worker.awaits_a_stream(now) or worker.hangs or worker.is_held_up
-            if is_waiting and worker.job and worker.job in silent:
+            if (is_waiting or worker.is_at_the_fence) and worker.job and worker.job in silent:
                 worker.job.awaits_driver = True
                 self._workers.end(worker)
 

@@ -65,7 +65,9 @@ class WorkerState:
     is_dismissed: bool = False
     """Its task is no longer wanted, and it is ended once its item is over."""
     cuts_nothing: bool = False
-    """Its item has raised, or has lost a race and has no file open to overwrite."""
+    """Its item has raised, and the worker has told what that has cut."""
+    has_lost_its_item: bool = False
+    """Another node may have been at it, and the worker is ending."""
     hung_at: str = ""
     """See `Cut`."""
     ending: bool = False
@@ -243,6 +245,7 @@ class WorkerTable:
         assert worker.task
         item = self.item_of(worker.id)
         is_anothers = bool(ranges.touching(moved, worker.task.span if item is None else (item, item + 1)))
+        worker.has_lost_its_item |= is_anothers
         if (job := worker.job) and (is_anothers or not worker.is_dismissed):
             if not (worker.ending or worker.has_unfinished_output or worker.task.is_dry):
                 # A race, or a move away from a slow stream, would gain nothing if the loser were always waited for.
@@ -250,7 +253,6 @@ class WorkerTable:
                 may_be_writing = self.stop_after_item(worker.id, only_if_writing)
                 if only_if_writing and may_be_writing:  # The attempt that counts may have found its output and skipped.
                     job.folding.evidence.wrote([worker.task.span])
-                worker.cuts_nothing = only_if_writing and not may_be_writing
                 worker.is_dismissed = may_be_writing and not (is_anothers or worker.is_overdue)
             if not worker.is_dismissed:
                 self.end(worker, patience_s=inf)
