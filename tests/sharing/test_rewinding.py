@@ -1,11 +1,20 @@
 """A restart that is killed or cancelled at any step of moving files aside or back loses nothing."""
 
+import fcntl
 import itertools
+import os
 import signal
+import subprocess
+import sys
+import textwrap
+import time
 
 import pytest
 
-from tests.sharing.test_submit import Site, printed
+from tests.checkpoints.disks import loop_disk
+from tests.launch.sites import wait_until
+from tests.sharing.test_submit import PRELUDE, Site, printed
+from treefold._runs.record import Record, Submission
 
 pytestmark = pytest.mark.timeout(900)
 HOOK = """
@@ -97,6 +106,107 @@ def test_a_database_that_another_run_has_written_to_stays(site, tmp_path):
     """
     row, log = site.outcome(site.submit(tmp_path, text))
     assert (row["state"], (tmp_path / "results.db").exists()) == ("stopped", True), log
+
+
+def test_a_lock_stays_the_same_file(site, tmp_path):
+    text = """
+        import fcntl
+        print("answer", os.path.exists("lock"))
+        with open("lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        total(1.0)
+        while not os.path.exists("go"):
+            time.sleep(0.01)
+        die_in(1)
+    """
+    run = site.submit(tmp_path, text)
+    wait_until((tmp_path / "lock").exists)
+    with open(tmp_path / "lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        fcntl.flock(lock, fcntl.LOCK_UN)
+        (tmp_path / "go").touch()
+        row, log = site.outcome(run)
+        assert (row["state"], printed(log, "answer")) == ("finished", ["False"] * 2), (row, log)
+        assert os.path.samestat(os.fstat(lock.fileno()), os.stat(tmp_path / "lock"))
+
+
+def test_a_file_that_another_has_open_stays(site, tmp_path):
+    text = """
+        open("table", "a").write("ours ")
+        while not os.path.exists("go"):
+            time.sleep(0.01)
+        die_in(1)
+    """
+    run, table = site.submit(tmp_path, text), tmp_path / "table"
+    wait_until(lambda: table.exists() and table.read_text())
+    with open(table, "a") as theirs:
+        (tmp_path / "go").touch()
+        row, log = site.outcome(run)
+        theirs.write("theirs")
+    assert (row["state"], table.read_text()) == ("stopped", "ours theirs"), (row, log)
+
+
+def test_a_cancel_gives_back_what_items_had_written_over_older_files(site, tmp_path):
+    text = """
+        for turn in range(2):
+            list(treefold.imap(lambda name: open(name, "w").write(f"{turn}"), ["image"]))
+            time.sleep(900 * (ATTEMPT > 1))
+        die_in(1)
+    """
+    (image := tmp_path / "image").write_text("old")
+    run = site.submit(tmp_path, text)
+    wait_until(lambda: "attempt 2 begins" in site.run("logs", run).stdout and image.read_text() == "0")
+    site.run("cancel", run)
+    row, log = site.outcome(run)
+    assert (row["state"], image.read_text()) == ("cancelled", "1"), log
+
+
+def start_by_hand(store, folder, text, number, *launcher):
+    """With no driver, which would end it too. It gives the attempt's record and process."""
+    text = (PRELUDE + textwrap.dedent(text)).encode()
+    submission = Submission([b"script.py"], bytes(folder / "script.py"), text, bytes(folder), 0o22, "", time.time())
+    record = Record(str(store), next(store.iterdir()).name) if number > 1 else Record.create(str(store), submission)
+    record.latest().succeed()
+    command = [sys.executable, "-BPm", "treefold._runs.attempt", record.place, record.digest, f"{store}-{number}"]
+    variables = os.environ | {"TREEFOLD_ATTEMPT": f"{record.id}/{number}"}
+    pipe = subprocess.PIPE
+    return record, subprocess.Popen([*launcher, *command], env=variables, stdin=pipe, stdout=pipe, text=True)
+
+
+def test_a_replaced_attempt_writes_nothing_more_to_an_open_file(tmp_path):
+    text = """
+        latest = open("latest", "r+b", buffering=0)
+        latest.write(b"1")
+        print("paused")
+        sys.stdin.read()
+        time.sleep(1.1)  # No successor begins within a second.
+        latest.write(b"2")
+    """
+    (tmp_path / "latest").touch()
+    record, script = start_by_hand(tmp_path / "store", tmp_path, text, 1)
+    assert script.stdout.readline() == "paused\n"
+    record.latest().succeed()
+    script.communicate()
+    assert (script.returncode, (tmp_path / "latest").read_text()) == (-signal.SIGKILL, "1")
+
+
+def test_a_power_cut_loses_no_file_that_was_put_aside_or_back(tmp_path):
+    """The store is on another disk, so its notes sync nothing here."""
+    text = """
+        print(model := open("model").read(), os.path.exists("image"))
+        if ATTEMPT != 2:
+            open("model", "w").write(f"{model}+")
+            open("image", "w").write("image")
+    """
+    with loop_disk(tmp_path / "disk") as disk:
+        subprocess.run([*disk.enter, "sh", "-c", "printf old >model; sync -f ."], check=True)
+        for number in (1, 2, 3):
+            _, script = start_by_hand(tmp_path / "store", disk.path, text, number, *disk.enter)
+            assert script.communicate()[0] == "old False\n"
+            if number == 1:
+                subprocess.run([*disk.enter, "sync", "image"], check=True)  # It commits the journal, and no other data.
+            disk.cut_the_power()
+            disk.reboot()
 
 
 def test_the_runs_of_a_sweep_share_a_folder(site, tmp_path):

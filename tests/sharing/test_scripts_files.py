@@ -16,7 +16,7 @@ from treefold._stores.places.opening import open_store
 def test_a_listing_takes_no_more_steps_for_files_that_were_written_elsewhere(tmp_path):
     """A walk lists each folder, so its time would grow with the square of their number."""
     store = open_store(str(tmp_path / "run"))
-    submission = types.SimpleNamespace(path=bytes(tmp_path / "script.py"), folder=bytes(tmp_path))
+    submission = types.SimpleNamespace(path=bytes(tmp_path / "script.py"), folder=bytes(tmp_path), submitted_at=0)
     record = types.SimpleNamespace(id="run", store=store, attempts=store / "attempts", submission=submission)
     files = ScriptsFiles(record, 1, f"{tmp_path}/attempt", pytest.fail)
 

@@ -1,17 +1,23 @@
 """A restart begins with the files that the run began with. What earlier attempts have left is renamed aside.
 
 Every step is one rename, and shows by itself whether it has been taken. So the next attempt can finish a killed one's.
+No note says that steps have been taken until they have been synced.
 """
 
 import contextlib
+import glob
 import os
+import re
 import shutil
 import stat
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 
+from treefold._engine.supervision.orphans import UNMARKED, worker_of
 from treefold._guards.evidence.signatures import signing_job
-from treefold._runs.appends import Added, cut_off, ends_with
+from treefold._guards.evidence.syncing import Syncer
+from treefold._runs.appends import cut_off, ends_with
 from treefold._runs.record import Record
 from treefold._runs.trails import (
     FILE,
@@ -31,9 +37,11 @@ from treefold._runs.trails import (
     stamp_of,
     state_of,
 )
+from treefold._system.under_run import ATTEMPT
 
 LEFT, ORIGINAL = "left", "original"
 MOST_COPIED_BYTES = 64 << 20
+ASIDE = re.compile(r"/(\.treefold-run-[0-9a-f]{12}|run-[0-9a-f]{12}/aside)(/|$)")
 
 
 class Earlier:
@@ -54,6 +62,32 @@ class Earlier:
             if each.spoilt is not None:
                 self.undone_below = attempt
                 self.spoilt.update(map(os.fsdecode, each.spoilt))
+        self._outputs = defaultdict[int, list[tuple[int, str]]](list)
+        for attempt, trails in sorted(self.trails.items()):
+            for path, trail in trails.items():
+                for call in trail.calls:
+                    self._outputs[call].append((attempt, path))
+        self._tops, self._unsynced, self._syncer = dict[str, str](), set[str](), Syncer()
+
+    def add(self, attempt: int, path: str, trail: Trail) -> None:
+        self.trails[attempt][path] = trail
+        self._outputs[trail.last].append((attempt, path))
+
+    def move(self, source: str, target: str) -> None:
+        os.makedirs(os.path.dirname(target), exist_ok=True)
+        os.rename(source, target)
+        self._unsynced.update(f"{os.path.dirname(each)}/" for each in (source, target))
+
+    def sync(self, *paths: str) -> None:
+        """Those, and all that has been moved."""
+        paths, self._unsynced = (*paths, *self._unsynced), set()
+        for error in self._syncer.failures_among(paths).values():
+            raise error
+
+    def _copy(self, path: str, target: str) -> None:
+        os.makedirs(os.path.dirname(target), 0o700, exist_ok=True)
+        self.sync(draft := shutil.copy2(path, f"{target}.part"))
+        self.move(draft, target)
 
     def aside(self, attempt: int, which: str, path: str) -> str:
         return f"{self.top_for(path)}/{attempt}/{which}{path}"
@@ -65,6 +99,11 @@ class Earlier:
 
     def top_for(self, path: str) -> str:
         """On the path's own file system: in the store, or else in the highest folder that is the user's."""
+        if (folder := os.path.dirname(path)) not in self._tops:
+            self._tops[folder] = self._find_top_for(path)
+        return self._tops[folder]
+
+    def _find_top_for(self, path: str) -> str:
         top, *higher = (each for each in folders_above(path) if os.path.isdir(each))
         device = os.stat(top).st_dev
         if os.path.isdir(self._store) and os.stat(self._store).st_dev == device:
@@ -84,21 +123,29 @@ class Earlier:
                 return
             os.makedirs(os.path.dirname(kept), 0o700, exist_ok=True)
             if how != "unlinked" and status.st_size <= MOST_COPIED_BYTES:
-                os.rename(shutil.copy2(path, f"{kept}.part"), kept)
+                self._copy(path, kept)
             elif how in ("unlinked", "moved"):
                 os.link(path, kept)
             elif how == "emptied" and (status.st_nlink, status.st_uid) == (1, os.geteuid()):
                 os.close(os.open(path, os.O_WRONLY))  # The script's own open may be going to fail.
-                os.rename(path, kept)
+                self.move(path, kept)
                 os.close(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600))
                 shutil.copystat(kept, path)
+            self.sync(f"{os.path.dirname(kept)}/")
+
+    def keep_a_copy(self, path: str) -> None:
+        """Of what items have written over an older file, before a restart's items do so again."""
+        attempt = max(each for each, trails in self.trails.items() if path in trails)
+        if kind_in(state_of(path)) == FILE and not self.left_by(attempt, path):
+            self._copy(path, self.aside(attempt, LEFT, path))
 
     def undo(self, step: Callable[[], None], copy: Callable[..., None]) -> set[str]:
-        """It gives the script's folders that stay for others' files. `step` comes before each, and may not return."""
-        staying = set[str]()
+        """It gives the script's locks, and its folders that stay for others' files. `step` may not return."""
+        staying, others = set[str](), _open_to_others(self._run)
+        locks = {path for trails in self.trails.values() for path, it in trails.items() if _is_a_lock(path, it)}
         for attempt in sorted((each for each in self.trails if each >= self.undone_below), reverse=True):
-            trails = self.trails[attempt]
-            for path in sorted(trails, reverse=True):
+            trails = {path: trail for path, trail in self.trails[attempt].items() if path not in locks}
+            for path in sorted(trails.keys() - others, reverse=True):
                 step()
                 if trails[path].before != UNKNOWN and kind_in(state_of(path)) not in (MISSING, FOLDER):
                     self._take_away(attempt, path, trails[path])
@@ -107,12 +154,15 @@ class Earlier:
                 with contextlib.suppress(OSError):  # It may hold others' files.
                     if path not in trails or trails[path].stamp in ("", stamp_of(path)):
                         os.rmdir(path)
+                        self._unsynced.add(path)
             for path in sorted(trails):
                 step()
                 self._put_back(attempt, path, trails[path], copy)
         for trails in self.trails.values():
             new = (path for path, trail in trails.items() if (trail.before, trail.last) == (MISSING, THE_SCRIPT))
             staying.update(path for path in new if os.path.isdir(path) and trails[path].stamp == stamp_of(path))
+            staying.update(path for path in locks & trails.keys() if trails[path].before == MISSING)
+        self.sync()
         return staying
 
     def unreported(self, missed: Iterable[str]) -> Iterator[tuple[int, str, Trail]]:
@@ -130,20 +180,23 @@ class Earlier:
             return
         if kind_in(trail.before) == FILE and not os.path.lexists(self.aside(attempt, ORIGINAL, path)):
             return
-        if kind_in(now) != FILE or trail.size in (OPEN, size_in(now)) or ends_with(path, trail.size, trail.added):
-            move(path, left)
+        # A power cut leaves a file empty.
+        if not size_in(now) or trail.size in (OPEN, size_in(now)) or ends_with(path, trail.size, trail.added):
+            self.move(path, left)
 
     def _put_back(self, attempt: int, path: str, trail: Trail, copy: Callable[..., None]) -> None:
         kind, _, rest = trail.before.partition(" ")
+        if kind not in (MISSING, UNKNOWN):
+            self._unsynced.add(path)
         if not state_of(path) and kind == FOLDER:
             os.mkdir(path)
             os.chmod(path, int(rest))
         elif not state_of(path) and kind == LINK:
             os.symlink(bytes.fromhex(rest), os.fsencode(path))
         elif not state_of(path) and kind == FILE and os.path.lexists(kept := self.aside(attempt, ORIGINAL, path)):
-            move(kept, path)
-        added: Added | None = trail.first_added if trail.is_replaced else trail.added
-        is_cut = kind == FILE and added and not trail.calls and cut_off(path, [added], lambda *it: copy(path, *it))
+            self.move(kept, path)
+        added = trail.first_added if trail.is_replaced else trail.added
+        is_cut = kind == FILE and added and not trail.calls and cut_off(path, added, lambda *it: copy(path, *it))
         if is_cut and size_in(state_of(path)) == size_in(trail.before):
             os.utime(path, ns=(int(rest.split()[1]),) * 2)
         if not is_cut and state_of(path) != trail.before and FILE in (kind, kind_in(state_of(path))):
@@ -152,12 +205,11 @@ class Earlier:
     def outputs_of(self, call: int) -> dict[str, tuple[Trail, str]]:
         """Each with where its latest copy lies, if that is not in its place."""
         outputs = dict[str, tuple[Trail, str]]()
-        for attempt in sorted(each for each in self.trails if each >= self.afresh.get(call, 0)):
-            for path, trail in self.trails[attempt].items():
-                if call in trail.calls:
-                    left = self.left_by(attempt, path)
-                    if left or trail.last != call or not outputs.get(path, (trail, ""))[1]:
-                        outputs[path] = trail, left
+        for attempt, path in sorted(self._outputs[call]):
+            if attempt >= self.afresh.get(call, 0):
+                trail, left = self.trails[attempt][path], self.left_by(attempt, path)
+                if left or trail.last != call or not outputs.get(path, (trail, ""))[1]:
+                    outputs[path] = trail, left
         return outputs
 
 
@@ -170,14 +222,35 @@ def _new_folders(trails: dict[str, Trail]) -> Iterator[str]:
             yield path
 
 
-def move(source: str, target: str) -> None:
-    os.makedirs(os.path.dirname(target), exist_ok=True)
-    os.rename(source, target)
+def _is_a_lock(path: str, trail: Trail) -> bool:
+    return trail.is_locked and not size_in(trail.before) and state_of(path).startswith(f"{FILE} 0 ")
+
+
+def _open_to_others(run: str) -> set[str]:
+    """The files that other runs and programs on this machine have open for writing. Workers may be this run's."""
+    paths = set[str]()
+    for process in glob.glob("/proc/[0-9]*"):
+        with contextlib.suppress(OSError):
+            is_a_workers = worker_of(int(os.path.basename(process))) in range(-UNMARKED)
+            if not is_a_workers and f"{ATTEMPT}={run}/".encode() not in Path(process, "environ").read_bytes():
+                for link in glob.glob(f"{process}/fd/*"):
+                    with contextlib.suppress(OSError):
+                        paths.update([os.readlink(link)] * bool(os.lstat(link).st_mode & stat.S_IWUSR))
+    return paths
+
+
+def sync_files(record: Record, attempt: int) -> None:
+    """What the script has written. Workers have synced their own. It raises `OSError` if some of that is lost."""
+    notes = [each for each in notes_in(record.store / "files") if each[0] == attempt]
+    if not notes or any(each.unseen for _, each in notes):
+        os.sync()
+    trails = (earlier := Earlier(record, notes)).trails[attempt]
+    earlier.sync(*(path for path, trail in trails.items() if trail.last == THE_SCRIPT or not trail.calls))
 
 
 def tidy_up(record: Record, last: int, *, has_finished: bool) -> None:
     """A restart that ends short of an earlier attempt gives that one's files back, by renames alone."""
-    earlier = Earlier(record, notes_in(record.store / "files", lambda request: request()))
+    earlier = Earlier(record, notes_in(record.store / "files"))
     if has_finished or last == 1:
         tops = {earlier.top_for(path) for trails in earlier.trails.values() for path in trails}
         for attempt, trails in earlier.trails.items():
@@ -197,5 +270,6 @@ def tidy_up(record: Record, last: int, *, has_finished: bool) -> None:
                 settled.add(path)
                 with contextlib.suppress(OSError):
                     if os.path.lexists(path):
-                        move(path, earlier.aside(last, "displaced", path))
-                    move(left, path)
+                        earlier.move(path, earlier.aside(last, "displaced", path))
+                    earlier.move(left, path)
+    earlier.sync()

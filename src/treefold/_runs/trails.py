@@ -3,9 +3,7 @@
 import contextlib
 import os
 import stat
-from collections.abc import Callable, Iterator
-from pathlib import PurePath
-from typing import Any
+from collections.abc import Iterator
 
 import msgspec
 
@@ -29,8 +27,9 @@ class Trail(msgspec.Struct, array_like=True):
     """As the script closed it, or items' appends left it. Further bytes are others', but for those `added`."""
     stamp: str = ""
     """A folder's inode, or the state of a file that is open for updating, while the script is not writing to it."""
-    added: Added | None = None
-    first_added: Added | None = None
+    added: list[Added] = []
+    """With and without the last write, which may not have been made."""
+    first_added: list[Added] = []
     """To the original, before that was replaced."""
     is_replaced: bool = False
     """Otherwise it has only been appended to."""
@@ -38,6 +37,8 @@ class Trail(msgspec.Struct, array_like=True):
     """Items have appended to it, and nothing shows that all of its rows are theirs."""
     calls: dict[int, int] = {}
     """Those whose items have written it. What each has left is the file's beginning, of that size."""
+    is_locked: bool = False
+    """While it was empty. If it still is, it is a lock, and other runs must go on finding the same file."""
 
 
 class Notes(msgspec.Struct):
@@ -49,16 +50,17 @@ class Notes(msgspec.Struct):
     afresh: list[int] = []
     """The calls that have taken nothing from an earlier attempt."""
     unlisted: list[bytes] = []
+    ignored: list[bytes] = []
+    """The patterns of its calls' `ignore_files=`."""
     spoilt: list[bytes] | None = None
     """Once the earlier attempts have been undone, the files that could not be."""
     progress: tuple[int, int] = (0, 0)
     unseen: str = ""
 
 
-def notes_in(store: Store, surely: Callable[[Callable[[], Any]], Any]) -> Iterator[tuple[int, Notes]]:
-    for name in sorted(surely(lambda: store.list().files)):
-        data = surely(lambda name=name: store.get(name))  # type: ignore[misc]
-        yield int(name.partition("-")[0]), msgspec.msgpack.decode(data, type=Notes)
+def notes_in(store: Store) -> Iterator[tuple[int, Notes]]:
+    for name in sorted(store.list().files):
+        yield int(name.partition("-")[0]), msgspec.msgpack.decode(store.get(name), type=Notes)
 
 
 def state_of(path: str) -> str:
@@ -84,7 +86,8 @@ def size_in(state: str) -> int:
 
 
 def folders_above(path: str) -> Iterator[str]:
-    return map(str, PurePath(path).parents)
+    while (folder := os.path.dirname(path)) != path:
+        yield (path := folder)
 
 
 def paths_below(folder: str) -> Iterator[str]:

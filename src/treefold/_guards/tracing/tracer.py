@@ -67,7 +67,14 @@ class Skipped(NamedTuple):
     error: int
 
 
-Verdict = Callable[[int], None] | LateCut | Skipped | None
+class Diverted(NamedTuple):
+    """A call gets another path as this argument."""
+
+    argument: int
+    path: str
+
+
+Verdict = Callable[[int], None] | LateCut | Skipped | Diverted | None
 
 
 class Observer(Protocol):
@@ -576,6 +583,8 @@ class SystemCallTracer:
             for observer in observers if thread not in self._refused else ():
                 if isinstance(on_return := observer.called(thread, call, arguments), Skipped):
                     self._fail_the_call(thread, on_return.error)
+                elif isinstance(on_return, Diverted):
+                    self._divert(thread, {on_return.argument: on_return.path})
                 elif on_return:
                     if isinstance(on_return, LateCut):
                         on_return = on_return.begin(thread, call, machine, registers)
