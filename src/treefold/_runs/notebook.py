@@ -7,11 +7,9 @@ import time
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
-import msgspec
-
 from treefold._engine.core.timings import PING_S, RETRY_S
 from treefold._runs.record import Record
-from treefold._runs.trails import Notes, notes_in
+from treefold._runs.trails import Notes, encoded, notes_in
 from treefold._stores.places.attempts import Attempt
 
 _Answer = TypeVar("_Answer")
@@ -33,7 +31,7 @@ class Notebook:
     def add_to(self, attempt: int, notes: Notes) -> None:
         """What has been found out about an earlier one."""
         name = f"{attempt:06}-found-by-{self.attempt}"
-        self._surely(lambda: self._store.put(name, msgspec.msgpack.encode(notes)))
+        self._surely(lambda: self._store.put(name, encoded(notes)))
 
     def next_epoch(self) -> None:
         self.epoch, self.changes = self.epoch + 1, 0
@@ -42,7 +40,7 @@ class Notebook:
         """Whether there was anything to write."""
         if has_news := self.news != Notes():
             self.news.progress = self.epoch, self.changes
-            name, data = f"{self.attempt:06}-{self._serial:09}", msgspec.msgpack.encode(self.news)
+            name, data = f"{self.attempt:06}-{self._serial:09}", encoded(self.news)
             self._surely(lambda: self._store.put(name, data))
             self.news, self._serial = Notes(), self._serial + 1
         return has_news

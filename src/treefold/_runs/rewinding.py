@@ -231,7 +231,7 @@ def _open_to_others(run: str) -> set[str]:
     paths = set[str]()
     for process in glob.glob("/proc/[0-9]*"):
         with contextlib.suppress(OSError):
-            is_a_workers = worker_of(int(os.path.basename(process))) in range(-UNMARKED)
+            is_a_workers = (mark := worker_of(int(os.path.basename(process)))) is not None and 0 <= mark < -UNMARKED
             if not is_a_workers and f"{ATTEMPT}={run}/".encode() not in Path(process, "environ").read_bytes():
                 for link in glob.glob(f"{process}/fd/*"):
                     with contextlib.suppress(OSError):

@@ -8,7 +8,13 @@ import sysconfig
 from collections.abc import Iterable
 from pathlib import Path
 
-from treefold._libraries.cache_folders import VARIABLES, cache_starts, is_made_on_first_use
+from treefold._libraries.cache_folders import (
+    VARIABLES,
+    cache_starts,
+    is_a_folder_for_caches,
+    is_in_a_cache,
+    is_made_on_first_use,
+)
 from treefold._runs.trails import folders_above
 
 _OF_A_CHECKPOINT = re.compile(r"(.*)/(format|job-[0-9a-f]{16}(/.*)?)")
@@ -40,7 +46,8 @@ class Scope:
         if path in self.above or ((saved := _OF_A_CHECKPOINT.fullmatch(path)) and saved[1] in self._checkpoints):
             return ""
         is_a_device = path.startswith("/dev/") and not path.startswith("/dev/shm/")
-        return "" if is_a_device or path.startswith(self._passed_over) or is_made_on_first_use(path) else path
+        is_a_caches = is_in_a_cache(path, self._passed_over) or is_a_folder_for_caches(path, ())
+        return "" if is_a_device or is_a_caches or is_made_on_first_use(path) else path
 
     def add_a_checkpoint(self, place: str) -> list[str]:
         """A restart is meant to read those saves. It gives the folders that lead there."""

@@ -16,6 +16,7 @@ THE_SCRIPT = -1
 """In place of a call's number."""
 OPEN, LOST, GONE = -1, -2, -3
 """In place of a size."""
+_FORMAT = 2
 
 
 class Trail(msgspec.Struct, array_like=True):
@@ -42,6 +43,7 @@ class Trail(msgspec.Struct, array_like=True):
 
 
 class Notes(msgspec.Struct):
+    format: int = 0
     looks: list[tuple[bytes, tuple[int, int, int], bytes]] = []
     """A name or a pattern, a moment, and an answer."""
     items_looks: list[tuple[int, bytes, str]] = []
@@ -58,9 +60,15 @@ class Notes(msgspec.Struct):
     unseen: str = ""
 
 
+def encoded(notes: Notes) -> bytes:
+    return msgspec.msgpack.encode(msgspec.structs.replace(notes, format=_FORMAT))
+
+
 def notes_in(store: Store) -> Iterator[tuple[int, Notes]]:
     for name in sorted(store.list().files):
-        yield int(name.partition("-")[0]), msgspec.msgpack.decode(store.get(name), type=Notes)
+        if (notes := msgspec.msgpack.decode(store.get(name), type=Notes)).format != _FORMAT:
+            notes = Notes(unseen="it ran under another release of treefold")
+        yield int(name.partition("-")[0]), notes
 
 
 def state_of(path: str) -> str:
