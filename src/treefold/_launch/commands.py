@@ -25,6 +25,7 @@ def up(args: argparse.Namespace) -> int:
         signal.signal(number, signal.default_int_handler)
     launches = choose_launches(args, say)
     with contextlib.suppress(KeyboardInterrupt), _cluster(launches, find_or_create_key()) as nodes:
+        nodes.introduce()  # A submitted run knows only the node that drives it.
         say_how_to_connect(nodes.address)
         nodes.wait()
         raise ClusterUnreachable("every node has stopped")

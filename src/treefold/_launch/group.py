@@ -43,7 +43,7 @@ class NodeGroup:
         self._key, self._on_exit, self._start_timeout_s = key, on_exit, start_timeout_s
         self._environment = {**os.environ, **supervised.SINGLE_THREADED}
         self._environment.pop("TREEFOLD_KEY", None)
-        self._closed = threading.Event()
+        self._closed, self._introduction = threading.Event(), b""
         try:
             self._start_all(launches, start_timeout_s)
         except BaseException:
@@ -66,6 +66,12 @@ class NodeGroup:
     @property
     def pids(self) -> list[int]:
         return [process.pid for process in self._processes if process.addresses]
+
+    def introduce(self) -> None:
+        """Each node then lists them all, so that one address is enough for a caller."""
+        self._introduction = f"{self.address}\n".encode()
+        for process in self.running():
+            process.tell(self._introduction)
 
     def running(self) -> list[LaunchProcess]:
         return [each for each in self._processes if each.addresses and not each.ended.is_set()]
@@ -126,6 +132,7 @@ class NodeGroup:
                     pass
                 last.accept()
                 if last.addresses and not self._closed.is_set():
+                    last.tell(self._introduction)
                     self._on_exit(f"{launch.name} at {address} was started again")
                     return
                 last.ask_to_stop()

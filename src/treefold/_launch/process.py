@@ -92,6 +92,10 @@ class LaunchProcess:
         lines = [*dict.fromkeys(self._output.copy())][-_LAST_WORDS_LINES:]
         return "\n  ".join([f"{', '.join(names)} did not start ({', '.join(outcomes)})", *lines])
 
+    def tell(self, data: bytes) -> None:
+        with contextlib.suppress(BrokenPipeError, ValueError):  # it has failed already, or is being stopped
+            self._lifeline.write(data)
+
     def ask_to_stop(self) -> None:
         self._is_stopping = True
         self._lifeline.close()
@@ -156,8 +160,7 @@ class LaunchProcess:
         """Once, since srun passes it on to all its tasks."""
         if not self._has_sent_key:
             self._has_sent_key = True
-            with contextlib.suppress(BrokenPipeError, ValueError):  # it has failed already, or is being stopped
-                self._lifeline.write(supervised.encode_orders(self._key, self.launch.machines))
+            self.tell(supervised.encode_orders(self._key, self.launch.machines))
 
     def _note_ends(self, causes: Mapping[str, str]) -> None:
         for name, cause in causes.items():

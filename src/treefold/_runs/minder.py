@@ -35,7 +35,7 @@ def mind(errand: Errand) -> None:
             if any(row["attempt"] >= latest.number and not row["silent"] for row in rows):
                 return
             # Otherwise it may be this machine that is cut off.
-            is_the_most = errand.heard_attempt == latest.number and 2 * len(nodes) > errand.heard_nodes
+            is_the_most = errand.heard_attempt == latest.number and 0 < errand.heard_nodes < 2 * len(nodes)
             if not (is_the_most or _stands_still(record, latest, beat, looked_at)):
                 return
         seeds = dict.fromkeys([errand.address, *(link.dialled for link in herald.nodes()[:MOST_SEEDS])])

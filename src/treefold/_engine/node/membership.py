@@ -35,6 +35,7 @@ class Membership:
         self._registered: OrderedDict[str, float] = OrderedDict()
         """The longest unheard comes first."""
         self._lists: dict[str, Members] = {}
+        self._siblings: list[str] = []
         self._given: set[str] = set()
         self._tried: set[str] = set()
         """The given seeds that have answered or failed."""
@@ -47,6 +48,12 @@ class Membership:
     def join(self, seed: str) -> None:
         self._given.add(seed)
         self._add_seed(seed)
+
+    def list_siblings(self, addresses: list[str]) -> None:
+        """Those that its launcher has started too. They need not register, or even reach each other."""
+        with self._lock:
+            self._siblings = addresses
+            self._listings.clear()
 
     def mirror(self, address: str, members: Members) -> None:
         """For an account's node, which goes by the address and the list of its root node."""
@@ -113,7 +120,7 @@ class Membership:
         if (key := (self.address, with_hearsay)) not in self._listings:
             lists = self._lists.values() if with_hearsay else ()
             heard_of = {address for members in lists for address in members.addresses or []} - self._lost_seeds
-            ordered = sorted({self.address, *self._registered, *heard_of} - {""})
+            ordered = sorted({self.address, *self._siblings, *self._registered, *heard_of} - {""})
             self._listings[key] = zlib.crc32(" ".join(ordered).encode()), ordered
         checksum, ordered = self._listings[key]
         seeds = [each for each in self._lists if each not in self._failing]

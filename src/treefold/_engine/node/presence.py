@@ -61,6 +61,19 @@ class Presence(abc.ABC):
         self.start()
         return self._membership.address or join_address(socket.gethostname(), self._port)
 
+    def follow_launcher(self, fd: int, stop: Callable[[], None]) -> None:
+        """It may send one line, with the addresses of all its nodes."""
+
+        def read() -> None:
+            heard.extend(more := os.read(fd, 1 << 16))
+            if not more:
+                stop()
+            elif more.endswith(b"\n"):
+                self._membership.list_siblings(heard.decode(errors="replace").strip().split(","))
+
+        heard = bytearray()
+        self._loop.add_reader(fd, read)
+
     async def wait_until_joined(self, stopped: asyncio.Event) -> None:
         deadline = self._loop.time() + HANDSHAKE_S
         while self._membership.is_joining and not stopped.is_set() and self._loop.time() < deadline:
@@ -97,8 +110,10 @@ def serve(
     threading.stack_size(STACK_BYTES)
 
     async def run() -> None:
-        stopped, bugs = _watch_for_the_end(stop_fd)
+        stopped, bugs = _watch_for_the_end()
         with contextlib.closing(make(stopped.set)) as node:
+            if stop_fd is not None:
+                node.follow_launcher(stop_fd, stopped.set)
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, node.leave)
             for number in BATCH_WARNINGS:
                 asyncio.get_running_loop().add_signal_handler(number, node.warn_drivers)
@@ -118,7 +133,7 @@ def _in_words(bug: BaseException) -> str:
     return ascii(bug)[:300] + "".join(f" in {it.name} ({os.path.basename(it.filename)}:{it.lineno})" for it in places)
 
 
-def _watch_for_the_end(stop_fd: int | None) -> tuple[asyncio.Event, list[BaseException]]:
+def _watch_for_the_end() -> tuple[asyncio.Event, list[BaseException]]:
     loop = asyncio.get_running_loop()
     stopped = asyncio.Event()
     bugs: list[BaseException] = []
@@ -128,14 +143,8 @@ def _watch_for_the_end(stop_fd: int | None) -> tuple[asyncio.Event, list[BaseExc
         bugs.append(context.get("exception") or RuntimeError(context["message"]))
         stopped.set()
 
-    def stop_at_end(fd: int) -> None:
-        if not os.read(fd, 4096):
-            stopped.set()
-
     loop.set_exception_handler(stop_on_bug)
     threading.excepthook = lambda hook: loop.call_soon_threadsafe(stop_on_bug, None, {"exception": hook.exc_value})
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stopped.set)
-    if stop_fd is not None:
-        loop.add_reader(stop_fd, stop_at_end, stop_fd)
     return stopped, bugs
