@@ -36,7 +36,8 @@ class Machine(Site):
         users = [f"{name}:x:{uid}:{uid}::{top}/{name}:/bin/sh\n" for name, uid in UIDS.items()]
         (top / "passwd").write_text("".join(["root:x:0:0::/root:/bin/sh\ntoor:x:0:0::/root:/bin/sh\n", *users]))
         (top / "group").write_text(f"root:x:0:\nstaff:x:{STAFF}:{','.join(UIDS)}\n")
-        mounts = [f"mount -n --bind {top}/{name} /etc/{name}" for name in ("passwd", "group")]
+        (top / "shadow").write_text("".join(f"{name}:*:1:0:99999:7:::\n" for name in UIDS))
+        mounts = [f"mount -n --bind {top}/{name} /etc/{name}" for name in ("passwd", "group", "shadow")]
         self._enter = "; ".join([*mounts, *_opening_the_python(top), 'exec "$@"'])
 
     def as_account(self, name):

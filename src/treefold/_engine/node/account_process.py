@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import pwd
 import re
 import socket
 import subprocess
@@ -19,7 +18,9 @@ import msgspec
 from treefold._engine.core.messages import Message
 from treefold._engine.core.node.allowances import Use
 from treefold._engine.core.timings import HANDSHAKE_S
+from treefold._engine.node import becoming
 from treefold._engine.node.account_protocol import AccountSays, HasRuns, Terms
+from treefold._engine.node.account_rights import Rights
 from treefold._engine.wire.control import Control
 from treefold._engine.wire.frames import Cipher
 from treefold._engine.wire.handshake import Connection
@@ -29,13 +30,6 @@ from treefold._libraries.imitation import KINDS_VARIABLES
 from treefold._system.machine import THREAD_VARIABLES
 
 STOP_S = 10.0
-_BECOME = """
-import os, sys
-name, uid, gid, *command = sys.argv[1:]
-os.initgroups(name, int(gid)), os.setresgid(*[int(gid)] * 3), os.setresuid(*[int(uid)] * 3)
-os.execv(command[0], command)
-"""
-"""It is a program of its own, so that no process of the account's has ever held the root node's memory."""
 _PASSED_ON = re.compile(
     r"PATH|LANG|LC_\w+|TZ|TMPDIR|LD_LIBRARY_PATH|PYTHON(HOME|PATH|DONTWRITEBYTECODE)|\w+_VISIBLE_DEVICES"
     r"|TREEFOLD_(NODE_GPUS|NO_GUARD)"
@@ -45,14 +39,15 @@ _log = logging.getLogger("treefold.node")
 
 
 class AccountProcess:
-    def __init__(self, account: pwd.struct_passwd, terms: Callable[..., Terms], on_change: Callable[[], None]) -> None:
+    def __init__(self, name: str, rights: Rights, terms: Callable[..., Terms], on_change: Callable[[], None]) -> None:
         """`terms` takes those fields that are made here."""
+        self.rights = rights
         self.use: Use | None = None
         self.has_ended, self.last_words = False, ""
         self.has_runs: bool | None = None
         self.has_answered = threading.Event()
         """Or has ended."""
-        self._name, self._on_change, self._loop = account.pw_name, on_change, asyncio.get_running_loop()
+        self._name, self._on_change, self._loop = name, on_change, asyncio.get_running_loop()
         self._is_open = False
         self._sent: dict[type, Message] = {}
         self._questions: deque[asyncio.Future[dict[str, Any]]] = deque()
@@ -64,7 +59,7 @@ class AccountProcess:
         with its_control, its_connections, contextlib.ExitStack() as undo:
             undo.enter_context(control)
             fds = its_control.fileno(), its_connections.fileno()
-            self.process = _start(account, fds)
+            self.process = _start(name, rights, fds)
             undo.pop_all()
         assert self.process.stdin
         with contextlib.suppress(BrokenPipeError), self.process.stdin as pipe:
@@ -97,8 +92,11 @@ class AccountProcess:
         return answer
 
     def stop(self) -> None:
+        """It is killed if it does not end by itself."""
         if self._is_open:
             self._control.abort()
+        else:
+            self.process.kill()
 
     def _opened(self) -> None:
         self._is_open = True
@@ -135,20 +133,15 @@ class AccountProcess:
             self._loop.call_soon_threadsafe(self._on_change)
 
 
-def _start(account: pwd.struct_passwd, fds: tuple[int, int]) -> subprocess.Popen[bytes]:
+def _start(account: str, rights: Rights, fds: tuple[int, int]) -> subprocess.Popen[bytes]:
     """It gets none of root's terminal or log, and only the variables that say how to run."""
     variables = {name: value for name, value in os.environ.items() if _PASSED_ON.fullmatch(name)}
     variables |= {name: os.environ[name] for name in KINDS_VARIABLES & os.environ.keys()}
     variables |= dict.fromkeys(THREAD_VARIABLES, "1") | {"PYTHONNOUSERSITE": "1"}
-    variables |= {
-        "HOME": account.pw_dir,
-        "SHELL": account.pw_shell,
-        "USER": account.pw_name,
-        "LOGNAME": account.pw_name,
-    }
-    become = [sys.executable, "-I", "-S", "-c", _BECOME, account.pw_name, str(account.pw_uid), str(account.pw_gid)]
+    variables |= {"HOME": rights.home, "SHELL": rights.shell, "USER": account, "LOGNAME": account}
+    ids = ",".join(map(str, (rights.uid, rights.gid, *rights.groups)))
     return subprocess.Popen(
-        [*become, sys.executable, "-P", "-m", "treefold._node"],
+        [sys.executable, "-I", "-S", becoming.__file__, ids, sys.executable, "-P", "-m", "treefold._node"],
         env=variables,
         cwd="/",
         stdin=subprocess.PIPE,

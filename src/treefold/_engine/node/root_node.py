@@ -9,12 +9,13 @@ import asyncio
 import contextlib
 import functools
 import os
-import pwd
 import secrets
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Callable
+from concurrent.futures import CancelledError
 from typing import Any
 
 import msgspec
@@ -25,6 +26,7 @@ from treefold._engine.core.node.ledger import DAEMON_BYTES, usable_bytes
 from treefold._engine.core.timings import ANSWER_S, HANDSHAKE_S, START_PYTHON_S
 from treefold._engine.node.account_process import STOP_S, AccountProcess
 from treefold._engine.node.account_protocol import CancelFor, Roll, Terms
+from treefold._engine.node.account_rights import Rights, rights_of
 from treefold._engine.node.gateway import forward
 from treefold._engine.node.head import Head
 from treefold._engine.node.listener import Listener
@@ -36,7 +38,7 @@ from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.control import Control
 from treefold._engine.wire.frames import BadFrame
 from treefold._engine.wire.handshake import Connection, credentials
-from treefold._engine.wire.pool import dial_node
+from treefold._engine.wire.pool import dial_node, in_background
 from treefold._engine.wire.protocol import (
     AskMembers,
     AskOverview,
@@ -60,7 +62,7 @@ from treefold._libraries.arithmetic import processor
 from treefold._system.gpus import visible_gpus
 from treefold._system.threads import Threads, unawaited
 
-ROLL_S, DIVIDE_S = 0.5, 0.005
+ROLL_S, DIVIDE_S, REVIEW_S = 0.5, 0.005, 2.0
 NO_JOBS = "the nodes' key runs no jobs, since none may run as root. Call with an account's, from `treefold key NAME`"
 _DECODER: msgspec.msgpack.Decoder[DriverSays] = msgspec.msgpack.Decoder(DriverSays)
 
@@ -109,7 +111,7 @@ class RootNode(Presence):
 
     def start(self) -> None:
         self._connections.start()
-        unawaited(self._chores.submit(self._wake_accounts_with_runs))
+        in_background(self._keep_reviewing)
         self._keep_rolls_fresh()
 
     def warn_drivers(self) -> None:
@@ -121,6 +123,7 @@ class RootNode(Presence):
         self._update_soon()
 
     def close(self) -> None:
+        self._is_leaving = True
         self._listener.close()
         self._membership.close()
         self._signal(signal.SIGINT)
@@ -148,13 +151,9 @@ class RootNode(Presence):
 
         def prepare(name: str) -> str:
             self._reached_at(host)
-            try:
-                entry = pwd.getpwnam(name)
-            except KeyError:
-                return f"its machine has no account {name}"
-            if not entry.pw_uid:
-                return f"{name} is root there, and no job runs as root"
-            found.append(account := asyncio.run_coroutine_threadsafe(self._node_of(name, entry), self._loop).result())
+            if isinstance(account := self._review(name, may_start=True), str):
+                return account
+            found.append(account)
             if not account.has_answered.wait(START_PYTHON_S):
                 raise TimeoutError(f"the node of {name} has yet to start")
             return "" if account.use else f"it cannot run as {name}: {account.last_words}"
@@ -167,20 +166,40 @@ class RootNode(Presence):
             found[0].hand_over(plain)
         return None
 
-    def _wake_accounts_with_runs(self) -> None:
+    def _keep_reviewing(self) -> None:
+        """An account that has runs keeps a node, however its last one has ended."""
         for name in self._with_runs.all():
-            with contextlib.suppress(KeyError):
-                if (entry := pwd.getpwnam(name)).pw_uid:
-                    unawaited(asyncio.run_coroutine_threadsafe(self._node_of(name, entry), self._loop))
+            self._noted_runs.setdefault(name, True)
+        while not self._loop.is_closed():
+            with_runs = {name for name, has_runs in self._noted_runs.copy().items() if has_runs}
+            for name in {*self._accounts.copy(), *with_runs}:
+                with contextlib.suppress(OSError, RuntimeError, CancelledError):  # The latter two as the node stops.
+                    self._review(name, may_start=name in with_runs)
+            time.sleep(REVIEW_S)
 
-    async def _node_of(self, name: str, entry: pwd.struct_passwd) -> AccountProcess:
+    def _review(self, name: str, *, may_start: bool) -> AccountProcess | str:
+        """Its node, which has its present rights, or why it has none. It is not for the loop's thread."""
+        known = self._accounts.get(name)
+        try:
+            rights = rights_of(name, known.rights if known else None)
+        except OSError:  # A failed look-up is no removal.
+            if not known or known.has_ended:
+                raise
+            return known
+        return asyncio.run_coroutine_threadsafe(self._node_of(name, rights, may_start), self._loop).result()
+
+    async def _node_of(self, name: str, rights: Rights | str, may_start: bool) -> AccountProcess | str:
+        if name in self._accounts and self._accounts[name].rights != rights:
+            self._accounts.pop(name).stop()  # To its callers it is a node that restarts.
+        if isinstance(rights, str):
+            return rights
         if name not in self._accounts or self._accounts[name].has_ended:
-            if self._is_leaving:
+            if self._is_leaving or not may_start:
                 raise ConnectionAbortedError("this node is leaving")
             size: dict[str, Any] = {"workers": self._workers, "memory": self._memory, "rack": self._rack}
             place = self._listener.getsockname()[:2]
             terms = functools.partial(Terms, key=self._authority.key_for(name), listens_at=place, **size)
-            self._accounts[name] = AccountProcess(entry, terms, self._update_soon)
+            self._accounts[name] = AccountProcess(name, rights, terms, self._update_soon)
         return self._accounts[name]
 
     def _keep_rolls_fresh(self) -> None:
