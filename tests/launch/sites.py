@@ -121,7 +121,7 @@ def start_slurm(bed, cpus, folder, *extra_settings, gpus=0):
     _wait_for_port(bed, 0, 6817, bed.popen(0, [*slurm, slurmctld, "-D"]))
     for host in machines:
         bed.popen(host, [*slurm, slurmd, "-D"])
-    wait_until(lambda: output(bed, 0, [*slurm, "sinfo", "-hN", "-o%t"]).split() == ["idle"] * len(cpus))
+    wait_until(lambda: output(bed, 0, [*slurm, "sinfo", "-hN", "-pall", "-o%t"]).split() == ["idle"] * len(cpus))
     return slurm
 
 

@@ -14,6 +14,7 @@ from treefold._driver.batch import next_report_file, save_report
 from treefold._driver.collector import memory_bytes
 from treefold._driver.job import Job, Reporter, describe_error
 from treefold._driver.reporting import Tally, empty_report
+from treefold._errors import NoNodesLeft
 from treefold._ops.initial import NO_INITIAL
 from treefold._options import CallOptions
 from treefold._python.collector import resuming_collections
@@ -21,6 +22,7 @@ from treefold._python.frames import without_our_frames
 from treefold._report.report import Report
 from treefold._shipping.pack.moment import InThread
 from treefold._stores.out.out import Out
+from treefold._system.under_run import CALLS, end_the_attempt_for, tell_the_driver
 from treefold._system.waiting import Readers
 
 Result = TypeVar("Result")
@@ -78,6 +80,7 @@ class Call:
     def run(self, work: Callable[["Call"], Result]) -> Result:
         is_going_on, resume_collections = False, resuming_collections()
         try:
+            tell_the_driver(CALLS, not _worker.inside)
             self.report_file = None if _worker.inside else next_report_file()
             if self._timeout is not None:
                 if not self._timeout >= 0:
@@ -92,6 +95,8 @@ class Call:
             resume_collections()
             is_going_on, self.job._reporter.error = False, describe_error(error)
             self._raised = type(error).__name__
+            if isinstance(error, NoNodesLeft) and not _worker.inside:
+                end_the_attempt_for(error)
             without_our_frames(error)
             if self.out:
                 self.out.close(error)

@@ -58,7 +58,7 @@ from treefold._launch.callers import note_caller
 from treefold._launch.key import key_source
 from treefold._libraries.arithmetic import for_a_job
 from treefold._system.hardware import Machine
-from treefold._system.under_run import own_attempt
+from treefold._system.under_run import end_the_attempt_for, own_attempt
 
 _DECODER: msgspec.msgpack.Decoder[NodeSays] = msgspec.msgpack.Decoder(NodeSays)
 SILENCE = "it does not answer"
@@ -371,7 +371,10 @@ class Links:
         causes = "; ".join(f"{address}: {error}" for address, error in itertools.islice(self.errors.items(), 5))
         if count or self.heads:
             return ClusterUnreachable(f"only {count} of {least} nodes answered within {timeout_s:g} s. {causes}")
-        return ClusterUnreachable(f"no treefold node answered at {', '.join(self._seeds)}. {causes}")
+        unreachable = ClusterUnreachable(f"no treefold node answered at {', '.join(self._seeds)}. {causes}")
+        if {*self._seeds} >= {*os.environ.get("TREEFOLD_CLUSTER", "").split(",")}:
+            end_the_attempt_for(unreachable)
+        return unreachable
 
     def start_dialling(self, address: str) -> None:
         if address not in self._tasks:

@@ -16,6 +16,7 @@ from treefold._launch import supervised
 from treefold._launch.launch import Launch
 from treefold._launch.process import LaunchProcess
 from treefold._system.threads import Threads
+from treefold._system.under_run import LEDGER
 
 MOST_LOGINS = 8
 """At once, through one gateway. With sshd's default `MaxStartups`, it begins to drop them at ten."""
@@ -42,7 +43,8 @@ class NodeGroup:
         """By the first node that each is about."""
         self._key, self._on_exit, self._start_timeout_s = key, on_exit, start_timeout_s
         self._environment = {**os.environ, **supervised.SINGLE_THREADED}
-        self._environment.pop("TREEFOLD_KEY", None)
+        for name in ("TREEFOLD_KEY", LEDGER):
+            self._environment.pop(name, None)
         self._closed, self._introduction = threading.Event(), b""
         try:
             self._start_all(launches, start_timeout_s)

@@ -15,6 +15,8 @@ def runs_in(nodes: Sequence[Mapping[str, Any]]) -> list[Run]:
 
 def in_words(run: Run) -> str:
     if run["exit_status"] is None:
+        if run["reason"]:
+            return f"waiting: {run['reason']}"
         if run.get("silent") and run["attempt"]:
             return "waiting for a node to take over"
         return f"running on {run['host']}" if run["attempt"] else "waiting to start"

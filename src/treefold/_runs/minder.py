@@ -61,7 +61,7 @@ def main() -> None:
     try:
         mind(errand)
     except (JobError, OSError, ValueError) as error:
-        sys.exit(f"cannot drive {errand.ticket.run}: {error}")
+        sys.exit(" ".join(str(error).split()))  # The node shows its last line.
 
 
 if __name__ == "__main__":

@@ -1,9 +1,12 @@
 """A run in its store. Starts and the end share one row of numbers, so one create-only write settles every race."""
 
 import contextlib
+import errno
 import itertools
 import os
-from collections.abc import Iterator
+import re
+import socket
+import time
 from typing import Self
 
 import msgspec
@@ -14,10 +17,15 @@ from treefold._engine.wire.run_messages import RunRow, RunState
 from treefold._stores.places.attempts import Attempt
 from treefold._stores.places.opening import open_store
 from treefold._stores.places.store import Store
+from treefold._system.accounts import account_name
 
 MOST_LOG_BYTES = 4 << 20
 Position = tuple[int, int]
 """In the logs: an attempt, and one of its pieces."""
+Reach = tuple[int, int]
+"""How far an attempt has got: the calls that it has begun, and the items that their checkpoints hold."""
+_FULL, _STILL_S = "beats/full", 30.0
+_NO_ROOM = errno.ENOSPC, errno.EDQUOT
 
 
 class Submission(Struct):
@@ -33,8 +41,8 @@ class Submission(Struct):
 class Started(Struct, tag=True):
     host: str
     processor: str
-    saves: str
-    """A digest of those that it found."""
+    reach: Reach = (0, 0)
+    """The furthest of the earlier attempts'."""
 
 
 class Ended(Struct, tag=True):
@@ -45,6 +53,10 @@ class Ended(Struct, tag=True):
 
 def stopped(reason: str) -> Ended:
     return Ended("stopped", 1, reason.encode(errors="replace").decode())
+
+
+def who() -> str:
+    return f"{account_name(os.geteuid())}@{socket.gethostname()}"
 
 
 class Record:
@@ -72,17 +84,24 @@ class Record:
     def step(self, number: int) -> Started | Ended | None:
         if number < 1:
             return None
-        step: Started | Ended = msgspec.json.decode(Attempt(self.attempts, number).record(), type=Started | Ended)
+        if not (data := Attempt(self.attempts, number).record()):
+            return Ended("cancelled", 130, "while its store was full")
+        step: Started | Ended = msgspec.json.decode(data, type=Started | Ended)
         return step
 
     def follow(self, attempt: Attempt, step: Started | Ended) -> Attempt | None:
         """Unless something else has followed that one."""
         return attempt.succeed(msgspec.json.encode(step))
 
-    def end(self, ended: Ended) -> None:
+    def cancel(self, how: str) -> None:
         """Whoever drives it, unless it has ended."""
         while not isinstance(self.step((latest := self.latest()).number), Ended):
-            self.follow(latest, ended)
+            try:
+                self.follow(latest, Ended("cancelled", 130, how))
+            except OSError as error:
+                if error.errno not in _NO_ROOM:
+                    raise
+                latest.succeed(b"")  # An empty file takes no room.
 
     def row(self, *, with_space: bool = False) -> RunRow:
         given, number = self.submission, self.latest().number
@@ -99,17 +118,11 @@ class Record:
     # Saves
 
     def saved_bytes(self) -> int:
-        return sum(nbytes for _, nbytes in _files_below(self.calls))
-
-    def digest_of_saves(self) -> str:
-        """Values are named by their checksums, so a replay that saves them again changes nothing."""
-        values = {(path[0], path[-1]) for path, _ in _files_below(self.calls) if path[-1].endswith(".value")}
-        return blake3(repr(sorted(values)).encode()).hexdigest(16)
+        return _bytes_below(self.calls)
 
     def close(self, row: RunRow) -> None:
         """Once it has ended. It may be repeated, as for a driver that has woken since."""
-        # A restart may have failed only for what an earlier attempt had left.
-        if not (row.state == "stopped" or (row.state == "failed" and row.attempt > 1)):
+        if row.state in ("finished", "cancelled"):
             # Only a run that has finished has surely written again the rows that a restart cut off.
             for name in ("calls", "files", "beats", *["cut"] * (row.state == "finished")):
                 with contextlib.suppress(OSError):  # That driver is still writing, and will come here too.
@@ -122,8 +135,29 @@ class Record:
 
     # Signs of life, for those who cannot hear the driver
 
-    def beat(self, attempt: int) -> None:
-        self.store.put(f"beats/{attempt}", os.urandom(8))
+    def beat(self, attempt: int, reach: Reach) -> None:
+        try:
+            self.store.put(f"beats/{attempt}", "{} {} {}".format(*reach, os.urandom(8).hex()).encode())
+        except OSError as error:
+            if error.errno in _NO_ROOM:
+                self.store.put(_FULL, b"")
+            raise
+
+    def reach_of(self, attempt: int) -> Reach:
+        found = re.match(rb"(\d+) (\d+) ", self.last_beat(attempt))
+        return (int(found[1]), int(found[2])) if found else (0, 0)
+
+    def why_it_waits(self, attempt: int) -> str:
+        """As far as the store shows. It only words a message, so clocks may differ."""
+        beat, full = self.store.stat(f"beats/{attempt}"), self.store.stat(_FULL)
+        if full and not (beat and beat.written_at > full.written_at):
+            return "its store has no space left"
+        if beat and beat.written_at < time.time() - _STILL_S:
+            return (
+                f"its driver has not reached the store since {time.strftime('%F %R', time.localtime(beat.written_at))}."
+                " It may be queued, lost or cut off, or the credentials of its submission may have expired"
+            )
+        return ""
 
     def last_beat(self, attempt: int) -> bytes:
         with contextlib.suppress(FileNotFoundError):
@@ -150,8 +184,6 @@ class Record:
         return text, (attempt, piece)
 
 
-def _files_below(store: Store, *path: str) -> Iterator[tuple[tuple[str, ...], int]]:
+def _bytes_below(store: Store) -> int:
     files, folders = store.list()
-    yield from (((*path, name), stat.nbytes) for name, stat in files.items())
-    for name in folders:
-        yield from _files_below(store / name, *path, name)
+    return sum(stat.nbytes for stat in files.values()) + sum(_bytes_below(store / name) for name in folders)

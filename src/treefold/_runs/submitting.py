@@ -3,7 +3,6 @@
 import contextlib
 import os
 import secrets
-import socket
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -18,13 +17,13 @@ from treefold._runs import slurm
 from treefold._runs.clerk import Question
 from treefold._runs.finding import default_store, note_store
 from treefold._runs.herald import Herald
-from treefold._runs.record import Ended, Record, Submission
+from treefold._runs.record import Record, Submission, who
 from treefold._stores.places.opening import open_store
-from treefold._system.accounts import account_name, owners_of
+from treefold._system.accounts import owners_of
 from treefold._system.machine import THREAD_VARIABLES, is_the_nodes_own
 
 MOST_ASKED = 8
-_THE_CALLERS = {*THREAD_VARIABLES, "PYTHONHASHSEED", "TREEFOLD_MIN_NODES"}
+_MIN_NODES = "TREEFOLD_MIN_NODES"
 
 
 def submit(argv: Sequence[str], store: str | None, sbatch: list[str] | None, connect: Callable[[], Cluster]) -> str:
@@ -38,15 +37,11 @@ def submit(argv: Sequence[str], store: str | None, sbatch: list[str] | None, con
             if cluster:
                 _hand_to_a_node(record, cluster)
             else:
-                say(f"Slurm's job is {slurm.enqueue(record, sbatch or [], _pinned(dict(os.environ)))}")
+                say(f"Slurm's job is {slurm.enqueue(record, sbatch or [], _pinned())}")
         except BaseException:
-            record.end(Ended("cancelled", 130, "as its submission failed"))  # A node may have it, and not have said so.
+            record.cancel("as its submission failed")  # A node may have it, and not have said so.
             raise
     return record.id
-
-
-def who() -> str:
-    return f"{account_name(os.geteuid())}@{socket.gethostname()}"
 
 
 def _submission(argv: Sequence[str]) -> Submission:
@@ -62,17 +57,16 @@ def _submission(argv: Sequence[str]) -> Submission:
     return Submission([*map(os.fsencode, argv)], bytes(path), text, os.getcwdb(), umask, who(), time.time())
 
 
-def _pinned(variables: dict[str, str]) -> dict[str, str]:
+def _pinned() -> dict[str, str]:
     """The order of a set and the threads of a dot product must not depend on the attempt, or on its machine."""
-    threads = dict.fromkeys(THREAD_VARIABLES, variables.get("OMP_NUM_THREADS", "1").partition(",")[0])
-    seed = variables.get("PYTHONHASHSEED", "")
-    return threads | variables | {"PYTHONHASHSEED": seed if seed.isdecimal() else str(secrets.randbits(32))}
+    count, seed = os.environ.get("OMP_NUM_THREADS", "1").partition(",")[0], os.environ.get("PYTHONHASHSEED", "")
+    threads = {name: os.environ.get(name, count) for name in THREAD_VARIABLES}
+    return threads | {"PYTHONHASHSEED": seed if seed.isdecimal() else str(secrets.randbits(32))}
 
 
 def _ticket(record: Record) -> Ticket:
-    variables = _pinned(
-        {name: it for name, it in os.environ.items() if name in _THE_CALLERS or not is_the_nodes_own(name)}
-    )
+    variables = {name: it for name, it in os.environ.items() if name == _MIN_NODES or not is_the_nodes_own(name)}
+    variables |= _pinned()
     search_path = [os.path.dirname(os.path.realpath(os.fsdecode(record.submission.path))), *sys.path]
     listed = (each for value in variables.values() for each in value.split(":") if each.startswith("/"))
     return Ticket(

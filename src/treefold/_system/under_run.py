@@ -1,17 +1,38 @@
-"""The variables that `treefold run` and `treefold submit` give their script."""
+"""The variables that `treefold run` and `treefold submit` give their script, and what that tells its driver."""
 
+import contextlib
 import os
+import signal
 
 UNDER_RUN = "TREEFOLD_RUN"
 """The abstract name of its socket."""
 REPORT_FILE = "TREEFOLD_REPORT"
 ATTEMPT = "TREEFOLD_ATTEMPT"
+LEDGER = "TREEFOLD_LEDGER"
+"""A file of the attempt's driver. Each line adds a number to one of these counts."""
+BEGUN, CALLS, SAVED_ITEMS, LOST_NODES = "begun", "calls", "items", "lost"
 
 
 def own_attempt() -> tuple[str, int] | None:
     """A submitted run's id, and the number of the attempt that this process is a part of."""
     run, _, number = os.environ.get(ATTEMPT, "").partition("/")
     return (run, int(number)) if number.isdecimal() else None
+
+
+def tell_the_driver(name: str, more: int = 1) -> None:
+    if more and LEDGER in os.environ:
+        with contextlib.suppress(OSError), open(os.environ[LEDGER], "ab", buffering=0) as ledger:
+            ledger.write(f"{name} {more:d}\n".encode())
+
+
+def end_the_attempt_for(error: Exception) -> None:
+    """If this process is part of one, and has lost its nodes. To raise that would end the run, or change its course."""
+    if LEDGER in os.environ:
+        tell_the_driver(LOST_NODES)
+        try:
+            os.write(2, f"treefold: this attempt has lost its nodes: {error!a}\n".encode())
+        finally:
+            os.kill(os.getpid(), signal.SIGKILL)
 
 
 def is_under_run() -> bool:

@@ -12,6 +12,7 @@ import random
 import re
 import subprocess
 import time
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -54,7 +55,13 @@ class Runs:
         self._writer, self._clerks = Threads(1, "treefold-tickets"), Threads(MOST_CLERKS, "treefold-clerk")
 
     def start(self) -> None:
-        in_background(lambda: self._post(self._recall, self._tickets.all()))
+        def read_tickets() -> None:
+            while True:
+                with contextlib.suppress(OSError):
+                    return self._post(self._recall, self._tickets.all(), True)
+                time.sleep(TAKEOVER_S / 2)
+
+        in_background(read_tickets)
 
     @property
     def are_minded(self) -> bool:
@@ -62,8 +69,9 @@ class Runs:
 
     @property
     def are_unfinished(self) -> bool | None:
-        """None until it has read its tickets."""
-        return any(run.ticket and not run.has_ended for run in self._runs.values()) if self._has_recalled else None
+        """None while its unread tickets may have one."""
+        found = any(run.ticket and not run.has_ended for run in self._runs.values())
+        return found if found or self._has_recalled else None
 
     def overview(self) -> list[dict[str, Any]]:
         runs = sorted(self._runs.values(), key=lambda run: run.row.submitted_at)
@@ -99,23 +107,29 @@ class Runs:
         is_new, run.row, run.ticket = bool(ticket and not run.ticket), news.row, run.ticket or ticket
         run.heard_at, run.nodes, run.pause_s = time.monotonic(), news.nodes, TAKEOVER_S
         self._raise_the_fence(run.row.id, math.inf if run.has_ended else run.row.attempt)
-        if run.ticket and (is_new or run.has_ended):
-            run.ticket = for_an_ended_run(run.ticket) if run.has_ended else run.ticket
-            unawaited(self._writer.submit(self._keep, run.ticket, run.row))
+        if is_new or run.has_ended:
+            self._keep(run)
         self._mind_after(run, news.patience_s)
 
-    def _keep(self, ticket: Ticket, row: RunRow) -> None:
+    def _keep(self, run: _Run) -> None:
+        if run.ticket:
+            run.ticket = for_an_ended_run(run.ticket) if run.has_ended else run.ticket
+            unawaited(self._writer.submit(self._write, run.ticket, run.row))
+
+    def _write(self, ticket: Ticket, row: RunRow) -> None:
         try:
             self._tickets.keep(ticket, row)
         except OSError as error:
             _log.warning("will not know of %s after a restart: %s", row.id, error)
 
-    def _recall(self, kept: list[Kept]) -> None:
-        self._has_recalled = True
+    def _recall(self, kept: list[Kept], are_all: bool = False) -> None:
+        self._has_recalled |= are_all
         for ticket, row in kept:
             run = self._runs.setdefault(row.id, _Run(row))
             if not run.ticket:  # All nodes may have started at once.
                 run.ticket = ticket
+                if run.has_ended and (row.exit_status is None or ticket != for_an_ended_run(ticket)):
+                    self._keep(run)
                 self._mind_after(run, TAKEOVER_S * random.SystemRandom().uniform(0.5, 1.5))
 
     def _mind_after(self, run: _Run, seconds: float) -> None:
@@ -135,23 +149,35 @@ class Runs:
 
     def _mind(self, run: _Run, errand: Errand) -> None:
         try:
-            with start("minder", errand, None) as minder:
-                minder.wait()
+            with start("minder", errand) as minder:
+                assert minder.stderr
+                last_words = b"".join(deque(minder.stderr, 1)).decode(errors="replace").strip()
+                trouble = last_words if minder.wait() > 0 else ""
         except (OSError, ValueError) as error:
-            _log.info("cannot drive %s: %a", run.row.id, str(error))
-        self._post(setattr, run, "is_minded", False)
+            trouble = str(error)
+        self._post(self._has_minded, run, trouble.encode("unicode_escape").decode()[:500])
+
+    def _has_minded(self, run: _Run, trouble: str) -> None:
+        run.is_minded = False
+        if trouble:
+            _log.info("cannot drive %s: %s", run.row.id, trouble)
+        if not run.has_ended and (not trouble or time.monotonic() > run.heard_at + TAKEOVER_S / 2):
+            run.row.reason = trouble and f"a node cannot drive it: {trouble}"
 
     # Questions
 
     def answer(self, ask: AskRun, reply: Callable[[RunSaid], None]) -> None:
-        known = run.ticket if (run := self._runs.get(ask.run)) else None
+        known = (run.ticket, run.row) if (run := self._runs.get(ask.run)) and run.ticket else None
         unawaited(self._clerks.submit(lambda: self._post(reply, self._ask_a_clerk(ask, known))))
 
-    def _ask_a_clerk(self, ask: AskRun, known: Ticket | None) -> RunSaid:
-        if not (ticket := known or (ask.new or self._tickets.find(ask.run) or [None])[0]):
-            return RunSaid(ask.serial, error="it knows no such run")
+    def _ask_a_clerk(self, ask: AskRun, known: Kept | None) -> RunSaid:
         try:
-            with start("clerk", Errand(ticket, ask.question), subprocess.PIPE) as clerk:
+            if not (kept := known or ask.new or self._tickets.find(ask.run)):
+                return RunSaid(ask.serial, error="it knows no such run")
+            ticket, row = kept
+            if row.exit_status is not None and b"://" in ticket.store:
+                return RunSaid(ask.serial, ended=(ticket.store, row))
+            with start("clerk", Errand(ticket, ask.question)) as clerk:
                 try:
                     answer, errors = clerk.communicate(timeout=CLERK_S)
                 finally:

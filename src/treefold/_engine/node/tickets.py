@@ -5,6 +5,7 @@ import hmac
 import os
 import re
 import subprocess
+import time
 from pathlib import Path
 
 import msgspec
@@ -15,10 +16,10 @@ from treefold._system.durable_files import sync_folder, write_whole
 from treefold._system.environment import state_folder
 from treefold._system.platform import NO_GUARD
 
+_DRAFT_S = 5.0
 Kept = tuple[Ticket, RunRow]
 _SEARCHED = (b"PATH", b"PYTHONPATH", b"LD_LIBRARY_PATH", b"LD_PRELOAD", b"PYTHONHOME", b"PYTHONUSERBASE")
 _FROM_THE_NODE = re.compile(rb"TMPDIR|\w+_VISIBLE_DEVICES|" + NO_GUARD.encode())
-_FOR_THE_STORE = re.compile(rb"HOME|(PYTHON|LD_|AWS_|AZURE_|GOOGLE_|SSL_CERT_)\w+|\w+_(PROXY|proxy)")
 
 
 class Tickets:
@@ -27,18 +28,27 @@ class Tickets:
 
     def keep(self, ticket: Ticket, row: RunRow) -> None:
         _write(self._folder / row.id, msgspec.msgpack.encode((ticket, row)))
+        for draft in self._folder.glob(f"{row.id}.*") if row.exit_status is not None else ():
+            with contextlib.suppress(OSError):  # A killed node may have left one with secrets.
+                if draft.stat().st_mtime < time.time() - _DRAFT_S:
+                    draft.unlink()
 
     def find(self, run: str) -> Kept | None:
-        if re.fullmatch(RUN_ID, run):
-            with contextlib.suppress(OSError, msgspec.DecodeError), (self._folder / run).open("rb") as file:
-                if (status := os.fstat(file.fileno())).st_uid == os.geteuid() and not status.st_mode & 0o022:
-                    return msgspec.msgpack.decode(file.read(), type=Kept)
+        with contextlib.suppress(FileNotFoundError, PermissionError, msgspec.DecodeError):
+            if re.fullmatch(RUN_ID, run):
+                with (self._folder / run).open("rb") as file:
+                    if (status := os.fstat(file.fileno())).st_uid == os.geteuid() and not status.st_mode & 0o022:
+                        return msgspec.msgpack.decode(file.read(), type=Kept)
         return None
 
     def all(self) -> list[Kept]:
-        with contextlib.suppress(OSError):
-            return [*filter(None, map(self.find, os.listdir(self._folder)))]
-        return []
+        """It raises `OSError` if that is not known, as while the homes have yet to be mounted."""
+        try:
+            names = os.listdir(self._folder)
+        except FileNotFoundError:
+            os.stat(os.path.expanduser("~"))
+            return []
+        return [*filter(None, map(self.find, names))]
 
 
 class AccountsWithRuns:
@@ -72,11 +82,12 @@ def _write(path: Path, data: bytes) -> None:
 
 
 def for_an_ended_run(ticket: Ticket) -> Ticket:
-    variables = {name: value for name, value in ticket.variables.items() if _FOR_THE_STORE.fullmatch(name)}
+    """Any variable may be a secret, so only those stay by which its Python finds treefold."""
+    variables = {name: value for name, value in ticket.variables.items() if name in (b"HOME", *_SEARCHED)}
     return msgspec.structs.replace(ticket, variables=variables)
 
 
-def start(program: str, errand: Errand, output: int | None) -> subprocess.Popen[bytes]:
+def start(program: str, errand: Errand) -> subprocess.Popen[bytes]:
     """In the caller's Python and surroundings. Its input stays open, and the program ends with that."""
     ticket = errand.ticket
     process = subprocess.Popen(
@@ -84,8 +95,8 @@ def start(program: str, errand: Errand, output: int | None) -> subprocess.Popen[
         env=_checked_variables(ticket),
         cwd=ticket.folder if os.path.isdir(ticket.folder) else "/",
         stdin=subprocess.PIPE,
-        stdout=subprocess.DEVNULL if output is None else output,
-        stderr=output,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
         start_new_session=True,
     )
     assert process.stdin

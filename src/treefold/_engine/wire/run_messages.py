@@ -25,6 +25,7 @@ class RunRow(Struct, array_like=True):
     exit_status: int | None = None
     """None until it has ended."""
     reason: str = ""
+    """Why it has ended, or what it waits for."""
 
     def facts(self) -> dict[str, Any]:
         return msgspec.structs.asdict(self) | {"name": self.name.decode(errors="replace")}
@@ -68,6 +69,8 @@ class RunSaid(Message):
     serial: int
     answer: bytes = b""
     error: str = ""
+    ended: tuple[bytes, RunRow] | None = None
+    """In place of an answer, with the URL of a bucket for which the node has no credentials any more."""
 
 
 class Driving(Message):
