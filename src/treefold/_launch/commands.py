@@ -18,7 +18,7 @@ from treefold._launch.program import program_command
 from treefold._launch.script import report_variables, run_script
 from treefold._report.words import count
 from treefold._system.signals import BATCH_WARNINGS, ignore_batch_warnings
-from treefold._system.under_run import BEGUN, tell_the_driver
+from treefold._system.under_run import LAUNCHED, tell_the_driver
 
 
 def up(args: argparse.Namespace) -> int:
@@ -41,7 +41,7 @@ def run(args: argparse.Namespace) -> int:
     signal.pthread_sigmask(signal.SIG_BLOCK, BATCH_WARNINGS)  # Linux then keeps them, until the script has begun.
     variables = report_variables(args.report)
     with _cluster(choose_launches(args, say), key) as nodes:
-        tell_the_driver(BEGUN)
+        tell_the_driver(LAUNCHED)
         return run_script(argv, {"TREEFOLD_CLUSTER": nodes.address, "TREEFOLD_KEY": key, **variables})
 
 

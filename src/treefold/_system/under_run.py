@@ -10,7 +10,7 @@ REPORT_FILE = "TREEFOLD_REPORT"
 ATTEMPT = "TREEFOLD_ATTEMPT"
 LEDGER = "TREEFOLD_LEDGER"
 """A file of the attempt's driver. Each line adds a number to one of these counts."""
-BEGUN, CALLS, SAVED_ITEMS, LOST_NODES = "begun", "calls", "items", "lost"
+LAUNCHED, BEGUN, CALLS, SAVED_ITEMS, LOST_NODES = "launched", "begun", "calls", "items", "lost"
 
 
 def own_attempt() -> tuple[str, int] | None:
