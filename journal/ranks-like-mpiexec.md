@@ -37,4 +37,8 @@ So if the caller has started MPI, every entry is treated as those without arrays
 | Refuse every caller that has started MPI | The manual's own example does. |
 
 `_python/by_rank` follows assignments in the user's files from a communicator's rank or size. A collective's result counts as clean. The call is refused if such a variable travels.
-It only refuses, but it is a guess: it misses what a library has asked for, an `if rank == 0:` that sets a value, and a rank that is passed straight to the call. Those still give every rank the caller's value.
+It only refuses, but it is a guess: it misses what a library has asked for, an `if rank == 0:` with one branch, and a rank that reaches a closure through a parameter and is never assigned. Those still give every rank the caller's value.
+
+A Devito `Function` that the caller had made under `DEVITO_MPI=1` gave 384 for 192, since its pickle leaves the communicator out. So a library's object that holds a communicator of the caller's making is refused too.
+
+A module that only `fn` imports keeps each rank's own values, so that is a remedy. Its imports are compared only among ranks of the same number.

@@ -127,6 +127,16 @@ def nests_a_sum(total, step):
     return w.grad
 
 
+def has_a_step_between_its_tensors(total, step):
+    class Regularize(torch.autograd.Function):
+        forward = staticmethod(lambda node, x: x.clone())
+        backward = staticmethod(lambda node, seed: seed + 1)
+
+    v = Regularize.apply(w := parameter(3))
+    total(lambda batch: (batch * v + w).square().sum()).backward()
+    return w.grad
+
+
 def only_looks_at_a_model_with_a_graph(total, step):
     v = parameter(3).exp()
     with torch.no_grad():
@@ -150,6 +160,7 @@ IN_A_LOOP = summing(loop)
         has_a_checkpoint_inside,
         is_inside_a_checkpoint,
         nests_a_sum,
+        has_a_step_between_its_tensors,
         only_looks_at_a_model_with_a_graph,
     ],
 )

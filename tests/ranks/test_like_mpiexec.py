@@ -2,7 +2,7 @@
 
 import functools
 import glob
-import importlib
+import importlib.util
 import ipaddress
 import operator
 import subprocess
@@ -63,6 +63,9 @@ FROM_A_WORLD_OF_ONE = {
     "mine": "def cut():\n    return model[comm.rank :]\nmine = cut()\nfn = lambda shot: sum(mine)",
     "me": "def init():\n    global me\n    me = comm.rank\ninit()\nfn = lambda shot: me",
     "place": "def make():\n    place = comm.rank\n    return lambda shot: place\nfn = make()",
+    "lo": "if comm.rank == 0:\n    lo = 0\nelse:\n    lo = 5\nfn = lambda shot: lo",
+    "rows": "rows = []\nfor row in model[comm.rank :]:\n    rows.append(row)\nfn = lambda shot: sum(rows)",
+    "fn": "def fn(shot, rank=comm.rank):\n    return rank",
     "Solver.at": "class Solver:\n    at = comm.rank\nfn = lambda shot: Solver.at",
     "Solver.parts": "class Solver:\n    def __init__(self):\n        self.parts = comm.size\n"
     "    def run(self, shot):\n        return self.parts\nfn = Solver().run",
@@ -110,13 +113,20 @@ def fn_of(tmp_path, monkeypatch):
 @only_mpich
 @pytest.mark.parametrize("name", FROM_A_WORLD_OF_ONE)
 def test_what_the_caller_took_from_its_rank_is_refused(cluster, fn_of, name):
-    with pytest.raises(treefold.NotSerializable, match=f"{name}` comes from the rank"):
+    with pytest.raises(treefold.NotSerializable, match=f"{name}` holds what comes from"):
         cluster.map_reduce(fn_of(FROM_A_WORLD_OF_ONE[name]), operator.add, [0], **TWO)
 
 
 @only_mpich
 def test_what_ranks_work_out_themselves_or_have_alike_is_not(cluster, fn_of):
     assert cluster.map_reduce(fn_of(SOUND), operator.add, [0], **TWO) == 45 * 60
+
+
+@only_mpich
+def test_a_module_that_only_ranks_import_has_each_ones_own_rank(cluster, fn_of, tmp_path):
+    (tmp_path / "own_rank.py").write_text("from mpi4py import MPI\nrank = MPI.COMM_WORLD.rank")
+    fn = fn_of("def fn(shot):\n    import own_rank\n    return real().gather(own_rank.rank)")
+    assert cluster.map_reduce(fn, operator.add, range(2), **TWO) == [0, 1, 0, 1]
 
 
 TRIES_A_SHOT = """
@@ -156,7 +166,31 @@ def test_the_callers_cached_entry_counts_only_if_each_rank_gets_the_same(mpi, tm
         monkeypatch.setenv(name, value)
     (tmp_path / "script.py").write_text(TRIES_A_SHOT)
     refused, right, by_rank = subprocess.check_output([sys.executable, tmp_path / "script.py"], text=True).splitlines()
-    assert "slab.cache_clear()" in refused and right == "45" and "`rank` comes from the rank" in by_rank
+    assert "slab.cache_clear()" in refused and right == "45" and "`rank` holds what comes from" in by_rank
+
+
+SPLITS_IN_THE_CALLER = """
+import functools, treefold
+from devito import Function, Grid, configuration
+
+configuration["mpi"] = True
+make = lambda: Function(name="field", grid=Grid((8, 8)))
+field, cached = make(), functools.cache(make)
+cached()
+with treefold.Cluster.local(1, 2) as cluster:
+    for fn in (lambda shot: field.shape and None, lambda shot: cached().shape and None):
+        try:
+            cluster.map_reduce(fn, treefold.add, [0], ranks_per_worker=2)
+        except treefold.NotSerializable as error:
+            print(error)
+"""
+
+
+def test_a_grid_that_the_caller_has_split_is_refused(tmp_path):
+    variables_for("mpich", "mpich", tmp_path)
+    if not importlib.util.find_spec("devito"):
+        pytest.skip("needs Devito")
+    assert subprocess.check_output([sys.executable, "-c", SPLITS_IN_THE_CALLER]).count(b"for its world of one") == 2
 
 
 def test_ranks_start_under_a_node_that_open_mpi_launched(tmp_path, monkeypatch):

@@ -38,6 +38,13 @@ def plain_seed(seed: Any) -> Any:
     return seed.detach()
 
 
+def plain_numbers(tensor: Any) -> Any:
+    """The pickle of a subclass has an address in it."""
+    tensor, plain = tensor.detach(), sys.modules["torch"].Tensor
+    is_a_wrapper = type(tensor).__torch_dispatch__ is not plain.__torch_dispatch__
+    return tensor if type(tensor) is plain or is_a_wrapper else tensor.as_subclass(plain)
+
+
 def is_equal(value: Any, tensor: Any) -> bool:
     is_alike = is_tensor(value) and (value.shape, value.dtype) == (tensor.shape, tensor.dtype)
     return bool(is_alike and sys.modules["torch"].allclose(value, tensor, rtol=0, atol=0, equal_nan=True))
@@ -117,14 +124,22 @@ def _ending_at(tensors: Sequence[Any], roots: Sequence[Any]) -> Iterator[None]:
 
     A backward step may begin a pass of its own, which goes on.
     """
-    this_pass, passes = sys.modules["torch"]._C._current_graph_task_id, set[int]()
+    torch = sys.modules["torch"]
+    this_pass, passes = torch._C._current_graph_task_id, set[int]()
     for each in roots:
         each.register_hook(lambda _: passes.add(this_pass()))
 
     def stop(at: int, seeds: tuple[Any, ...]) -> Any:
         return (*seeds[:at], None, *seeds[at + 1 :]) if this_pass() in passes else None
 
+    def add_nothing(gradients: tuple[Any, ...], seeds: tuple[Any, ...]) -> Any:
+        """torch gives a `Function` zeros for no seed, and its step may make something of those."""
+        return (None,) * len(gradients) if all(each is None for each in seeds) else None
+
     with contextlib.ExitStack() as stack:
+        for node in autograd.nodes_behind(tensors) | {each.grad_fn for each in tensors}:
+            if isinstance(node, torch.autograd.function.BackwardCFunction):
+                stack.callback(node.register_hook(add_nothing).remove)
         for each in (each for each in tensors if each.grad_fn):
             stack.callback(each.grad_fn.register_prehook(functools.partial(stop, each.output_nr)).remove)
             if each.retains_grad:

@@ -82,17 +82,19 @@ def callers_variables() -> dict[str, str | None]:
 class World:
     """This process as a rank. It starts MPI."""
 
-    is_joined = False
-    """Whether this process is a rank. Then it must not run the user's code unless the others do."""
+    place: tuple[int, int] | None = None
+    """This process's rank and their number, if it is one. Then it must not run user code unless the others do."""
+    folders: tuple[str, ...] = ()
+    """Where Open MPI has the maps through which ranks talk. Those must stay shared."""
 
-    def __init__(self) -> None:
+    def __init__(self, folder: str) -> None:
         self._mpi = mpi = importlib.import_module("mpi4py.MPI")
         self._own = mpi.COMM_WORLD.Dup()
         self.rank: int = self._own.rank
         self.size: int = self._own.size
         self.library: str = " ".join(mpi.Get_library_version().strip("\0").splitlines()[0].split()[:3]).rstrip(",")
         self.meet()
-        World.is_joined = True
+        World.place, World.folders = (self.rank, self.size), (folder,)
         unlink_segments()
 
     def meet(self) -> None:
@@ -118,6 +120,12 @@ class World:
 def has_started() -> bool:
     is_initialized = getattr(sys.modules.get("mpi4py.MPI"), "Is_initialized", bool)
     return bool(is_initialized())
+
+
+def was_made_here(value: Any) -> bool:
+    """Whether it is a communicator that this process has derived from its own world."""
+    mpi = sys.modules["mpi4py.MPI"]
+    return issubclass(type(value), mpi.Comm) and bool(value) and value not in (mpi.COMM_WORLD, mpi.COMM_SELF)
 
 
 def unlink_segments() -> None:

@@ -10,7 +10,11 @@ Scope = tuple[str, ...]
 """A file, and the names of the classes and functions that lead to a place in it."""
 _PLACE = re.compile(r"(get_?)?(rank|size|coords|cart_rank)", re.IGNORECASE)
 _COMMUNICATOR = re.compile(r"(?!.*comm_self).*(comm|world)(?![a-z])|.*communicator", re.IGNORECASE)
+_MAKES_A_COMMUNICATOR = re.compile(r"COMM_WORLD|Dup|Split(_type)?|Create_(cart|graph)|Sub")
 _COLLECTIVE = re.compile(r"(all|data_)?(gatherv?|reduce)|bcast", re.IGNORECASE)
+_FILLS = ("append", "extend", "add", "update")
+GIVEN = "<given>"
+"""As a variable's name: a default of the scope's function, or the `fn` of a call that it makes with ranks."""
 _MAKE_AN_OBJECT = ("__init__", "__post_init__")
 
 
@@ -31,14 +35,23 @@ class ByRank:
     def _follow(self, node: ast.AST, scope: Scope) -> None:
         match node:
             case ast.FunctionDef() | ast.AsyncFunctionDef():
+                is_given = self._depends(node.args, scope)
                 self._locals[scope := (*scope, node.name)] = _locals_of(node)
+                self.variables |= {(scope, GIVEN)} if is_given else set()
             case ast.ClassDef():
                 self._locals[scope := (*scope, node.name)] = set()
             case ast.Assign(targets, value):
                 for target in targets:
                     self._assign(target, value, scope)
-            case ast.AnnAssign(target, _, ast.expr() as value):
+            case (
+                ast.AnnAssign(target, _, ast.expr() as value) | ast.AugAssign(target, _, value) | ast.For(target, value)
+            ):
                 self._assign(target, value, scope)
+            case ast.Expr(ast.Call(ast.Attribute(target, name), [value])) if name in _FILLS:
+                self._assign(target, value, scope)
+            case ast.If(test, first, second):  # With one branch, it only tells who does the work.
+                for name in _set_by(first).keys() & _set_by(second):
+                    self._assign(_set_by(first)[name], test, scope)
             case ast.ImportFrom(_, names):
                 self.variables |= {(scope, it.asname or it.name) for it in names if self._is_a_global(it.name)}
             case ast.Return(ast.expr() as value) if self._depends(value, scope):
@@ -50,6 +63,8 @@ class ByRank:
         for child in ast.iter_child_nodes(node):
             if not isinstance(child, ast.expr):
                 self._follow(child, scope)
+            elif any(self._depends(each, scope) for each in _mapped_by_ranks(child)):
+                self.variables.add((scope, GIVEN))
 
     def _assign(self, target: ast.expr, value: ast.expr, scope: Scope) -> None:
         if isinstance(target, ast.Tuple | ast.List):
@@ -59,11 +74,11 @@ class ByRank:
             return
         variable = self._variable(target, scope)
         is_own = variable[0] == scope or scope[-1] in _MAKE_AN_OBJECT
-        if isinstance(value, ast.Attribute) and value.attr == "COMM_WORLD":
+        if _MAKES_A_COMMUNICATOR.fullmatch(_last_name_of(value)):
             self._communicators.add(ast.unparse(target))
         elif self._depends(value, scope) and (is_own or not self._has_setup):
             self.variables.add(variable)
-        elif variable[0] == scope and _is_collective(value):
+        elif variable[0] == scope and _COLLECTIVE.fullmatch(_last_name_of(value)):
             self.variables.discard(variable)
 
     def _depends(self, node: ast.AST, scope: Scope) -> bool:
@@ -108,8 +123,19 @@ class ByRank:
         return scope[:-1] if len(scope) > 2 and not self._locals[scope[:-1]] else ()
 
 
-def _is_collective(node: ast.expr) -> bool:
-    return isinstance(node, ast.Call) and bool(_COLLECTIVE.fullmatch(getattr(node.func, "attr", "")))
+def _last_name_of(node: ast.expr) -> str:
+    return str(getattr(node.func if isinstance(node, ast.Call) else node, "attr", ""))
+
+
+def _set_by(branch: list[ast.stmt]) -> dict[str, ast.expr]:
+    """Its targets by their text, but for those that it sets to None."""
+    steps = (each for each in branch if isinstance(each, ast.Assign) and ast.unparse(each.value) != "None")
+    return {ast.unparse(target): target for each in steps for target in each.targets}
+
+
+def _mapped_by_ranks(node: ast.expr) -> list[ast.expr]:
+    calls = (each for each in ast.walk(node) if isinstance(each, ast.Call))
+    return [fn for each in calls if any(it.arg == "ranks_per_worker" for it in each.keywords) for fn in each.args[:1]]
 
 
 def _locals_of(function: ast.FunctionDef | ast.AsyncFunctionDef) -> set[str]:

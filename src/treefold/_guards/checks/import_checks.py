@@ -10,6 +10,7 @@ from blake3 import blake3
 
 from treefold._errors import InputChanged, JobError
 from treefold._guards.checks.leftovers import ProcessState
+from treefold._libraries.mpi import World
 from treefold._python.contexts import around_users_code
 from treefold._shipping.loading.guard import Guard, Import, Task
 from treefold._shipping.loading.namespaces import note_workers_own
@@ -49,7 +50,7 @@ class FirstImports(Guard):
         with _noting_a_refusal():
             yield
             if before:
-                source = os.fsencode(f"{module.__name__} {file.path} ") + file.content
+                source = os.fsencode(f"{module.__name__} {file.path} {World.place or ''}") + file.content
                 _compare_with_the_first(
                     module, source, note_workers_own(module), before.replaced(), before.changed_variables()
                 )
@@ -70,7 +71,7 @@ def _noting_a_refusal() -> Iterator[None]:
 def _compare_with_the_first(
     module: types.ModuleType, source: bytes, variables: Variables, replaced: dict[str, str], in_environ: Iterable[str]
 ) -> None:
-    """`source` tells its file and text from any other's. It has `replaced` these values of the caller's.
+    """`source` tells its file, text and rank from any other's. It has `replaced` these values of the caller's.
 
     If the caller has changed one since the first import, or has set one `in_environ` again, a loop would keep that.
     """

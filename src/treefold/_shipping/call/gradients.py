@@ -21,6 +21,7 @@ from treefold._libraries.backward import (
     is_equal,
     is_recording,
     not_to_be_asked_about,
+    plain_numbers,
     plain_seed,
     seed_of,
     settings_now,
@@ -155,7 +156,8 @@ class _Sum:
         seeds = {path: each for path, each in zip(self._values, given, strict=True) if each is not None}
         sent = {path: plain_seed(each) for path, each in seeds.items()}
         # The forward pass has fixed the graph. The caller's own graph runs the hooks, on the whole gradient.
-        with with_flags(self._flags), without_hooks(self._flags):
+        frozen = (each for each, flag in self._flags.items() if not flag)
+        with with_flags(self._flags), without_hooks([*self._tensors, *frozen]):
             gradients = summed(self._share_for(sent).gradients)
         if (seed := sent.get(())) is not None and seed.ndim == 0 and seed.is_floating_point():
             last, _ = _last_seeds.get(code := _code_of(self._fn), (None, False))
@@ -213,7 +215,7 @@ def _state_of(value: Any) -> tuple[bytes, dict[Any, bool]]:
     The digest leaves out `.grad`, which is often cleared between a call and its `backward`.
     """
     rest, tensors = _survey(value)
-    numbers = [(each.detach(), each.requires_grad and id(each)) for each in tensors]
+    numbers = [(plain_numbers(each), each.requires_grad and id(each)) for each in tensors]
     return Snapshot([rest, numbers], is_a_mark=True).digest(), {each: each.requires_grad for each in tensors}
 
 
