@@ -238,9 +238,10 @@ def test_a_task_that_fails_takes_the_entry_that_it_may_have_changed(cluster, cal
     assert call() != first
 
 
-def test_the_report_sets_building_apart(cluster, calls):
+def test_the_report_sets_building_apart_and_names_the_remedies(cluster, calls):
     calls()()
-    assert cluster.last_report.building_s > 0.11 and "% building" in str(cluster.last_report)
+    assert cluster.last_report.building_s > 0.11 and "% building" in (text := str(cluster.last_report))
+    assert "`table` is cached for one call only" in text and "capture" in text and "live=True" in text
 
 
 MIXED = """

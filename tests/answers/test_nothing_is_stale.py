@@ -175,6 +175,27 @@ PROGRAMS = {
     # main
     options = {"scratch": [kernels.slowness]}
     """,
+    "a kernel's table under scratch=True": KERNELS
+    + """
+    slowness = np.zeros(4)
+    kernel = numba.njit(lambda offset: offset * slowness[0])
+    def arrival(offset):
+        slowness[:] = 1 / earth.VELOCITY
+        return kernel(offset)
+    # main
+    options = {"scratch": True}
+    """,
+    "an overload's variable": KERNELS
+    + """
+    def delay(offset): ...
+    @overload(delay)
+    def _delay(offset):
+        velocity = float(os.environ["VELOCITY"])
+        return lambda offset: offset / velocity
+    arrival = numba.njit(lambda offset: delay(offset))
+    # main
+    change = lambda: os.environ.update(VELOCITY=str(earth.VELOCITY))
+    """,
     "a kernel's table that setup fills": IN_HDF5
     + KERNELS
     + """
@@ -192,6 +213,15 @@ PROGRAMS = {
     + """
     import rays
     fn, items = lambda name: rays.shoot(getattr(rays, name)(6000.0)), ["Ray"] * 4
+    """,
+    "a trace of a class that only the first call names": RAYS
+    + """
+    import rays
+    def change():
+        global fn
+        by_name = lambda name: rays.shoot(getattr(rays, name)(6000.0))
+        fn = by_name if earth.VELOCITY > 1000 else lambda _: rays.shoot(rays.Ray(6000.0))
+    items = ["Ray"] * 4
     """,
     "a trace in a module that only fn imports": RAYS
     + """
@@ -241,9 +271,26 @@ WARM = """
     for step in range(3):
         net.weight += 1
         pids |= call(lambda: nets.forward(step)) | call(lambda: net(torch.ones(2)))
-    assert len(pids) == 1
+    assert len(pids) == 1 and not cluster.last_report.rebuilt
+    nets.SCALE = 3.0
+    assert call(lambda: net(torch.ones(2))) != pids and "`nets.SCALE`" in str(cluster.last_report)
 """
 
 
-def test_workers_stay_while_only_the_model_changes(tmp_path):
+def test_workers_stay_while_only_the_model_changes_and_the_report_names_what_costs_them(tmp_path):
     run(Program(WARM), tmp_path)
+
+
+LARGE_MAP = """
+    import resource
+    with open("survey", "wb") as file:
+        file.truncate(64 << 30)
+    survey = np.memmap("survey", "u1", "r")
+    cluster.map_reduce(int, max, [0])
+    resource.setrlimit(resource.RLIMIT_DATA, (8 << 30, resource.RLIM_INFINITY))
+    assert cluster.map_reduce(int, max, [1], setup=lambda: survey[0]) == 1
+"""
+
+
+def test_a_map_that_setup_reaches_is_not_copied(tmp_path):
+    run(Program(LARGE_MAP), tmp_path)

@@ -136,7 +136,7 @@ class Persisted(Generic[Value]):
         """`way` is -1 for backwards."""
         step = max(min(FETCHED_BYTES * series.count // max(series.nbytes, 1), MOST_FETCHED), 1)
         originals, named = Originals(), series.recipe.recipe.named
-        originals.objects, originals.spaces = named.objects, named.spaces
+        originals.objects, originals.spaces, originals.pinned = named.objects, named.spaces, named.code
         originals.before_copying = functools.partial(self._refuse_if_changed, series.recipe.recipe.named_states)
         if span == (0, len(self)):  # A loop's body may change them.
             originals.had = EarlierStates(named.objects.values()).had

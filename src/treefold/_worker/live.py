@@ -19,6 +19,7 @@ from treefold._engine.core.position import IS_A_REBUILD, NO_ITEM, new_position
 from treefold._engine.core.tree import Span, first_span
 from treefold._engine.supervision.protocol import Compute
 from treefold._errors import ImpureFunction
+from treefold._guards.checks import files_read
 from treefold._guards.checks.cached_values import tell_of_fills
 from treefold._guards.checks.first_uses import FirstUses, filling
 from treefold._guards.checks.live_copies import refuse_copies
@@ -48,6 +49,7 @@ class _Builder:
         def ask_the_recipe(question: Question[Any]) -> Any:
             return ask(OfRecipe(series, question))
 
+        files_read.guard.builders.add(self)
         self.values: dict[int, LiveItem] = {}
         self.is_spent = False
         """It builds no more once a job has ended or failed, since that may have written to what it has loaded."""
@@ -120,6 +122,7 @@ class _Builder:
     def close(self) -> bool:
         self.values, self._loaded = {}, []
         del self.first_uses
+        files_read.guard.builders.discard(self)
         return self.runner.close()
 
 

@@ -5,6 +5,7 @@ import os
 import stat
 import sys
 import tempfile
+import weakref
 from typing import Any
 
 from treefold._python.frames import callers
@@ -13,7 +14,7 @@ from treefold._shipping.pack.packages import top_of
 from treefold._system.lifetimes import Lifetime
 
 _MOST_FILES = 10_000
-"""A worker that has read so many counts as outdated."""
+"""A worker that has read so many counts as outdated, unless it has live values."""
 _OPENERS = (__name__, "treefold._guards.open_files.files")
 _LOOKS_AGAIN = ("treefold._shipping.pack.", "treefold._system.", "treefold._worker.")
 
@@ -23,9 +24,17 @@ class FilesRead(Guard):
 
     def __init__(self) -> None:
         self.versions: dict[str, tuple[int, ...]] = {}
+        self.builders = weakref.WeakSet[Any]()
+        """Those of the live values here. To build these again would take longer than to look at their files."""
+        self._has_missed_some = False
+
+    @property
+    def _has_too_many(self) -> bool:
+        return len(self.versions) >= _MOST_FILES and not self.builders
 
     def note(self, file: Any, descriptor: int) -> None:
-        if not isinstance(file, int) and len(self.versions) < _MOST_FILES:
+        self._has_missed_some |= self._has_too_many
+        if not (isinstance(file, int) or self._has_missed_some):
             with contextlib.suppress(OSError):
                 path = os.path.abspath(os.fsdecode(file))
                 is_new = path not in self.versions and not path.startswith(("/proc/", "/sys/", f"{tempfile.tempdir}/"))
@@ -35,7 +44,7 @@ class FilesRead(Guard):
     def is_outdated(self, *, is_idle: bool) -> bool:
         try:
             changes = (_version(os.stat(path)) != then for path, then in self.versions.copy().items())
-            return len(self.versions) >= _MOST_FILES or any(changes)
+            return self._has_missed_some or self._has_too_many or any(changes)
         except OSError:
             return True
 

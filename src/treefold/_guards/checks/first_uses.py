@@ -79,7 +79,9 @@ class FirstUses:
             kind: Any = type(part)
             if kind.__weakrefoffset__ and (is_the_users(kind) or is_a_librarys_object(part)) and can_change(part):
                 self._in_use[id(part)] = part
-            names = {name for name, each in _users_properties(kind) if self._listen(type(each))}
+            properties = _users_properties(kind)
+            names = {name for name, each in properties if self._listen(type(each))}
+            self.may_keep_any_read |= len(names) < len(properties)  # Nothing tells of the others' fills.
             if (names or (kind is CACHE and part in filling.caches)) and not (is_a_fill and id(part) in self.holders):
                 counts[kind.__qualname__] += 1
                 self._holder(part, names).places += [

@@ -6,6 +6,7 @@ from typing import Any
 
 from treefold._engine.core.parcels import Parcel, SeriesId
 from treefold._engine.core.tree import Span
+from treefold._engine.partials.value_digests import is_plain_array
 from treefold._python.objects import walk
 from treefold._shipping.pack.caches import recipe_of
 
@@ -25,6 +26,9 @@ class LoadedValues:
         keys = [(parcel, index) for index in range(*span)]
         return [self._values[key] for key in keys] if all(key in self._values for key in keys) else None
 
+    def has(self, series: SeriesId) -> bool:
+        return series in self._nbytes
+
     def has_room_for(self, parcel: Parcel) -> bool:
         most_bytes = min(MOST_PARCEL_BYTES, MOST_BYTES - sum(self._nbytes.values()))
         return parcel.is_irreplaceable and parcel.nbytes <= most_bytes
@@ -33,7 +37,8 @@ class LoadedValues:
         began, values = time.thread_time(), unpack()
         seconds = time.thread_time() - began
         is_slow = seconds > len(values) * _LEAST_LOAD_S + parcel.nbytes / _LOAD_RATE
-        if is_slow or any(callable(each) and recipe_of(each) for each in walk(values[:1], most=_MOST_SEARCHED)):
+        pays = is_slow or any(callable(each) and recipe_of(each) for each in walk(values[:1], most=_MOST_SEARCHED))
+        if pays and not any(map(is_plain_array, values)):  # A write to one shows only against its parcel.
             self._values |= {(parcel, index): value for index, value in enumerate(values, span[0])}
             self._nbytes[parcel.series] = self._nbytes.get(parcel.series, 0) + parcel.nbytes
             self.building_s += max(seconds, 1e-6)

@@ -3,6 +3,7 @@
 import secrets
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 
 from treefold._python.contexts import around_users_code
@@ -13,12 +14,14 @@ from treefold._system.lifetimes import Lifetime
 BUILDING, CHECKING = "building", "checking"
 _LEAST_TOLD_S, _GROWTH = 0.01, 1.05
 """So a job of any length sends few notes."""
+_SLOW_S = 0.1
 
 
 class _OfAJob:
     def __init__(self, job: str) -> None:
         self.job, self.token = job, secrets.token_bytes(8)
         self.seconds, self.told_s = dict.fromkeys((BUILDING, CHECKING), 0.0), 0.0
+        self.of_functions = defaultdict[str, float](float)
 
 
 class Overheads(Guard):
@@ -44,16 +47,17 @@ class Overheads(Guard):
             self._thread = 0
 
     @around_users_code
-    def timing(self, kind: str) -> Iterator[None]:
+    def timing(self, kind: str, function: str = "") -> Iterator[None]:
         """But for what is timed within it."""
         if self._thread != threading.get_ident():
             yield
             return
-        outer = self._turn_to(kind)
+        outer, began = self._turn_to(kind), self._since
         try:
             yield
         finally:
             self._turn_to(outer)
+            self._own.of_functions[function] += self._since - began
 
     def _turn_to(self, kind: str) -> str:
         now, before = time.perf_counter(), self._kind
@@ -68,7 +72,8 @@ class Overheads(Guard):
         if total_s < _GROWTH * own.told_s + _LEAST_TOLD_S:
             return ()
         own.told_s = total_s
-        return (Overhead(own.token, own.seconds[BUILDING], own.seconds[CHECKING]).encode(),)
+        slow = tuple(name for name, seconds in own.of_functions.items() if name and seconds >= _SLOW_S)
+        return (Overhead(own.token, own.seconds[BUILDING], own.seconds[CHECKING], slow).encode(),)
 
 
 guard = Overheads()

@@ -28,6 +28,7 @@ from treefold._shipping.loading.loaded import LoadedJob
 from treefold._shipping.pack.lazy_fields import LazyFields
 from treefold._shipping.pack.packet import copy_memory
 from treefold._shipping.pack.persistence import Columns, ValueCodec
+from treefold._shipping.pack.recipe_questions import GainedByValues
 from treefold._shipping.pack.variables import take_marks
 from treefold._system.libc import same_bytes
 from treefold._values.arrays import Array
@@ -58,6 +59,7 @@ class PersistedItems:
         }
         mapped: list[tuple[Parcel, Array]] = []
         for series, its_values in values.items():
+            codec.pinned = {name: job.roots["named"][at] for name, at in columns.named[series].items()}
             for parcel, part in tiling((each for each in self.parcels if each.series == series), span):
                 may_last = series in columns.lasting and job.manifest.check_fn
                 if may_last and (found := self.loaded.find(parcel, part)):
@@ -86,8 +88,14 @@ class PersistedItems:
                 yield
             for series, its in live.items():
                 if is_checked and series not in columns.scratch:  # A value may have kept one on its first use.
-                    parts = ValueCodec(job).note_code_in([each.value for each in its.values()])
+                    parts = (own := ValueCodec(job)).note_code_in([each.value for each in its.values()])
                     refuse_copies(columns.names[series], parts, job, job.local.values())
+                    if new := sorted({*own.names()} - columns.named[series].keys(), key=repr):
+                        job.ask(GainedByValues(series, tuple(new)))
+            for series in filter(self.loaded.has, values):
+                (own := ValueCodec(job)).note_code_in(values[series])
+                if own.names():  # It would keep what this job's code has computed, as an accessor does.
+                    self.loaded.drop(series)
         finally:
             task.items = plain
         if is_checked:

@@ -1,12 +1,19 @@
 """A live value has no digest. So it may be built again only from the files that its first build has read."""
 
+import ast
+import contextlib
 import importlib.machinery
 import importlib.metadata
+import importlib.util
 import os
 import sys
 import tempfile
 import threading
+import warnings
 from collections.abc import Iterator
+from pathlib import Path
+
+from blake3 import blake3
 
 from treefold._engine.core.tree import Span
 from treefold._errors import InputChanged, JobError
@@ -36,8 +43,6 @@ from treefold._system.machine import installs
 MOST_DIGESTED_BYTES = 256 << 20
 """A larger file has to keep its times."""
 _SYSTEM = ("/proc/", "/sys/", "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/")
-_CODE = (".py", ".pyc")
-"""A job has its own copy of the user's modules."""
 
 
 class RecipesFiles(Guard):
@@ -99,6 +104,7 @@ class RecipesFiles(Guard):
     def _inputs(self, opened: dict[str, str]) -> dict[str, str]:
         if why := opened.get(UNSEEN):
             raise self._unseen(why)
+        opened = _with_sources(opened)
         covered = {LOOKED_AT + path for path in opened}  # A file that it has opened is judged by its content.
         return {key: opened[key] for key in opened.keys() - covered if self._counts(path_of_key(key))}
 
@@ -121,8 +127,8 @@ class RecipesFiles(Guard):
             self._opened = dict(batch) | self._opened
 
     def _counts(self, path: str) -> bool:
-        is_code = path.endswith(_CODE) or "/site-packages/" in f"{path}/"
-        return not (is_code or STAGING in path or is_in_a_cache(path, ()) or self._ignored.matches(path))
+        is_installed = "/site-packages/" in f"{path}/"
+        return not (is_installed or STAGING in path or is_in_a_cache(path, ()) or self._ignored.matches(path))
 
     def _compare(self, span: Span, opened: dict[str, str]) -> str:
         """The first that has changed of these paths, and of those that the first build of these items found."""
@@ -140,7 +146,7 @@ class RecipesFiles(Guard):
             now, path = found.get(key) or self._now(key), path_of_key(key)
             if then := first.get(key):
                 is_same = now.is_like(then)
-            elif key.startswith(LOOKED_AT) and not os.path.isfile(path):
+            elif key.startswith(LOOKED_AT) and (path.endswith(".py") or not os.path.isfile(path)):
                 continue
             else:  # A cache may have spared the first build this read.
                 times = now.times if key == path else times_at(path)
@@ -153,16 +159,35 @@ class RecipesFiles(Guard):
         return self._state(key, what_shows(key) if key.startswith((LOOKED_AT, LISTED)) else times_at(key))
 
     def _state(self, path: str, times: str) -> FileState:
-        if path.startswith((LOOKED_AT, LISTED)):
-            return FileState(times, "")
+        if path.startswith((LOOKED_AT, LISTED)):  # Imports and tracebacks look at sources that they do not use.
+            return FileState(str(bool(times)) if path.endswith(".py") else times, "")
         if (path, times) not in self._states:
             is_small = times and (int(times.split()[0]) <= MOST_DIGESTED_BYTES or _is_in_memory(path))
             digest = digest_at(path, lambda status: times_of(status) == times) if is_small else ""
-            self._states[path, times] = FileState(times, digest)
+            self._states[path, times] = FileState(times, (digest and _meaning_of(path, times)) or digest)
         return self._states[path, times]
 
     def _unseen(self, why: str) -> JobError:
         return JobError(f"{self._name} cannot be live here, since the files that it reads cannot be seen: {why}")
+
+
+def _with_sources(opened: dict[str, str]) -> dict[str, str]:
+    """A loader that finds a source's bytecode does not open the source."""
+    sources = {}
+    for path in (each for each, how in opened.items() if each.endswith(".pyc") and each[0] == "/" and how != WRITTEN):
+        with contextlib.suppress(ValueError):
+            source = importlib.util.source_from_cache(path)
+            sources[source] = times_at(source)
+    return sources | opened
+
+
+def _meaning_of(path: str, times: str) -> str:
+    """A digest of a source that leaves out its comments."""
+    if path.endswith(".py"):
+        with contextlib.suppress(OSError, SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+            tree = ast.dump(ast.parse(Path(path).read_bytes()))
+            return blake3(tree.encode()).hexdigest(16) if times_at(path) == times else ""
+    return ""
 
 
 def _is_in_memory(path: str) -> bool:

@@ -1,15 +1,20 @@
 """What builds the values of one `persist(live=True)`. Each job that reads them carries it, so any worker can."""
 
+import contextlib
 import threading
 import time
-from collections.abc import Callable
+import types
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from treefold._engine.core.tree import Span
 from treefold._errors import InputChanged
-from treefold._shipping.call.live_globals import computed_look_ups, state_read_by
+from treefold._python.mentions import all_code
 from treefold._shipping.call.recipes import Recipe, RecordedJob
 from treefold._shipping.call.repeated_job import RepeatedJob
+from treefold._shipping.call.stamps import Stamp, State, changes
+from treefold._shipping.pack.persistence import Name, Named
+from treefold._shipping.pack.pickling import by_name
 from treefold._shipping.pack.question import Question
 from treefold._shipping.pack.recipe_questions import (
     ComputedLookUps,
@@ -38,7 +43,8 @@ class LiveRecipe:
         self._lock, self._files = threading.Lock(), dict[str, FileState]()
         self._paths: dict[Span | None, set[str]] = {}
         """Those that several spans have opened count for all."""
-        self._state: dict[str, object] = {}
+        self._followed: list[tuple[dict[Name, Any], State]] = []
+        """The user's code in the values, with what it read when they got it."""
         self._filled: dict[bytes, bytes] = {}
         self._is_built_again, self._look_ups = False, frozenset[str]()
         self._read, self._unsteady = dict[str, FileState](), set[str]()
@@ -56,20 +62,35 @@ class LiveRecipe:
         (job := self._first[0]).check()
         self._recipe.append(Recipe(job, b""))
         self.requirements = job.requirements
-        self._state = state_read_by(code := [*self.named.code.values()])
-        self._look_ups = computed_look_ups(code) if code else frozenset()
+        self._follow(_with_their_cells(self.named.code, job.originals().objects.values()), None)
+
+    def follow(self, gained: Named, read: Callable[[Any, Any], Any]) -> None:
+        """`read` is that of the call in which the values have gained that code."""
+        with self._lock:
+            known = {name for code, _ in self._followed for name in code}
+            self._follow({name: each for name, each in gained.code.items() if name not in known}, read)
+
+    def _follow(self, code: dict[Name, Any], read: Callable[[Any, Any], Any] | None) -> None:
+        if code:
+            stamp = Stamp(*code.values(), read=read)
+            self._followed, self._look_ups = [*self._followed, (code, stamp.state)], self._look_ups | stamp.look_ups
 
     def rewrites_files(self) -> bool:
         return any(each.is_rewritten for each in self._files.values())
 
     def check_globals(self, name: str) -> None:
-        """Before a call over the values."""
-        now = state_read_by([*self.named.code.values()])
-        if changed := [each for each in self._state | now if self._state.get(each) != now.get(each)]:
+        """Before a call over the values.
+
+        One may keep what it computes from those, as a cached property or a kernel does. One that was built again after
+        a loss would compute it anew, so a result would mix the old and the new.
+        """
+        found = (changes(state, Stamp(*_as_reloaded(code).values()).state) for code, state in self._followed)
+        if changed := next(filter(None, found), ""):
             raise InputChanged(
-                f"{', '.join(changed[:3])} changed after {name}, and code in its live values reads that. A value may "
+                f"{changed} changed after {name}, and code in its live values reads that. A value may "
                 "have kept what it computed from the old state. Pass what changes as an argument, or persist again."
             )
+        self.named.code = _as_reloaded(self.named.code)
 
     def let_go(self) -> None:
         """Of the caller's objects, however the first job has ended."""
@@ -127,3 +148,30 @@ class LiveRecipe:
     def _first_states(self, span: Span, opened: tuple[str, ...]) -> dict[str, FileState]:
         near = (paths for it, paths in self._paths.items() if not it or (it[0] < span[1] and span[0] < it[1]))
         return {path: self._files[path] for path in {*opened}.union(*near) if path in self._files}
+
+
+def _as_reloaded(code: dict[Name, Any]) -> dict[Name, Any]:
+    """A worker has one class for each name, so the values have whichever that now stands for."""
+    now = dict(code)
+    for name in code:
+        match name:
+            case (str() as module, str() as qualname):
+                with contextlib.suppress(AttributeError, ImportError):
+                    now[name] = by_name(module, qualname)
+    return now
+
+
+def _with_their_cells(code: dict[Name, Any], sent: Iterable[Any]) -> dict[Name, Any]:
+    """A function that `build` has made may read a variable of the function around `build`."""
+    functions, found = [each for each in sent if type(each) is types.FunctionType and each.__closure__], dict(code)
+    for name, each in code.items():
+        if type(name) is tuple and type(name[1]) is bytes and each.__closure__:
+            around = (it for it in functions if each.__code__ in all_code(it.__code__))
+            cells = {key: cell for it in around for key, cell in _cells_of(it).items()}
+            closure = tuple(cells.get(key, empty) for key, empty in _cells_of(each).items())
+            found[name] = types.FunctionType(each.__code__, each.__globals__, closure=closure)
+    return found
+
+
+def _cells_of(function: types.FunctionType) -> dict[str, types.CellType]:
+    return dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))

@@ -30,6 +30,7 @@ ABOUT_THE_INPUTS = (
     questions.Variable,
     questions.OtherVariables,
     questions.HeldClasses,
+    questions.BundlesFor,
     MapContent,
 )
 """Answers to these are kept. To others, the files and the nodes of today matter."""

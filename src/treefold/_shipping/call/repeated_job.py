@@ -17,7 +17,7 @@ from treefold._shipping.pack.identity import Originals
 from treefold._shipping.pack.mapped_files import MapContent, MustSendMap, TakesAnyStamp
 from treefold._shipping.pack.moment import Moment
 from treefold._shipping.pack.question import Question
-from treefold._shipping.pack.recipe_questions import OfRecipe
+from treefold._shipping.pack.recipe_questions import GainedByValues, OfRecipe
 from treefold._shipping.pack.settings import capture_variables
 from treefold._system.waiting import Readers
 
@@ -67,7 +67,7 @@ class RepeatedJob:
             case MustSendMap(address):
                 return question.reply(MapContent(address) in recipe.answers)
             case (
-                questions.Wrote() | questions.Changed() | questions.NamedByValues()
+                questions.Wrote() | questions.Changed() | questions.NamedByValues() | GainedByValues()
             ):  # The first run has settled those.
                 return question.reply(None)
             case questions.Variable(name):

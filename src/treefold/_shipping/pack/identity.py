@@ -10,7 +10,7 @@ import pickle
 import sys
 import types
 from collections import ChainMap
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -91,6 +91,8 @@ class Originals:
         """It is told of an object that is to arrive as a copy with that state, and may raise."""
         self.filled: set[Place] | None = set()
         """The cached values that these objects have gained since the call. None if they may have gained any."""
+        self.pinned: Mapping[Any, Any] = {}
+        """What a module and a name stood for when persisted values were made. A reload may have changed that."""
         self._tokens = _Tokens()
 
     @property
@@ -124,10 +126,10 @@ class Originals:
     def load(self, stream: Any, buffers: list[Any]) -> Any:
         if len(stream) <= _NUMBER_BYTES:
             return pickle.loads(stream, buffers=buffers)
-        changed: set[int] = set()
+        changed, make_loader = set[int](), _PinningLoader if self.pinned else Loader
         while True:  # What holds a changed object has changed too, which the next round finds.
             arrivals = _Arrivals(self, changed)
-            value = Loader([stream], buffers, arrivals, ChainMap(self.local, self.objects)).load()
+            value = make_loader([stream], buffers, arrivals, ChainMap(self.local, self.objects)).load()
             if not (found := arrivals.find_changed()):
                 arrivals.adopt()
                 return value
@@ -173,6 +175,12 @@ class Originals:
         for name, value in members.items() if kind not in complete_classes else ():
             setattr(kind, name, value)
         complete_classes.add(kind)
+
+
+class _PinningLoader(Loader):
+    def find_class(self, module: str, name: str) -> Any:
+        pinned = self._receiver.pinned
+        return pinned[module, name] if (module, name) in pinned else super().find_class(module, name)
 
 
 class _Tokens:

@@ -41,6 +41,8 @@ class Columns(NamedTuple):
     is_their_first_build: bool = False
     lasting: tuple[SeriesId, ...] = ()
     """The plain ones that a worker may keep loaded. They hold libraries' objects, and nothing of any job's."""
+    named: Mapping[SeriesId, Mapping["Name", int]] = {}
+    """Where the code in each one's values lies in the job's root of that name."""
 
     def rows(self, plain: Sequence[Any], values: dict[SeriesId, list[Any]]) -> list[Any]:
         if not self.is_zipped:
@@ -64,9 +66,17 @@ class Named:
 
     def __init__(self, *others: "Named") -> None:
         self.objects: dict[int, Any] = {token: obj for each in others for token, obj in each.objects.items()}
-        self.code: dict[Name, Any] = {name: obj for each in others for name, obj in each.code.items()}
+        self.code: dict[Name, Any] = {}
         """What a value cannot bring by itself. It travels with each call that reads them, and so do its globals."""
         self.spaces: dict[Space, dict[str, Any]] = {key: held for each in others for key, held in each.spaces.items()}
+        for name, obj in (entry for each in others for entry in each.code.items()):
+            is_reloaded = type(name) is tuple and type(name[1]) is str and self.code.get(name, obj) is not obj
+            self.code[id(obj) if is_reloaded else name] = obj
+
+    def places_of(self, other: "Named") -> dict[Name, int]:
+        """Among this one's code, which has all of the other's."""
+        by_id, by_key = ({key: at for at, key in enumerate(keys)} for keys in (map(id, self.code.values()), self.code))
+        return {name: by_id[id(obj)] if id(obj) in by_id else by_key[name] for name, obj in other.code.items()}
 
     def add(self, names: Iterable[Name], originals: Originals) -> None:
         """It passes over what only workers have."""
@@ -93,6 +103,7 @@ class CarriedRecipe(Protocol):
     requirements: dict[str, str]
 
     def blocks(self) -> list[memoryview]: ...
+    def follow(self, gained: Named, read: Callable[[Any, Any], Any]) -> None: ...
     def answering(self) -> Callable[[Question[Any]], list[memoryview]]: ...
 
 
@@ -115,6 +126,7 @@ class ValueCodec(Originals):
         self._named: set[Name] = set()
         self._code: set[tuple[Space, types.CodeType]] = set()
         self.objects, self.spaces, self.local = job.objects, job.spaces, dict(job.local)
+        self.pinned = job.pinned
 
     @property
     def origins(self) -> Origins | None:

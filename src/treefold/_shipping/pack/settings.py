@@ -195,13 +195,13 @@ def _pickle(value: Any) -> bytes:
         return bytes(cloudpickle.dumps(value))
 
 
-def capture_variables(mentioned: Iterable[str]) -> dict[str, str | None]:
+def capture_variables(mentioned: Iterable[str], *, with_changed: bool = True) -> dict[str, str | None]:
     """The environment variables that the program has set or removed, and those that its code or the table names.
 
     The rest describe the caller's machine and may hold its secrets.
     """
     now = environment()
-    names = _set_or_removed(now)
+    names = _set_or_removed(now) if with_changed else set()
     names.update(filter(_LIBRARY_VARIABLES.match, now), now.keys() & map(os.fsencode, mentioned))
     return _values_of(names)
 
