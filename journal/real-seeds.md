@@ -21,3 +21,6 @@ One pass now hashes the inputs twice. Seconds a step, as medians of nine, for fo
 **Reentrant checkpoints** could be differentiated by a plain `backward()` in the worker. In `serial_map_reduce` that would run on into the caller's graph, so they are refused. To refuse by the node's name would miss users' own reversible layers. So every node runs, and a `.grad` that has been filled is the evidence.
 
 **A wrong guess.** Nested sums seemed to need only the removal of a condition. With a captured tensor that is no leaf, the inner sum's node also leads to leaves that it has only so as to refuse them, and the outer sum refused those.
+
+**Still open,** with no fix tried. A hook on a tensor that items share through a cache runs for each item: torch's nodes do not show their tensors' hooks, and to refuse every shared node would refuse autocast's cached weights.
+A leaf that only a package holds is still [missed by `autograd.grad`](lost-graphs.md): to find it in the caller takes a search of all its objects.
