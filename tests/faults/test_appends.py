@@ -69,8 +69,8 @@ def test_threads_that_are_seized_before_the_first_lease_are_stopped_at_their_cal
         position = memoryview(mmap.mmap(file.fileno(), POSITION_BYTES)).cast("q")
         fence = Fence(os.getpid(), file.fileno(), str(tmp_path / "worker"))
     position[TASK], position[TRACE_FROM] = 1, now_ns() + 10**15
-    fence.review([], lambda worker: True)
+    fence.review(lambda worker: True)
     assert fence.sees_every_call and not fence.follows_the_worker
     position[TRACE_FROM] = 1
-    assert fence.review([], lambda worker: True)
-    assert not fence.review([], lambda worker: True)
+    assert fence.review(lambda worker: True)
+    assert not fence.review(lambda worker: True)

@@ -8,7 +8,6 @@ import operator
 import os
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -19,7 +18,6 @@ import treefold
 from tests.usercode.test_upgrades import start_node  # noqa: F401
 from treefold._engine.core.position import AT_THE_FENCE, LEASE, POSITION_BYTES, TRACED_UNTIL, TRACER
 from treefold._engine.supervision.lease import now_ns
-from treefold._guards.tracing.fence import _ON_TIME_S
 
 
 def until(has_happened):
@@ -30,7 +28,7 @@ def until(has_happened):
 
 
 def mark(path, text="yes"):
-    """False if it was there. A link is no file that holds data."""
+    """False if it was there."""
     with contextlib.suppress(FileExistsError):
         os.symlink(str(text), path)
         return True
@@ -55,12 +53,12 @@ def word_of(worker, index):
 
 
 def is_at_the_fence(worker):
-    return bool(word_of(worker, AT_THE_FENCE))
+    return word_of(worker, AT_THE_FENCE) > now_ns()
 
 
 def has_long_lapsed(worker):
-    """So long that its tracer takes no file to be as the worker has left it."""
-    return now_ns() > word_of(worker, LEASE) + _ON_TIME_S * 1e9
+    """So long that its tracer has seen that."""
+    return now_ns() > word_of(worker, LEASE) + 0.25e9
 
 
 def resume(processes):
@@ -213,7 +211,6 @@ def test_nor_if_its_tracer_is_late_to_see_the_lease_lapse(cluster, tmp_path):
         until(lambda: word_of(os.getpid(), TRACED_UNTIL) > now_ns())
         if is_first := mark(tmp_path / "first", os.getpid()):
             until((tmp_path / "repeated").is_symlink)
-            mark(tmp_path / "goes on")
         shot.write_text("stale" if is_first else "whole")
         mark(tmp_path / f"written by {os.getpid()}")
         return item
@@ -227,7 +224,13 @@ def test_nor_if_its_tracer_is_late_to_see_the_lease_lapse(cluster, tmp_path):
         node_of(worker).suspend()
         job.result()
         mark(tmp_path / "repeated")
-        until(lambda: (tmp_path / "goes on").is_symlink() or psutil.Process(worker).status() == "tracing-stop")
+        until(
+            lambda: (
+                is_at_the_fence(worker)
+                or shot.read_text() == "stale"
+                or psutil.Process(worker).status() == "tracing-stop"
+            )
+        )
     finally:
         tracer.resume()
     until(lambda: is_at_the_fence(worker) or (tmp_path / f"written by {worker}").is_symlink())
@@ -241,10 +244,9 @@ def test_nor_does_it_take_a_lock_that_it_could_never_release(cluster, tmp_path, 
         if mark(tmp_path / "first", os.getpid()):
             node_of(os.getpid()).suspend()
             until((tmp_path / "repeated").is_symlink)
-            mark(tmp_path / "goes on")
         else:
             mark(tmp_path / "repeated")
-            until(lambda: (tmp_path / "goes on").is_symlink() and is_at_the_fence(os.readlink(tmp_path / "first")))
+            until(lambda: is_at_the_fence(os.readlink(tmp_path / "first")))
         with open(tmp_path / "lock", "a") as file:
             lock(file, fcntl.LOCK_EX)
             state.write_text(f"{state.read_text()},done")
@@ -310,37 +312,3 @@ def test_a_job_is_traced_only_until_it_is_shown_to_write_nothing(start_node, tmp
     with treefold.Cluster(start_node(tmp_path / "site").address) as cluster:
         seen = cluster.map_reduce(fn, operator.add, range(4), check_op=False)
     assert seen == [(True, has_no_new_rights), *[(False, has_no_new_rights)] * 3]
-
-
-PAUSED_CALLER = """
-import operator, os, signal, sys, time, treefold
-
-def fn(caller):
-    while "TracerPid:\\t0\\n" in open("/proc/self/status").read():
-        time.sleep(0.02)
-    os.kill(caller, signal.SIGSTOP)
-    time.sleep(3)  # The lease lapses.
-    with open("new", "wb", buffering=0) as new, open("log", "ab", buffering=0) as log:
-        for file in (new, log) * 2:
-            file.write(b"row ")
-    os.symlink(str(os.getpid()), "written")
-    with open("old", "w") as old:
-        return old.write("later")
-
-with treefold.Cluster(sys.argv[1]) as cluster:
-    cluster.map_reduce(fn, operator.add, [os.getpid()])
-"""
-
-
-def test_only_overwriting_waits_for_a_paused_caller(start_node, tmp_path):  # noqa: F811
-    (tmp_path / "old").write_text("earlier"), (tmp_path / "log").write_text("head ")
-    command = [sys.executable, "-c", PAUSED_CALLER, start_node(tmp_path / "site").address]
-    with subprocess.Popen(command, cwd=tmp_path) as caller:
-        try:
-            until((tmp_path / "written").is_symlink)
-            until(lambda: is_at_the_fence(os.readlink(tmp_path / "written")))
-            texts = [(tmp_path / name).read_text() for name in ("new", "log", "old")]
-        finally:
-            caller.send_signal(signal.SIGCONT)
-    assert texts == ["row row ", "head row row ", "earlier"]
-    assert caller.returncode == 0 and (tmp_path / "old").read_text() == "later"

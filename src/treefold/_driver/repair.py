@@ -2,7 +2,6 @@
 
 import functools
 import secrets
-import time
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -53,12 +52,11 @@ def start_repair(
 
 
 def _tell_the_readers(session: Session, job: Job[Any]) -> None:
-    """Calls that begin later have to ask where the values are, and then wait."""
-    holdings = session.custody.holdings
-    for run in session.runs.values():
-        if any(map(holdings.being_rewritten, filter(None, map(holdings.kept.get, run.coordinator.admit.reads)))):
-            run.coordinator.repair_began(time.monotonic())
-            job.add_done_callback(lambda _, run=run: run.post(run.coordinator.repair_ended))  # type: ignore[misc]
+    """Later calls begin only after it."""
+    for run in (each for each in session.runs.values() if session.reads_rewritten_files(each.coordinator.admit)):
+        run.coordinator.count_repairs(1)
+        ended = functools.partial(run.post, functools.partial(run.coordinator.count_repairs, -1))
+        job.add_done_callback(lambda _, ended=ended: ended())  # type: ignore[misc]
 
 
 def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, priority: int, job: Job[Any]) -> None:

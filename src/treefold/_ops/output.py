@@ -24,7 +24,7 @@ _LOCK = ".lock"
 class Guard(Protocol):
     def unnoticed(self) -> contextlib.AbstractContextManager[object]: ...
     def note_staging(self, folder: str) -> None: ...
-    def before_replacing(self, path: str) -> None: ...
+    def before_changing(self, path: str) -> None: ...
 
 
 class InAWorker:
@@ -59,6 +59,8 @@ def _output(name: str, kind: type[str] | type[Path]) -> Iterator[str | Path]:
         if name.endswith("/") or (old and not stat.S_ISREG(old.st_mode)):
             raise ValueError(f"output writes one plain file, and {name!r} names a folder or a special file")
         staging = f"{folder}/{STAGING}{hashlib.sha256(os.fsencode(last)).hexdigest()[:16]}"
+        if guard:
+            guard.before_changing(path)
         lock, own = _begin(staging, name)
     try:
         with unnoticed():
@@ -70,7 +72,7 @@ def _output(name: str, kind: type[str] | type[Path]) -> Iterator[str | Path]:
         with unnoticed():
             _finish(draft, name, old)
         if guard:
-            guard.before_replacing(path)
+            guard.before_changing(path)
         os.replace(draft, path)
         with unnoticed():
             durable_files.sync_folder(folder)

@@ -5,7 +5,7 @@ Times are in nanoseconds.
 """
 
 WORD_BYTES = 8
-POSITION_BYTES = 16 * WORD_BYTES
+POSITION_BYTES = 15 * WORD_BYTES
 WAITED, WAITED_UNTIL = 3, 4
 """For how long in all it has waited for streams, and until when."""
 IS_A_REPEAT, LEASE = 5, 6
@@ -15,10 +15,10 @@ TASK, AT_THE_FENCE, HAS_COPIES = 7, 8, 9
 TRACER, TRACE_FROM, TRACED_UNTIL, HAS_PROGRAMS = 10, 11, 12, 13
 """The tracer's id, and from when it is to follow the worker. While it does: when it will next look at the lease, and
 whether a program has been started."""
-ADDS_TO_ITS_OWN = 14
-"""The first word, as it was when an item opened a file to append that it had emptied itself."""
-IS_A_REBUILD = 15
+IS_A_REBUILD = 14
 """Whether the worker is building a live value again, which makes it a repeat meanwhile."""
+ONLY_TO_FINISH = -1
+"""In place of a lease: the worker is ending, and its item may change only the files that earlier tasks left open."""
 NO_ITEM = 0
 """Otherwise the first word is the item's index plus one."""
 

@@ -1,26 +1,39 @@
-"""A worker's lease: an item changes a file that holds data only while no other node can have been given that item.
+"""A worker's lease: a map changes a file only while no other node can have been given its items.
 
 A repeat also keeps a copy of what it empties, which is put back if it fails. The node writes the lease's terms into the
 worker's position. The worker obeys them in Python's own calls, and its tracer in those of compiled code and programs.
 """
 
 import contextlib
+import errno
+import fcntl
+import functools
 import io
 import os
 import stat
 import time
 from collections.abc import Callable, Collection
 
-from treefold._engine.core.position import AT_THE_FENCE, HAS_COPIES, IS_A_REPEAT, LEASE, NO_ITEM, TASK
-from treefold._engine.core.timings import PATIENCE_S
-from treefold._system.births import birth_of
+from treefold._engine.core.position import (
+    AT_THE_FENCE,
+    HAS_COPIES,
+    IS_A_REBUILD,
+    IS_A_REPEAT,
+    LEASE,
+    NO_ITEM,
+    ONLY_TO_FINISH,
+    TASK,
+)
+from treefold._libraries.cache_folders import VARIABLES, cache_starts, is_in_a_cache
 from treefold._system.durable_files import STAGING
+from treefold._system.environment import VARIABLES_AT_START
 
 POLL_S, _RENEWAL_S = 0.01, 3.0
 UNDO = ".undo"
 """Follows the name of a worker's temporary folder in those of the files that say what to undo if its task fails."""
 _UPDATED = ".updated"
 """Ends the name of the copy of a file that the repeat had read."""
+_UNFINISHED, _HDF5 = ".unfinished", b"\x89HDF\r\n"
 _Opener = Callable[[bytes], contextlib.AbstractContextManager[int]]
 _BLOCK_BYTES, _STILL_WAITING_NS = 1 << 20, 250_000_000
 
@@ -34,12 +47,17 @@ def _identity_of(path: str) -> tuple[int, int]:
     return (status := os.stat(path)).st_dev, status.st_ino
 
 
+class NotAllowed(OSError):
+    """The call that would make the change has to fail."""
+
+
 class Lease:
     def __init__(self, position: memoryview, folder: str, opened: _Opener) -> None:
         """`folder` is the worker's temporary one. A worker opens files in its own way, which keeps its locks."""
         self.position, self._list, self._opened = position, folder + UNDO, opened
-        self._temporary = os.path.realpath(os.path.dirname(folder)) + "/"
+        self._temporary = os.path.dirname(folder)
         self._attempt, self._seen, self._read = (0, NO_ITEM), set[str](), set[tuple[int, int]]()
+        self._kept: set[str] = set()
 
     @property
     def left_s(self) -> float:
@@ -47,53 +65,84 @@ class Lease:
 
     @property
     def is_in_an_item(self) -> bool:
-        return bool(self.position[TASK] and self.position[0] != NO_ITEM)
+        return bool(self.position[TASK] and (self.position[0] != NO_ITEM or self.position[IS_A_REBUILD]))
 
-    def has_to_wait(self) -> bool:
-        """If so, the node is told that the worker does."""
-        if has_to := self.is_in_an_item and not self.left_s:
-            self.position[AT_THE_FENCE] = now_ns() + _STILL_WAITING_NS
-        return has_to
+    @property
+    def is_a_repeat(self) -> bool:
+        return bool(self.position[IS_A_REPEAT] or self.position[IS_A_REBUILD]) and self.is_in_an_item
 
-    def status_of(self, path: str) -> os.stat_result | None:
-        """None unless it is a file that another attempt could write too."""
-        with contextlib.suppress(OSError, ValueError):
-            is_own = (real := os.path.realpath(path)).startswith((self._temporary, "/memfd:", "/proc/", "/sys/"))
-            if not (is_own or STAGING in real) and stat.S_ISREG((status := os.stat(path)).st_mode) and status.st_nlink:
-                return status
-        return None
+    @property
+    def is_lacking(self) -> bool:
+        """Also between a task's items, when their buffers are flushed and live values are built."""
+        return bool(self.position[TASK] and not self.left_s)
 
-    def allows(self, path: str, *, is_emptying: bool) -> bool:
-        """Whether the file may be changed now. If not, ask again after `POLL_S`."""
-        needs_a_copy = is_emptying and self.position[IS_A_REPEAT]
-        if not self.is_in_an_item or (self.left_s and not needs_a_copy):
-            return True
-        if (holds_data := bool((status := self.status_of(path)) and status.st_size)) and self.has_to_wait():
+    @functools.cached_property
+    def _free_starts(self) -> tuple[str, ...]:
+        variables = {it: os.fsdecode(path) for it in VARIABLES if (path := VARIABLES_AT_START.get(it.encode()))}
+        caches = cache_starts(variables, [os.path.dirname(self._temporary)])
+        return f"{os.path.realpath(self._temporary)}/", "/memfd:", "/proc/", "/sys/", *caches
+
+    def is_shared(self, real_path: str) -> bool:
+        """Whether another attempt or the script could see a change there, even if nothing is there yet."""
+        if not real_path.startswith("/") or STAGING in real_path or is_in_a_cache(real_path, self._free_starts):
             return False
-        if needs_a_copy and self._is_news(path := os.path.realpath(path)) and holds_data:
-            with contextlib.suppress(OSError):  # If it then fails, the item is mapped once more.
-                self._keep(path)
-        return not (holds_data and self.has_to_wait())
+        try:
+            return stat.S_IFMT(os.lstat(real_path).st_mode) not in (stat.S_IFCHR, stat.S_IFIFO, stat.S_IFSOCK)
+        except (OSError, ValueError):
+            return not real_path.endswith(" (deleted)")
 
-    def allows_an_append(self, path: str) -> bool:
-        """To an open file. A later attempt that starts by removing it has not done so yet, unless the file is new.
-
-        The first attempt may have had nothing to remove, so its own calls do not tell its file from a shared log.
-        """
-        if self.left_s or not (status := self.status_of(path)):
+    def allows(self, real_path: str, *, is_emptying: bool = False) -> bool:
+        """Whether it may be changed now. If not, ask again after `POLL_S`. It may raise `NotAllowed`."""
+        needs_a_copy = is_emptying and self.is_a_repeat
+        if not (needs_a_copy or self.is_lacking) or not self.is_shared(real_path):
             return True
-        age_s = time.time() - (birth_of(path) or status.st_ctime)
-        # Counting from the lease's start, and not its end, leaves room for a file server's clock that is behind.
-        alone_at = max(self.position[TASK], self.position[LEASE] - PATIENCE_S * 1e9)
-        return age_s * 1e9 > now_ns() - alone_at or not self.has_to_wait()
+        if needs_a_copy and self.left_s:
+            self._keep(real_path)
+        elif needs_a_copy and self.position[LEASE] != ONLY_TO_FINISH:  # A lease that comes now must not skip the copy.
+            return self._waits()
+        if self.position[LEASE] == ONLY_TO_FINISH:  # To wait would lose what finished items have left in its buffers.
+            if self.is_in_an_item and self._unfinished().isdisjoint((real_path, real_path.rpartition("-")[0])):
+                raise NotAllowed(errno.EACCES, "this attempt has been stopped, and may not change", real_path)
+            return True
+        return not self.is_lacking or self._waits()
 
-    def allows_a_lock(self, path: str) -> bool:
-        """An exclusive one, on a lock's empty file. If its holder then had to wait, so would all other nodes' items."""
-        return bool(self.left_s or not (status := self.status_of(path)) or status.st_size or not self.has_to_wait())
+    def _waits(self) -> bool:
+        self.position[AT_THE_FENCE] = now_ns() + _STILL_WAITING_NS
+        return False
+
+    def renew_the_inode(self, real_path: str) -> None:
+        """Before a repeat's open empties it. A silent attempt may have HDF5's lock, which guards only that file.
+
+        A live value may have a map of it. Any other lock may guard more, and has to stay the same for all.
+        """
+        if not (self.is_a_repeat and self.left_s and real_path in self._kept):
+            return
+        self._kept.remove(real_path)
+        with contextlib.suppress(OSError), io.FileIO(real_path, "r+") as old:
+            if old.read(len(_HDF5)) != _HDF5:
+                if not self.position[IS_A_REBUILD]:
+                    return
+                fcntl.flock(old, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.lockf(old, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if (status := os.fstat(old.fileno())).st_nlink == 1:
+                os.unlink(real_path)
+                with io.FileIO(real_path, "x") as new:
+                    os.fchmod(new.fileno(), stat.S_IMODE(status.st_mode))
+                    os.fchown(new.fileno(), status.st_uid, status.st_gid)
+
+    def note_unfinished(self, real_paths: Collection[str]) -> None:
+        """Before a task. A database's journals go with it."""
+        with contextlib.suppress(OSError), io.FileIO(self._list + _UNFINISHED, "w") as listing:
+            listing.write(os.fsencode("\0".join(real_paths)))
+
+    def _unfinished(self) -> set[str]:
+        with contextlib.suppress(OSError), io.FileIO(self._list + _UNFINISHED) as listing:
+            return {*filter(None, os.fsdecode(listing.read()).split("\0"))}
+        return set()
 
     def note_a_read(self, path: str) -> None:
         """A file that a repeat reads before it empties it may be one that items take turns to update."""
-        if self.position[IS_A_REPEAT] and self.is_in_an_item:
+        if self.is_a_repeat:
             self._turn_to_the_attempt()
             with contextlib.suppress(OSError, ValueError):
                 self._read.add(_identity_of(path))
@@ -102,20 +151,26 @@ class Lease:
         if self._attempt != (attempt := (self.position[TASK], self.position[0])):
             self._attempt, self._seen, self._read = attempt, set(), set()
 
-    def _is_news(self, path: str) -> bool:
+    def _keep(self, path: str) -> None:
         """What an attempt has written itself is not worth a copy."""
         self._turn_to_the_attempt()
-        is_news = path not in self._seen
+        copy = f"{self._list}.{os.urandom(4).hex()}"
+        try:
+            if path not in self._seen and stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size:
+                self.position[HAS_COPIES] = True
+                copy += _UPDATED * (_identity_of(path) in self._read)
+                with io.BufferedWriter(io.FileIO(self._list, "a")) as listing:
+                    listing.write(os.fsencode(f"{self.position[0] - 1}\0{copy}\0{path}\0"))
+                self._copy(path, f"{copy}~", os.O_CREAT)
+                os.rename(f"{copy}~", copy)
+                self._kept.add(path)
+        except OSError as error:
+            with contextlib.suppress(OSError):
+                os.unlink(f"{copy}~")
+            if os.path.lexists(path):
+                why = f"{error.strerror}: a second attempt cannot keep its copy in {self._temporary}, and so leaves"
+                raise NotAllowed(error.errno, why, path) from None
         self._seen.add(path)
-        return is_news
-
-    def _keep(self, path: str) -> None:
-        self.position[HAS_COPIES], copy = True, f"{self._list}.{os.urandom(4).hex()}"
-        copy += _UPDATED * (_identity_of(path) in self._read)
-        with io.FileIO(self._list, "a") as listing:
-            listing.write(os.fsencode(f"{self.position[0] - 1}\0{copy}\0{path}\0"))
-        self._copy(path, f"{copy}~", os.O_CREAT)
-        os.rename(f"{copy}~", copy)
 
     def settle(self, failed: Collection[int]) -> set[int]:
         """Puts back what those items have left shorter than they found it. Gives those whose files still differ."""

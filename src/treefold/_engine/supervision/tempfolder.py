@@ -92,7 +92,8 @@ class TempFolder:
         if self._is_in_a_task:
             with contextlib.suppress(OSError), _opened_parent(os.path.dirname(self._path)) as parent:
                 flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
-                with open(os.open(os.path.basename(self._path) + RECORD, flags, 0o600, dir_fd=parent), "w") as record:
+                path = f"/proc/self/fd/{parent}/{os.path.basename(self._path)}{RECORD}"  # A lease sees no `dir_fd`.
+                with open(os.open(path, flags, 0o600), "w") as record:
                     record.write(f"{name}\n")
 
 

@@ -37,8 +37,8 @@ class OpenFiles(Guard):
         """Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
         self.written: weakref.WeakSet[Any] = weakref.WeakSet()
         self.made_by_mkstemp: dict[int, os.stat_result] = {}
-        self.before_writing: Callable[[Any, str], None] = lambda file, mode: None
-        self.before_appending: Callable[[int], None] = lambda descriptor: None
+        self.before_writing: Callable[[], None] = lambda: None
+        self.note_unfinished: Callable[[list[str]], None] = lambda paths: None
 
     def install(self) -> None:
         builtins.open = io.open = functools.update_wrapper(_TrackedOpen(), _open)
@@ -80,14 +80,12 @@ class _TrackedOpen:
             opened = import_guard.open_file(importing, _open, file, mode, *arguments, **options)
         else:
             if mode.strip("rbt"):
-                guard.before_writing(file, mode)
+                guard.before_writing()
             if "w" in mode:
                 rival_writers.before_emptying(file)
             with write_backs.guard.replacing(file) if "w" in mode else NO_CHECK:
                 opened = _open(file, mode, *arguments, **options)
             write_backs.guard.after_opening(file, opened)
-            if "a" in mode:
-                guard.before_appending(opened.fileno())
             if "r" in mode and "+" in mode:
                 rival_writers.after_opening_to_update(file, opened.fileno())
         given = dict(zip(("buffering", "encoding", "errors", "newline"), arguments, strict=False)) | options

@@ -19,6 +19,7 @@ import weakref
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple, NoReturn, Protocol, cast
 
+from treefold._engine.supervision.lease import NotAllowed
 from treefold._guards.tracing import late_filter
 from treefold._guards.tracing.any_write import AnyWrite
 from treefold._guards.tracing.damage import Damage
@@ -243,7 +244,7 @@ class SystemCallTracer:
         return function(*arguments)
 
     def review_the_fence(self, thread: int = 0) -> None:
-        if self._fence and self._fence.review(self._threads, self._seize_the_family):
+        if self._fence and self._fence.review(self._seize_the_family):
             for each in self._threads.keys() - {thread}:
                 ptrace(_INTERRUPT, each, 0)
 
@@ -353,16 +354,18 @@ class SystemCallTracer:
         """`_registers` are the thread's."""
         if not (fence := self._fence) or not fence.sees_every_call or thread in self._installing:
             return False
-        if number == signal.SIGCONT or (event, number) == (_STOPPED, signal.SIGTRAP):
-            return fence.holds_as_it_wakes(thread)
         register, value = self._machine.at_entry
-        if event != _FILTERED and not (number == _AT_A_CALL and self._registers[register] == value):
-            return False
         code, *arguments = (self._registers[each] for each in self._machine.registers)
         with contextlib.suppress(OSError):  # The thread has been killed, or hides its memory.
-            if not callable(verdict := fence.holds(thread, self._names.get(code, ""), arguments)):
-                return verdict
-            self._awaited.setdefault(thread, []).append(verdict)
+            is_brief = number in (signal.SIGCONT, _AT_A_CALL) or (event, number) == (_STOPPED, signal.SIGTRAP)
+            if is_brief and fence.holds_for_its_maps(thread):
+                return True
+            is_entering = event == _FILTERED or (number == _AT_A_CALL and self._registers[register] == value)
+            if is_entering and thread not in self._refused:
+                try:
+                    return fence.holds(thread, self._names.get(code, ""), arguments)
+                except NotAllowed as error:
+                    self._fail_the_call(thread, error.errno or errno.EACCES)
         return False
 
     def _against_any_write(self) -> list[AnyWrite]:
@@ -511,7 +514,7 @@ class SystemCallTracer:
         registers = self._registers
         vector = (ctypes.c_size_t * 2)(ctypes.addressof(registers), ctypes.sizeof(registers))
         if event not in _BIRTHS and not ptrace(_GET_REGISTERS, thread, ctypes.addressof(vector), 1):
-            before = bytes(registers)
+            before, was_refused = bytes(registers), thread in self._refused
             if self._fence and vector[1] == len(before) and self._is_held_by_the_fence(thread, event, number):
                 self._fence.held[thread] = status
                 return
@@ -524,7 +527,8 @@ class SystemCallTracer:
             try:
                 if vector[1] != len(before):
                     raise OSError("fn ran a 32-bit program")
-                self._inspect(thread, event, number)
+                if was_refused or thread not in self._refused:
+                    self._inspect(thread, event, number)
             except Exception as error:
                 for observer in self._observers + [self._reads] * self._notes_reads:
                     observer.lose_sight(str(error))

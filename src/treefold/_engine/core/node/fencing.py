@@ -1,4 +1,4 @@
-"""Which of a node's workers may change files that hold data, and until when."""
+"""Which of a node's workers may change files, and until when."""
 
 from typing import NamedTuple
 
@@ -12,8 +12,8 @@ _AHEAD_S, _AHEAD_OF_UNDOING_S = 0.2, 1.2
 
 
 class Terms(NamedTuple):
-    granted_at: float
-    """The lease lasts for `PATIENCE_S` from then."""
+    granted_at: float | None
+    """The lease lasts for `PATIENCE_S` from then. None if the worker may only finish the files that it had open."""
     is_a_repeat: bool
     """Another attempt at its item may count, so a failure must not leave that one's files cut short."""
 
@@ -30,9 +30,8 @@ def terms_of(worker: WorkerState, item: int | None, now: float) -> Terms | None:
         return None
     repeats = ranges.union(orders.repeats, orders.again.items)
     is_a_repeat = worker.is_dismissed or bool(ranges.touching(repeats, task.span))
-    if worker.ending:  # Finished items' output may be in its buffers.
-        return Terms(now, is_a_repeat) if worker.has_unfinished_output else None
     is_yielded = job.admit.in_order and item is not None and ranges.contains(orders.delivered, (item, item + 1))
-    if is_yielded and not task.is_dry:  # The caller's loop may be reading its files.
-        return None
-    return Terms(job.leased_until - PATIENCE_S, is_a_repeat)
+    is_lost = worker.has_lost_its_item or (is_yielded and not task.is_dry)  # The caller's loop may be at its files.
+    if worker.ending and worker.has_unfinished_output:  # Finished items' output may be in its buffers.
+        return Terms(None if is_lost or job.leased_until <= now else job.leased_until - PATIENCE_S, is_a_repeat)
+    return None if worker.ending or is_lost else Terms(job.leased_until - PATIENCE_S, is_a_repeat)

@@ -1,0 +1,60 @@
+"""A repair, or another build of a live value, spoils no file that a call is using."""
+
+import operator
+import os
+import signal
+
+import treefold
+from tests.faults.test_leases import cluster, mark, node_of, until  # noqa: F401
+from tests.usercode.test_upgrades import start_node  # noqa: F401
+
+
+def test_no_call_reads_a_file_that_a_needless_repair_is_writing(cluster, tmp_path):  # noqa: F811
+    def model(item):
+        with open(tmp_path / "shot", "w") as shot:
+            if not mark(tmp_path / "first", os.getpid()):
+                mark(tmp_path / "emptied")
+                until((tmp_path / "may end").is_symlink)
+            shot.write("whole")
+        return tmp_path / "shot"
+
+    paths = cluster.persist(model, range(1))
+    (holder := node_of(int(os.readlink(tmp_path / "first")))).suspend()
+    job = cluster.submit(lambda path: path.read_text(), operator.add, paths)
+    until((tmp_path / "emptied").is_symlink)
+    holder.resume()
+    holdings = cluster._session.custody.holdings
+    until(lambda: not paths._series.missing(holdings._nodes))
+    assert cluster._loop.call(holdings.locate, [paths._series], [(0, 1)], "") is None
+    mark(tmp_path / "may end")
+    assert job.result() == "whole"
+
+
+def test_a_rebuild_that_is_cancelled_leaves_its_file_whole_and_empties_no_map(cluster, tmp_path):  # noqa: F811
+    def build(item):
+        with open(tmp_path / "table", "w") as table:
+            if not mark(tmp_path / "first", os.getpid()):
+                mark(tmp_path / "emptied")
+                signal.pause()
+            table.write("whole")
+        return [item]
+
+    values = cluster.persist(build, range(1), live=True, ignore_files=[tmp_path / "first", tmp_path / "emptied"])
+    with open(tmp_path / "table") as in_use:
+        node_of(int(os.readlink(tmp_path / "first"))).kill()
+        job = cluster.submit(sum, operator.add, values)
+        until((tmp_path / "emptied").is_symlink)
+        assert in_use.read() == "whole"
+    job.cancel()
+    until(lambda: (tmp_path / "table").read_text() == "whole")
+
+
+def test_a_build_may_use_output(cluster, tmp_path):  # noqa: F811
+    def build(item):
+        with treefold.output(tmp_path / "report") as path:
+            path.write_text("converged")
+        return [os.getpid()]
+
+    values = cluster.persist(build, range(1), live=True)
+    node_of(first := cluster.map_reduce(sum, operator.add, values)).kill()
+    assert cluster.map_reduce(sum, operator.add, values) != first
