@@ -3,6 +3,7 @@
 import copy
 import functools
 import os
+import pickle
 import random
 from typing import Any
 
@@ -15,6 +16,7 @@ from treefold._system.file_stamps import place_of
 _H5PY = ("bool_names", "complex_names", "track_order")
 _DASK = ("array", "dataframe", "optimization", "tokenize", "split_every", "split-every")
 """The other groups describe a cluster, and hold its secrets."""
+_A_WRITABLE_ZIP = "its zip is open for writing, and a copy would spoil that. Close it, and open it with mode='r'."
 JITTERING = (
     "aiohttp.connector",
     "backoff._jitter",
@@ -40,6 +42,28 @@ def get_zarr(module: Any) -> dict[str, Any]:
 
 def set_zarr(module: Any, groups: dict[str, Any]) -> None:
     module.config.config.update(groups)
+
+
+def reduce_zip_store(store: Any) -> Any:
+    """Its own pickle opens the zip again in the same mode, which "w" empties."""
+    if store._zmode == "r":
+        return NotImplemented
+    if store._is_open or not hasattr(store, "_zf"):
+        raise pickle.PicklingError(_A_WRITABLE_ZIP)
+    make, arguments, state = store.__reduce_ex__(2)[:3]
+    return make, arguments, state | {"_zmode": "r", "_read_only": True}
+
+
+def reduce_zip_system(system: Any) -> Any:
+    if system.mode != "r":
+        raise pickle.PicklingError(_A_WRITABLE_ZIP)
+    return NotImplemented
+
+
+def reduce_memory_system(system: Any) -> Any:
+    if system.store:
+        raise pickle.PicklingError("its files are in this process's memory. Put them on a disk, or in a dict.")
+    return NotImplemented
 
 
 def tell_of_partial_writes(module: Any, worker: WorkerFacts) -> None:
