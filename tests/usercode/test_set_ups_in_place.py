@@ -401,3 +401,26 @@ def test_nor_delete_them_from_a_large_database(tmp_path, execute, first):
         with treefold.Cluster.local(1, 2) as cluster, pytest.raises(treefold.ImpureFunction, match="kept from"):
             cluster.map_reduce(fn, max, [1, 2])
         assert reader.execute("select shot from picks where shot % 10").fetchall() == [(first + 1,)]
+
+
+def test_nor_blank_them_in_a_transaction_that_it_leaves_to_an_item(tmp_path):
+    query(tmp_path, "create table picks (shot, time)", "insert into picks values (1, -1), (2, -1)")
+    by_a_uri(tmp_path, "pragma journal_mode=wal")
+
+    @functools.cache
+    def database():
+        (connection := sqlite3.connect(tmp_path / "db")).execute("update picks set time = null")
+        return connection
+
+    def fn(shot):
+        meet(tmp_path)
+        wait_until(lambda: shot == 1 or (tmp_path / "picked").exists())
+        with database() as connection:
+            connection.execute("update picks set time = 5 where shot = ?", (shot,))
+        (tmp_path / "picked").touch()
+        return shot
+
+    with treefold.Cluster.local(1, 2) as cluster, pytest.raises(treefold.ImpureFunction, match="left open"):
+        cluster.map_reduce(fn, max, [1, 2], scratch=[database])
+    with contextlib.closing(sqlite3.connect(tmp_path / "db")) as reader:
+        assert reader.execute("select time from picks where shot = 1").fetchall() == [(5,)]
