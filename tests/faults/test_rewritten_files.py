@@ -58,3 +58,24 @@ def test_a_build_may_use_output(cluster, tmp_path):  # noqa: F811
     values = cluster.persist(build, range(1), live=True)
     node_of(first := cluster.map_reduce(sum, operator.add, values)).kill()
     assert cluster.map_reduce(sum, operator.add, values) != first
+
+
+def test_calls_take_turns_at_values_whose_builds_rewrite_files_but_a_repair_does_not(cluster, tmp_path):  # noqa: F811
+    def build(item):
+        (tmp_path / "table").write_text("whole")
+        return [item]
+
+    def first(value):
+        mark(tmp_path / "begun")
+        until((tmp_path / "may end").is_symlink)
+        return "first"
+
+    values = cluster.persist(build, range(1), live=True)
+    jobs = [cluster.submit(first, operator.add, values), cluster.submit(sum, operator.add, values)]
+    until((tmp_path / "begun").is_symlink)
+    assert cluster._loop.call(lambda: jobs[1].id not in cluster._session.runs and not jobs[1].done())
+    mark(tmp_path / "may end")
+    assert [each.result() for each in jobs] == ["first", 0]
+    sums = cluster.persist(lambda value: mark(tmp_path / "holder", os.getpid()) * 0 + sum(value), values)
+    node_of(int(os.readlink(tmp_path / "holder"))).kill()
+    assert cluster.map_reduce(lambda row: row[1], operator.add, values.zip(sums), timeout=100) == 0

@@ -141,8 +141,10 @@ class Holdings:
         read = [self.kept[series] for series in admit.reads]
         start, stop = admit.values_of((page * admit.page_items, (page + 1) * admit.page_items))
         items = [(start, min(stop, read[0].count))]
-        is_a_repair = self._repair and self._repair.series.id == admit.keeps
-        return read, ranges.intersect(items, self._repair.items) if self._repair and is_a_repair else items
+        return read, ranges.intersect(items, self._repair.items) if self._repair and self.is_a_repair(admit) else items
+
+    def is_a_repair(self, admit: Admit) -> bool:
+        return bool(self._repair and self._repair.series.id == admit.keeps)
 
     def locate(self, read: Iterable[Series], items: Ranges, asker: NodeId) -> list[Source] | None:
         """Parcels that have all those values. None if some are lost, which sets off their repair."""
