@@ -283,3 +283,23 @@ def test_another_such_lock_counts_against_no_item(cluster, tmp_path):  # noqa: F
     until(lambda: not any(each["running"] for node in cluster.status() for each in node.get("jobs", ())))
     node_of(int(os.readlink(tmp_path / "first"))).kill()
     assert job.result() == 0
+
+
+def test_an_item_that_its_dead_node_had_not_reported_is_a_repeat(cluster, tmp_path):  # noqa: F811
+    def convert(item):
+        if item % 2 == 0:
+            mark(tmp_path / f"first {item}", os.getpid())
+            until((tmp_path / "may end").is_symlink)
+        elif (tmp_path / f"shot {item}").exists():
+            (tmp_path / f"shot {item}").write_text("")
+            raise ValueError("the first attempt has removed its input")
+        return item
+
+    job = cluster.submit(convert, operator.add, range(4), rebalance=False)
+    until(lambda: all((tmp_path / f"first {item}").is_symlink() for item in (0, 2)))
+    (tmp_path / "shot 3").write_text("rows")  # as if it had gone on after its last report
+    node_of(int(os.readlink(tmp_path / "first 2"))).kill()
+    mark(tmp_path / "may end")
+    with pytest.raises(ValueError, match="removed its input"):
+        job.result()
+    assert (tmp_path / "shot 3").read_text() == "rows"
