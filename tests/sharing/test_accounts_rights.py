@@ -3,6 +3,7 @@
 import contextlib
 import os
 import secrets
+import signal
 import subprocess
 import sys
 
@@ -100,6 +101,23 @@ def test_a_failed_look_up_is_no_removal(machine, name):
     with changed(machine, name, "", ""):
         assert ben("treefold.Cluster(sys.argv[1]).close()") is None  # Each connection has a look-up.
     assert (ben("call(abs, max)"), node_of(machine, "ben")) == (3, node)
+
+
+def test_a_paused_accounts_node_does_not_hold_up_the_root_nodes_end():
+    impatient = """
+import runpy, sys, treefold._engine.node.account_process as module
+heard = module.AccountProcess._heard
+module.AccountProcess._heard = lambda *args: setattr(module, "MOST_SILENT_S", 5.0) or heard(*args)
+del sys.argv[:3]
+runpy.run_module("treefold", run_name="__main__")
+"""
+    with a_machine() as machine:
+        root = machine.node(*machine.as_account("root"), sys.executable, "-c", impatient, TREEFOLD_KEY=NODES_KEY)
+        assert caller(machine, "ana")("call(abs, max)") == 3
+        (paused,) = root.children()
+        paused.send_signal(signal.SIGSTOP)
+        root.terminate()
+        assert root.wait() == 0
 
 
 def test_a_run_gets_a_new_node_and_is_found_once_its_home_is_back():

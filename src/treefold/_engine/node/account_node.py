@@ -47,7 +47,7 @@ class _Handed(socket.socket):
 class _AccountsNode(Node):
     def __init__(self, terms: Terms, listener: _Handed, stop: Callable[[], None], inspector: Inspector) -> None:
         super().__init__(listener, terms.key, terms.workers, terms.memory, terms.rack, stop, 0, None, inspector)
-        self._stop, self._used_at = stop, self._loop.time()
+        self._stop, self._used_at, self._is_open = stop, self._loop.time(), False
         self._told: Use | None = None
         self._had_runs: bool | None = None
         self._report: asyncio.TimerHandle | None = None
@@ -62,7 +62,7 @@ class _AccountsNode(Node):
         self._starting = self._loop.create_task(self._root.start())
 
     def _opened(self) -> None:
-        self._runtime.on_decided = self._report_soon
+        self._is_open, self._runtime.on_decided = True, self._report_soon
 
     def _heard(self, message: RootSays) -> None:
         if isinstance(message, Roll):
@@ -94,6 +94,9 @@ class _AccountsNode(Node):
 
     def _sweep(self) -> None:
         super()._sweep()
+        self._told = None  # So the next report is sent even if it is the same, as a sign of life.
+        if self._is_open:
+            self._report_soon()
         if self._runtime.clients or self._runs.are_unfinished:
             self._used_at = self._loop.time()
         elif self._loop.time() > self._used_at + IDLE_S:

@@ -17,7 +17,7 @@ import msgspec
 
 from treefold._engine.core.messages import Message
 from treefold._engine.core.node.allowances import Use
-from treefold._engine.core.timings import HANDSHAKE_S
+from treefold._engine.core.timings import HANDSHAKE_S, START_PYTHON_S
 from treefold._engine.node import becoming
 from treefold._engine.node.account_protocol import AccountSays, HasRuns, Terms
 from treefold._engine.node.account_rights import Rights
@@ -29,7 +29,7 @@ from treefold._engine.wire.protocol import AskOverview
 from treefold._libraries.imitation import KINDS_VARIABLES
 from treefold._system.machine import THREAD_VARIABLES
 
-STOP_S = 10.0
+STOP_S, MOST_SILENT_S = 10.0, START_PYTHON_S
 _PASSED_ON = re.compile(
     r"PATH|LANG|LC_\w+|TZ|TMPDIR|LD_LIBRARY_PATH|PYTHON(HOME|PATH|DONTWRITEBYTECODE)|\w+_VISIBLE_DEVICES"
     r"|TREEFOLD_(NODE_GPUS|NO_GUARD)"
@@ -48,7 +48,7 @@ class AccountProcess:
         self.has_answered = threading.Event()
         """Or has ended."""
         self._name, self._on_change, self._loop = name, on_change, asyncio.get_running_loop()
-        self._is_open = False
+        self._is_open, self._silent_s = False, 0.0
         self._sent: dict[type, Message] = {}
         self._questions: deque[asyncio.Future[dict[str, Any]]] = deque()
         # It is never closed by hand: another thread might then send on its number, which could be another account's.
@@ -91,6 +91,14 @@ class AccountProcess:
             self._questions.append(answer)
         return answer
 
+    def note_time(self, seconds: float) -> None:
+        """A paused node would keep its share of the machine, its runs and a drain waiting."""
+        self._silent_s += seconds
+        if self._silent_s > MOST_SILENT_S:
+            _log.warning("ends the node of %s, which has been silent for %.0f s", self._name, self._silent_s)
+            self._silent_s = 0.0
+            self.process.kill()
+
     def stop(self) -> None:
         """It is killed if it does not end by itself."""
         if self._is_open:
@@ -104,7 +112,7 @@ class AccountProcess:
 
     def _heard(self, message: AccountSays) -> None:
         if isinstance(message, Use):
-            self.use = message
+            self.use, self._silent_s = message, 0.0
             self.has_answered.set()
             self._on_change()
         elif isinstance(message, HasRuns):

@@ -204,6 +204,8 @@ class RootNode(Presence):
 
     def _keep_rolls_fresh(self) -> None:
         self._loop.call_later(ROLL_S, self._keep_rolls_fresh)
+        for account in self._accounts.values():
+            account.note_time(ROLL_S)  # Not by the clock, since the whole machine may have been paused.
         self._update_soon()
 
     def _update_soon(self) -> None:
