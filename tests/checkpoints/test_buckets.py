@@ -60,6 +60,13 @@ def test_any_one_request_may_fail(s3, fault):
         assert treefold.read_checkpoint(URL).value == tree((0, 8))
 
 
+def test_another_programs_odd_key_hides_no_save(s3):
+    s3.objects["saved//notes.txt"] = b"notes", 0, {}
+    Driver(URL, 8).finish((0, 2))
+    assert Driver(URL, 8).finish((2, 4), (4, 8)).resumed == [(0, 2)]
+    assert treefold.read_checkpoint(URL).value == tree((0, 8))
+
+
 def test_a_death_at_any_request_keeps_what_was_called_saved(s3):
     for driver, since in each_request(s3, lambda: Driver(URL, 8).finish((0, 1), (1, 2))):
         s3.fate = lambda *_, since=since: "reply lost" if (it := since()) == 0 else "403" if it > 0 else None

@@ -143,6 +143,23 @@ def test_no_secret_stays_on_a_nodes_disk(site, tmp_path, monkeypatch):
         assert printed(site.run("logs", run, machine="laptop").stdout, "answer") == ["7"]
 
 
+def test_a_script_may_set_other_credentials_and_fork(site, tmp_path, monkeypatch):
+    pytest.importorskip("obstore")
+    text = """
+import multiprocessing
+os.environ["AWS_ENDPOINT_URL"] = os.environ["OTHER_ENDPOINT"]
+def line(_):
+    return treefold.map_reduce(abs, operator.add, range(4), checkpoint="saved")
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    print("answer", pool.map(line, [0]), treefold.map_reduce(abs, operator.add, range(5)))
+"""
+    with mock_s3(monkeypatch) as server, mock_s3(monkeypatch) as other:
+        other.fate = lambda *_: "403"
+        site.variables |= server.environment | {"OTHER_ENDPOINT": other.environment["AWS_ENDPOINT_URL"]}
+        row, log = site.outcome(submit_to(site, "s3://bucket/runs", tmp_path, text))
+    assert (row["state"], row["attempt"], printed(log, "answer")) == ("finished", 1, ["[6] 10"]), (row, log)
+
+
 def test_a_run_that_its_store_refuses_says_so_and_can_be_cancelled(site, tmp_path, monkeypatch):
     pytest.importorskip("obstore")
     with mock_s3(monkeypatch) as server, mock_s3(monkeypatch) as renewed:

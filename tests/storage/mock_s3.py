@@ -15,7 +15,7 @@ FAULTS = (*TRANSIENT, "dropped", "reply lost")
 
 
 class MockS3(http.server.ThreadingHTTPServer):
-    """`fate(method, key)` gives one of `FAULTS`, "403", or None for a proper answer. Its one bucket is `bucket`."""
+    """`fate(method, key)` gives one of `FAULTS`, "403", "expired" or None. Its one bucket is `bucket`."""
 
     request_queue_size = 128
 
@@ -23,6 +23,7 @@ class MockS3(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.objects, self.uploads, self.lock = {}, {}, threading.Lock()
         self.fate, self.honours_conditions = lambda method, key: None, True
+        self.may_delete = True
         self.environment = environment_for(self.server_port)
 
 
@@ -72,6 +73,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             return
         if fate == "403":
             status, headers, reply = _error(403, "AccessDenied")
+        elif fate == "expired":
+            status, headers, reply = _error(400, "ExpiredToken")
         elif fate in TRANSIENT:
             status, headers, reply = _error(int(fate), TRANSIENT[fate])
         elif bucket != "bucket":
@@ -93,6 +96,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         objects = self.server.objects
         if "delete" in query:
             keys = re.findall("<Key>(.*?)</Key>", body.decode())
+            if not self.server.may_delete:  # S3 says so with status 200.
+                row = "<Error><Key>{}</Key><Code>AccessDenied</Code><Message>Access Denied</Message></Error>"
+                return 200, {}, f"<DeleteResult>{''.join(map(row.format, keys))}</DeleteResult>".encode()
             for key in keys:
                 objects.pop(key, None)
             rows = "".join(f"<Deleted><Key>{key}</Key></Deleted>" for key in keys)

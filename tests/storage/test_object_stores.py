@@ -123,6 +123,29 @@ def test_with_no_conditional_writes_nobody_takes_over_from_a_paused_caller(bucke
     assert first.exception() is None and (image()[...] == 1).all() and MARK not in image().attrs
 
 
+@pytest.mark.parametrize("s3", ["obstore"], indirect=True)
+def test_one_failed_write_is_no_sign_that_the_store_lacks_conditions(bucket, image):
+    array, faults, marks = image(), [503], set()
+
+    def before(method, key):
+        if method == "PUT" and "/c/" in key:
+            marks.add(takeover.UNFENCED.encode() in bucket.objects["image/zarr.json"])
+        return faults.pop() if method == "PUT" and faults else None
+
+    bucket.before = before
+    store(ones(0), array)
+    assert (marks, faults) == ({False}, [])
+
+
+def test_a_client_with_conditions_turned_off_stores_without_them(zarr, bucket):
+    options = {"client_options": {"allow_http": True}, "region": "here", "conditional_put": "disabled"}
+    client = pytest.importorskip("obstore.store").S3Store(
+        "bucket", endpoint=bucket.url, access_key_id="a", secret_access_key="b", **options
+    )
+    store(ones(0), array := zarr.create_array(zarr.storage.ObjectStore(client), data=7 * ones(0), chunks=CHUNKS))
+    assert (array[...] == 1).all()
+
+
 def test_there_a_failed_call_is_repeated_by_its_process_or_once_its_mark_is_removed(bucket, image, monkeypatch):
     def fail():
         bucket.before = lambda method, key: 403 * (key == "image/c/1/0")

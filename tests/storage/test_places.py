@@ -2,6 +2,10 @@
 
 import itertools
 import os
+import subprocess
+import sys
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -87,6 +91,64 @@ def test_a_refusal_is_not_repeated(s3):
     with pytest.raises(PermissionError, match="AccessDenied"):
         open_store("s3://bucket/runs").list()
     assert len(seen) == 2
+
+
+def test_a_refusal_with_another_status_is_final_too(s3):
+    (store := open_store("s3://bucket/runs")).put("a", b"")
+    s3.may_delete = False
+    with pytest.raises(PermissionError, match="AccessDenied"):
+        store.delete("a")
+    s3.fate = lambda *_: "expired"
+    with pytest.raises(PermissionError, match="ExpiredToken"):
+        store.get("a")
+
+
+def test_an_outage_is_waited_out_from_its_start_and_not_from_the_requests(s3, monkeypatch):
+    def fate(*_):
+        now[0] += 100 if next(serials) == 0 else 1
+        return "400" if now[0] < 110 else None
+
+    (store := open_store("s3://bucket/runs")).put("a", b"")
+    now, serials, s3.fate = [0], itertools.count(), fate
+    monkeypatch.setattr(bucket, "time", type("Clock", (), {"monotonic": lambda: now[0], "sleep": lambda _: None}))
+    store.put("a", b"late")
+    assert store.get("a") == b"late"
+
+
+def test_parts_that_time_out_together_are_sent_in_turn(s3, monkeypatch):
+    def fate(method, key):
+        if method != "PUT":
+            return None
+        if not link.acquire(blocking=False):
+            return "400"
+        time.sleep(0.05)  # what a part takes on this link
+        return link.release()
+
+    monkeypatch.setattr(bucket, "PIECE_BYTES", 1000)
+    link, s3.fate = threading.Lock(), fate
+    (store := open_store("s3://bucket/runs")).put("large", data := os.urandom(12_000))
+    assert store.get("large") == data
+
+
+@pytest.mark.parametrize(
+    "use", ["open_store(URL).list()", "import obstore.store; obstore.store.from_url(URL).list_with_delimiter()"]
+)
+def test_a_fork_that_cannot_use_the_store_says_so(s3, use):
+    script = f"""
+import os, treefold
+URL = "s3://bucket/runs"
+from treefold._stores.places.opening import open_store
+{use}
+if not os.fork():
+    try:
+        open_store(URL).list()
+    except OSError as error:
+        print(error, flush=True)
+    os._exit(0)
+os.wait()
+open_store(URL).list()
+"""
+    assert 'get_context("spawn")' in subprocess.check_output([sys.executable, "-c", script], text=True)
 
 
 @pytest.mark.parametrize("place", ["s3:/bucket/a", "s3://", "http://host/a", "file:///a", "s3://key:secret@bucket/a"])

@@ -33,6 +33,8 @@ from treefold._stores.places.bucket import PIECE_BYTES, Bucket
 from treefold._stores.places.store import Stat
 
 _BUFFER_BYTES, _MOST_CLAIMS = 1 << 20, 4
+ROLL = "treefold-entries"
+"""It has an empty file for each entry with a save, since another program's key can spoil a listing of their folder."""
 
 
 class BucketEntry(Entry):
@@ -169,6 +171,8 @@ class BucketEntry(Entry):
         self.path.delete(name)
 
     def _write_index(self, index: Index) -> str:
+        if self._serial == self._claim:
+            (self.path.parent / ROLL).put(self.path.name, b"")
         name, data = _index_name(self._serial + 1), b"".join(Content(msgspec.to_builtins(index)).pieces)
         claim, self._claim = self._claim, 0  # A write that fails may land yet, so nothing that it names may be deleted.
         if not (claim and self.path.create(name, data)):
@@ -197,6 +201,8 @@ class BucketEntry(Entry):
                 for name in sorted(self._seen, key=self._turn_to_go):
                     if OURS.fullmatch(name) or FLAG.fullmatch(name):
                         self._delete(name)
+                if self._serial > 1:
+                    (self.path.parent / ROLL).delete(self.path.name)
         self.release()
 
     def _turn_to_go(self, name: str) -> tuple[int, str]:

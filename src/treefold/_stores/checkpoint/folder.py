@@ -13,11 +13,11 @@ from typing import NamedTuple
 import msgspec
 
 from treefold._stores.checkpoint import files
-from treefold._stores.checkpoint.bucket_entry import BucketEntry
+from treefold._stores.checkpoint.bucket_entry import ROLL, BucketEntry
 from treefold._stores.checkpoint.entry import ENDED, EXITED, FORMAT, GIVEN_UP_S, NEEDED_BY, Entry, Index, this_build
 from treefold._stores.checkpoint.files import Content, Damaged, NewerFormat, Place, Unreadable
 from treefold._stores.checkpoint.folder_entry import FolderEntry
-from treefold._stores.places.bucket import Bucket
+from treefold._stores.places.bucket import Bucket, OddKey
 from treefold._stores.places.opening import open_store
 from treefold._system.durable_files import exists, sync_folder
 
@@ -35,6 +35,7 @@ class CheckpointFolder:
         """It changes nothing, and raises if a newer release has written there."""
         store = place if isinstance(place, Bucket) else open_store(place)
         self.path: Place = store if isinstance(store, Bucket) else store.path
+        self._is_written = False
         if isinstance(self.path, Bucket):
             with contextlib.suppress(FileNotFoundError):
                 files.check_version(self.path.get(FORMAT), self.path)
@@ -47,6 +48,10 @@ class CheckpointFolder:
             names = self.path.list().folders if isinstance(self.path, Bucket) else sorted(os.listdir(self.path))
         except (FileNotFoundError, NotADirectoryError):
             return []
+        except OddKey:
+            assert isinstance(self.path, Bucket)
+            if not ((names := [*(self.path / ROLL).list().files]) or self._is_written):
+                raise  # An earlier release may have saved there.
         return [entry_at(self.path / name) for name in names if _ENTRY.fullmatch(name)]
 
     def abandoned(self) -> Iterator[tuple[Entry, set[str], set[str]]]:
@@ -73,6 +78,7 @@ class CheckpointFolder:
 
     def new_entry(self) -> Entry:
         """An empty one, which is claimed. It raises `OSError` if the folder cannot be written."""
+        self._is_written = True
         return _new_in_a_bucket(self.path) if isinstance(self.path, Bucket) else _new_on_a_disk(self.path)
 
     def prune(self, compacted: set[Place] | None = None) -> None:

@@ -30,6 +30,7 @@ from treefold._system.durable_files import sync_and_close
 from treefold._system.threads import Threads
 
 _WRITES_AT_ONCE = 10  # as in Zarr
+_MOST_PROBES = 4
 _MOST_CONDITIONAL_BYTES = 64 << 20  # A larger unit has to go in parts, which takes no condition.
 _ENTRY_BYTES, _DOCUMENTS_BYTES = 1 << 10, 16 << 20  # room in a zip
 
@@ -161,11 +162,16 @@ class ZarrStore(Assigned):
                 if self.array.metadata.zarr_format == 3
                 else f"{self._written.path}/.zarray".lstrip("/")
             )
-            version = self.retrying(functools.partial(store.version_of, key))
-            if version and (data := self.retrying(functools.partial(self._read, key))):
-                with contextlib.suppress(OSError):
-                    if not _has_landed(store, key, data, NO_SUCH_VERSION) and _has_landed(store, key, data, version):
+            for _ in range(_MOST_PROBES):  # One error may be the network's. These reads wait out an outage.
+                version = self.retrying(functools.partial(store.version_of, key))
+                if not (version and (data := self.retrying(functools.partial(self._read, key)))):
+                    break
+                with contextlib.suppress(OSError, NotImplementedError):
+                    if _has_landed(store, key, data, NO_SUCH_VERSION):
+                        break
+                    if _has_landed(store, key, data, version):
                         self._versioned = store
+                        break
         return self._versioned is not None
 
     def _write_its_document_again(self) -> None:

@@ -1,8 +1,10 @@
 """Storage decides who drives a run: each start takes the next number, and the lower ones save no more."""
 
+import os
 from dataclasses import dataclass
 from typing import Self
 
+from treefold._stores.places.bucket import Bucket
 from treefold._stores.places.store import Store
 
 
@@ -41,6 +43,9 @@ class Attempt:
     def hold(self) -> None:
         """From now on this process uses a checkpoint only while no later attempt has begun."""
         _held[:] = [self]
+        if isinstance(self.store, Bucket):
+            self.store.pin()  # The script may set another key, for its own data.
+            os.register_at_fork(after_in_child=_held.clear)  # A fork cannot ask. The nodes still refuse it.
 
 
 _held: list[Attempt] = []

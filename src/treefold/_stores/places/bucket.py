@@ -4,12 +4,15 @@ import contextlib
 import datetime
 import errno
 import functools
+import math
 import os
 import re
 import secrets
+import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
+from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from treefold._engine.core.timings import OUTAGE_S, RETRY_S
@@ -22,12 +25,41 @@ _MOST_PIECES = 9_000  # S3 takes 10,000 parts.
 _LEAST_TRIES = 3
 _RETRIES = {"max_retries": 3, "retry_timeout": datetime.timedelta(seconds=OUTAGE_S)}
 """obstore's own, which repeat one part of an upload."""
-_REFUSED = re.compile(r"status code: 40[13]\b")  # obstore has classes for these, but not in a listing.
+_REFUSED = re.compile(r"status code: 40[13]\b|(code: |<Code>)(AccessDenied|ExpiredToken|InvalidToken)")
+"""obstore has classes for some, but not in a listing. S3 refuses a deletion with status 200, and a token with 400."""
+_TIMED_OUT = re.compile(r"timed out|TimedOut|RequestTimeout")
+_PARTS_AT_ONCE = 12  # as in obstore
 _WRITER = "treefoldwriter"  # Azure takes only identifiers.
 
 
 class NoConditionalWrites(OSError):
     """The store lets a create-only write replace an object, or has no such writes."""
+
+
+class OddKey(OSError):
+    """obstore lists no folder in which a name is empty, is `.` or `..`, or has a control character."""
+
+
+@functools.cache
+def _first_process() -> int:
+    return os.getpid()
+
+
+def _note_the_scripts_own_use() -> None:
+    for task in Path("/proc/self/task").glob("*/comm") if "obstore" in sys.modules else ():
+        with contextlib.suppress(OSError):
+            if task.read_bytes().startswith(b"tokio-"):
+                _first_process()
+
+
+os.register_at_fork(before=_note_the_scripts_own_use)
+
+
+def _refuse_a_fork(place: str) -> None:
+    """obstore's threads start once, and a fork has none of them. It would wait for ever, or crash its parent."""
+    if _first_process() != os.getpid():
+        why = 'obstore cannot work in a fork of a process that has used it. Use multiprocessing.get_context("spawn")'
+        raise OSError(errno.ENOTSUP, why, place)
 
 
 class _Client:
@@ -49,13 +81,17 @@ class _Client:
 
         So all is repeated but a refusal. An outage is waited out only if the store has answered before it.
         """
-        deadline, tries = time.monotonic() + OUTAGE_S * self._has_answered, 0
+        _refuse_a_fork(place)
+        deadline, tries = math.inf, 0
         while True:
             try:
                 answer = request()
             except FileNotFoundError as error:
                 raise OSError(errno.ENOENT, _gist(error), place) from None
+            except self.errors.InvalidPathError as error:
+                raise OddKey(errno.EINVAL, _gist(error), place) from None
             except (self.errors.BaseError, _TryAgain) as error:
+                deadline = min(deadline, time.monotonic() + OUTAGE_S * self._has_answered)
                 if _REFUSED.search(str(error)):
                     raise OSError(errno.EACCES, _gist(error), place) from None
                 if (tries := tries + 1) >= _LEAST_TRIES and time.monotonic() >= deadline:
@@ -68,7 +104,7 @@ class _Client:
 
 
 @functools.lru_cache(8)
-def _client_for(url: str, pid: int, environment: object) -> _Client:
+def _client_for(url: str, environment: object) -> _Client:
     """An inversion makes thousands of calls, which share its connections."""
     return _Client(url)
 
@@ -92,7 +128,14 @@ class Bucket(Store):
     def at(cls, url: str) -> Self:
         """It sends no request."""
         url = url.rstrip("/")
-        return cls(url, "", _client_for(url, os.getpid(), frozenset(os.environ.items())))
+        for each in _pinned:
+            if url.startswith(f"{each}/"):
+                return cls(url, f"{each._prefix}{url.removeprefix(f'{each}/')}/", each._client)
+        return cls(url, "", _client_for(url, frozenset(os.environ.items())))
+
+    def pin(self) -> None:
+        """All beside it is reached with its credentials and endpoint from now on, whatever the variables become."""
+        _pinned[:] = [self.parent if self._prefix else self]
 
     def __str__(self) -> str:
         return self.url
@@ -131,12 +174,18 @@ class Bucket(Store):
         """Each is a buffer of bytes. Only a few parts of a large object are copied at a time."""
         size = max(PIECE_BYTES, (nbytes := sum(map(len, pieces))) // _MOST_PIECES)
 
+        at_once = _PARTS_AT_ONCE
+
         def upload(store: Any, key: str) -> None:
+            nonlocal at_once
             parts = (bytes(each[at : at + size]) for each in pieces for at in range(0, len(each), size))
             try:
-                store.put(key, parts, chunk_size=size)
+                store.put(key, parts, chunk_size=size, max_concurrency=at_once)
             except FileNotFoundError as error:  # If its last step has lost its reply, the upload is no longer known.
                 raise _TryAgain(error) from None
+            except self._client.errors.BaseError as error:
+                at_once = 1 if _TIMED_OUT.search(str(error)) else at_once  # They may be sharing a slow link.
+                raise
 
         if nbytes > size:
             self._ask(name, upload)
@@ -187,6 +236,9 @@ class Bucket(Store):
     def delete(self, name: str) -> None:
         with contextlib.suppress(FileNotFoundError):
             self._ask(name, lambda store, key: store.delete(key))
+
+
+_pinned: list[Bucket] = []
 
 
 def _stat(meta: Any) -> Stat:
