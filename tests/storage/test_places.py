@@ -115,19 +115,22 @@ def test_an_outage_is_waited_out_from_its_start_and_not_from_the_requests(s3, mo
     assert store.get("a") == b"late"
 
 
-def test_parts_that_time_out_together_are_sent_in_turn(s3, monkeypatch):
+@pytest.mark.parametrize("was_slow_at_first", [False, True])
+def test_parts_that_would_time_out_together_are_sent_in_turn(s3, monkeypatch, was_slow_at_first):
     def fate(method, key):
         if method != "PUT":
             return None
         if not link.acquire(blocking=False):
-            return "400"
+            return timeouts.append(key) or "400"
         time.sleep(0.05)  # what a part takes on this link
         return link.release()
 
     monkeypatch.setattr(bucket, "PIECE_BYTES", 1000)
-    link, s3.fate = threading.Lock(), fate
+    monkeypatch.setattr(bucket, "_PARTS_S", 0.05 if was_slow_at_first else 1e6)
+    link, timeouts, s3.fate = threading.Lock(), [], fate
     (store := open_store("s3://bucket/runs")).put("large", data := os.urandom(12_000))
-    assert store.get("large") == data
+    assert store.get("large") == data and [*s3.objects] == ["runs/large"]
+    assert not (was_slow_at_first and timeouts)
 
 
 @pytest.mark.parametrize(

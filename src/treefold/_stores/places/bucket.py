@@ -28,7 +28,8 @@ _RETRIES = {"max_retries": 3, "retry_timeout": datetime.timedelta(seconds=OUTAGE
 _REFUSED = re.compile(r"status code: 40[13]\b|(code: |<Code>)(AccessDenied|ExpiredToken|InvalidToken)")
 """obstore has classes for some, but not in a listing. S3 refuses a deletion with status 200, and a token with 400."""
 _TIMED_OUT = re.compile(r"timed out|TimedOut|RequestTimeout")
-_PARTS_AT_ONCE = 12  # as in obstore
+_PARTS_AT_ONCE, _PARTS_S = 12, 15.0
+"""The most, as in obstore, and how long they should take together."""
 _WRITER = "treefoldwriter"  # Azure takes only identifiers.
 
 
@@ -69,7 +70,7 @@ class _Client:
         except ImportError as error:
             raise ImportError(f"{url} needs obstore. Install it with: pip install 'treefold[cloud]'") from error
         self.errors = exceptions
-        self.is_checked = False
+        self.is_checked, self.bytes_per_s = False, 0.0
         self._has_answered = False
         try:
             self.store: Any = store.from_url(url, retry_config=_RETRIES)
@@ -174,7 +175,7 @@ class Bucket(Store):
         """Each is a buffer of bytes. Only a few parts of a large object are copied at a time."""
         size = max(PIECE_BYTES, (nbytes := sum(map(len, pieces))) // _MOST_PIECES)
 
-        at_once = _PARTS_AT_ONCE
+        at_once = self._parts_at_once(size) if nbytes > 2 * size else 2
 
         def upload(store: Any, key: str) -> None:
             nonlocal at_once
@@ -184,13 +185,27 @@ class Bucket(Store):
             except FileNotFoundError as error:  # If its last step has lost its reply, the upload is no longer known.
                 raise _TryAgain(error) from None
             except self._client.errors.BaseError as error:
-                at_once = 1 if _TIMED_OUT.search(str(error)) else at_once  # They may be sharing a slow link.
+                at_once = 1 if _TIMED_OUT.search(str(error)) else at_once  # The link may have slowed down.
                 raise
 
         if nbytes > size:
             self._ask(name, upload)
         else:
             self._ask(name, lambda store, key: store.put(key, b"".join(pieces), use_multipart=False))
+
+    def _parts_at_once(self, size: int) -> int:
+        """On a slow link, too many would all time out together."""
+
+        def probe(store: Any, key: str) -> float:
+            began = time.perf_counter()
+            store.put(key, bytes(PIECE_BYTES), use_multipart=False)
+            return PIECE_BYTES / (time.perf_counter() - began)
+
+        if not self._client.bytes_per_s:
+            top, name = replace(self, _prefix=""), f"probe-{secrets.token_hex(8)}"
+            self._client.bytes_per_s = top._ask(name, probe)
+            top.delete(name)
+        return max(1, min(int(self._client.bytes_per_s * _PARTS_S / size), _PARTS_AT_ONCE))
 
     def create(self, name: str, data: bytes) -> bool:
         self.check()
