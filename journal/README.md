@@ -34,6 +34,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Moving large leaves inside a node](moving-leaves.md)
 - [Getting results out of the workers](storing-results.md)
 - [Handing a result to a caller on the same machine](handing-over-results.md)
+- [Workers' questions to the caller](workers-questions.md)
 
 ## Keeping cores busy
 

@@ -11,6 +11,7 @@ from simulator.scenario import FIRST_WITH_CHURN, MB, Churn, Fault
 from simulator.seeds import try_seed
 from simulator.world import World
 from treefold._engine.core.job.relays import Relays
+from treefold._engine.core.job.standing import Cause
 
 LIGHT = Trial(nodes=4, items=320, partial_mb=1, model_mb=1)
 
@@ -141,6 +142,12 @@ def test_nodes_hand_over_while_their_caller_is_cut_off(kind, on_error):
     away, leave = Fault("cut_driver", "map", 4, 40, (), 0), Fault("terminate", "map", 20, None, (1, 2, 3), 0, 10)
     _, members, _ = play(away, leave, items=128, partial_bytes=MB, kind=kind, on_error=on_error)
     assert on_error or members[0].heard.work.items == 32
+
+
+def test_a_node_that_kept_restarting_is_used_again_once_it_lasts():
+    kills = [Fault("kill", "start", at, 1, (0,), 0) for at in (1, 4, 7)]
+    _, members, _ = play(*kills, nodes=2, items=120, partial_bytes=8)
+    assert Cause.RESTARTING in members[-1].past_causes and members[-1].heard.work.items > 20
 
 
 def test_a_caller_waits_out_a_partition_of_any_length():

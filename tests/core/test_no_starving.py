@@ -53,6 +53,18 @@ def test_a_job_with_nothing_to_run_gives_its_memory_to_one_that_waits():
     assert node.settle(waves=0) == {"waiting": 2}
 
 
+def test_so_does_a_job_that_has_set_the_node_aside_before_it_had_the_inputs(monkeypatch):
+    node = Node(2, 10 * GB)
+    monkeypatch.setattr(node.scheduler, "inputs_ready", lambda *_: None)
+    node.submit("idle", "idle", model_bytes=6 * GB)
+    order(node, "idle", wanted=[])
+    node.decide()
+    node.submit("waiting", "waiting", model_bytes=6 * GB)
+    assert node.admitted() == {"idle"}
+    node.now += YIELD_S + 1
+    assert "waiting" in node.admitted()
+
+
 def test_a_merge_that_lacks_memory_holds_back_other_jobs_maps():
     node = Node(4, 10 * GB)
     node.submit("urgent", "urgent", count=2, item_bytes=6 * GB, priority=5)

@@ -108,6 +108,19 @@ def test_seeds_that_reach_rare_states_keep_every_promise(seed):
     assert try_seed(seed) == ""
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(900064920, id="a recalled node is taken off hold"),
+        pytest.param(175088241, id="a leaving node's link is tested"),
+        pytest.param(408064822, id="a race waits for four times the longest task"),
+        pytest.param(900065025, id="only nodes of another kind have the memory"),
+    ],
+)
+def test_seeds_that_hung_or_failed_keep_every_promise(seed):
+    assert try_seed(seed) == ""
+
+
 @pytest.mark.parametrize("seed", [29406, 38601, 100012363, 100041099, 100045107])
 def test_a_job_does_not_wait_for_ever_on_stuck_nodes(seed):
     assert try_seed(seed) == ""
