@@ -9,6 +9,7 @@ import sys
 import textwrap
 import time
 
+import msgspec
 import pytest
 
 from tests.checkpoints.disks import loop_disk
@@ -207,6 +208,29 @@ def test_a_power_cut_loses_no_file_that_was_put_aside_or_back(tmp_path):
                 subprocess.run([*disk.enter, "sync", "image"], check=True)  # It commits the journal, and no other data.
             disk.cut_the_power()
             disk.reboot()
+
+
+def test_what_is_put_aside_on_another_disk_than_the_stores_is_private_and_unseen(tmp_path):
+    text = """
+        import shutil
+        shutil.rmtree("results")
+        print(os.listdir())
+    """
+    with loop_disk(tmp_path / "disk") as disk:
+        subprocess.run(
+            [*disk.enter, "sh", "-c", "chmod 1777 .; rmdir lost*; mkdir results; : >results/old"], check=True
+        )
+        _, script = start_by_hand(tmp_path / "store", disk.path, text, 1, *disk.enter)
+        assert (script.communicate()[0], script.returncode) == ("[]\n", 0)
+        assert [each.stat().st_mode & 0o777 for each in disk.view.iterdir()] == [0o700]
+
+
+def test_a_restart_after_an_attempt_of_an_earlier_release_is_stopped(tmp_path):
+    record, first = start_by_hand(tmp_path / "store", tmp_path, "print('began')", 1)
+    first.communicate()
+    record.store.put("files/000001-000000009", msgspec.msgpack.encode({"changed": [b"/model"]}))
+    assert start_by_hand(tmp_path / "store", tmp_path, "", 2)[1].communicate()[0] == ""
+    assert (tmp_path / "store-2/stopped").read_text().endswith("it ran under another release of treefold")
 
 
 def test_the_runs_of_a_sweep_share_a_folder(site, tmp_path):

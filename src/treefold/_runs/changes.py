@@ -1,9 +1,9 @@
 """In the tracer of a submitted script: each change to a path is noted before it is made, so that it can be undone."""
 
 import contextlib
+import copy
 import ctypes
 import errno
-import functools
 import os
 import stat
 from collections import Counter
@@ -17,6 +17,7 @@ from treefold._runs.rewinding import ASIDE, Earlier
 from treefold._runs.trails import (
     FILE,
     FOLDER,
+    GONE,
     LOST,
     MISSING,
     OPEN,
@@ -50,11 +51,12 @@ class Changes:
     def change(self, path: str, how: str) -> Trail:
         """The script is about to have it "made", "appended" to, "updated", "emptied" or "unlinked"."""
         trail = self.trail_of(path, state := state_of(path))
-        trail.last = THE_SCRIPT
+        trail.last, trail.closed_as = THE_SCRIPT, ""
         self.counts[path] += 1
         self._notebook.changes += 1
         if how == "appended":
             self._appending.setdefault(path, None)
+            trail.size = OPEN if trail.size == GONE else trail.size
             return trail
         is_the_original = kind_in(trail.before) == kind_in(state) == FILE and not trail.calls
         is_the_original &= not trail.is_replaced or state == trail.before
@@ -76,10 +78,8 @@ class Changes:
         """One that names a single path. A function that this gives is to be told its error number."""
         if not (how := _change_by(call, flags, state_of(path))):
             return None
-        self.change(path, how)
         self._updating.update([path] * (flags & (os.O_ACCMODE | os.O_APPEND) == os.O_RDWR))
-        self._notebook.write_before_a_change()
-        return functools.partial(self._note_outcome, path) if not state_of(path) else None
+        return self._note_all({path: how}, {})
 
     def note_anothers_write(self, path: str) -> None:
         self._appending.update(dict.fromkeys(self._appending.keys() & {path}))
@@ -91,24 +91,54 @@ class Changes:
             if not self.trails[path].stamp and self.trails[path].last == THE_SCRIPT:
                 self.trail_of(path, MISSING).stamp = state_of(path)
 
-    def _note_outcome(self, path: str, error: int) -> None:
-        """Of a call that was to make it. Two runs may ask for one name."""
-        if error == errno.EEXIST and not self.trails[path].before:
-            self.trail_of(path, MISSING).before = UNKNOWN
-            self._notebook.write()
-        elif kind_in(state_of(path)) == FOLDER:
-            self.trail_of(path, MISSING).stamp = stamp_of(path)
-            self._notebook.write()
-
-    def note_move(self, name: str, source: str, target: str, *, keeps_its_name: bool) -> None:
+    def note_move(self, name: str, source: str, target: str, *, keeps_its_name: bool) -> Callable[[int], None]:
         """A folder moves with all that it holds."""
-        if state_of(name := name.rstrip("/")):
-            for each in (each.removeprefix(name) for each in (*paths_below(name), name)):
-                if source and not keeps_its_name:  # A link would share what is written under the new name.
-                    self.change(source + each, "moved" if kind_in(state_of(name + each)) == FILE else "unlinked")
-                if target:
-                    self.change(target + each, "unlinked").size = size_in(state_of(name + each))
-            self._notebook.write_before_a_change()
+        hows, arriving, name = dict[str, str](), dict[str, str](), name.rstrip("/")
+        for each in (*paths_below(name), name) if state_of(name) else ():
+            state, rest = state_of(each), each.removeprefix(name)
+            if source and not keeps_its_name:  # A link would share what is written under the new name.
+                hows[source + rest] = "moved" if kind_in(state) == FILE else "unlinked"
+            if target:
+                hows[target + rest], arriving[target + rest] = "unlinked", state
+        return self._note_all(hows, arriving)
+
+    def _note_all(self, hows: dict[str, str], arriving: dict[str, str]) -> Callable[[int], None]:
+        """A call that fails has changed nothing, so its notes are then withdrawn."""
+        spoilt, appending = (
+            self._earlier.spoilt & hows.keys(),
+            {it: self._appending[it] for it in hows.keys() & self._appending.keys()},
+        )
+        were = {path: copy.copy(self.trail_of(path, state_of(path))) for path in hows}
+        for path, how in hows.items():
+            self.change(path, how)
+        self._notebook.write_before_a_change()
+
+        def returned(error: int) -> None:
+            for path, was in were.items():
+                trail, state = self.trails[path], state_of(path)
+                if error:
+                    self.trails[path] = trail = was
+                    self._earlier.let_go_of_a_link(self._notebook.attempt, path)
+                    if error == errno.EEXIST and not (was.before or was.is_replaced or was.stamp or was.calls):
+                        was.before = UNKNOWN  # Two runs have asked for one name.
+                elif not state:
+                    trail.size = GONE
+                elif path in arriving:
+                    trail.size, trail.closed_as = size_in(arriving[path]), arriving[path]
+                elif kind_in(state) == FOLDER:
+                    trail.stamp = stamp_of(path)
+                else:
+                    continue
+                self.trail_of(path, MISSING)
+            if error:
+                self._earlier.spoilt |= spoilt
+                self._appending |= appending
+            if error or "made" in hows.values():
+                self._notebook.write()
+            elif self._notebook.news.trails:
+                self._notebook.write_if_due()
+
+        return returned
 
     def note_a_use(self, thread: int, call: str, arguments: Sequence[int]) -> None:
         """Of a descriptor. A successor may have moved its file aside."""
@@ -138,7 +168,7 @@ class Changes:
             self.trail_of(path, MISSING).added, trail.last = appending.add(thread, call, arguments), THE_SCRIPT
             self._notebook.write_if_due() if earlier else self._notebook.write_before_a_change()
         elif (trail.size, trail.last) != (OPEN, THE_SCRIPT):
-            self.trail_of(path, MISSING).size, trail.last = OPEN, THE_SCRIPT
+            self.trail_of(path, MISSING).size, trail.last, trail.closed_as = OPEN, THE_SCRIPT, ""
             trail.calls = trail.calls if path in self._appending else dict.fromkeys(trail.calls, LOST)
             self._notebook.write_before_a_change()
 
@@ -147,7 +177,8 @@ class Changes:
             may_write = os.lstat(f"/proc/{thread}/fd/{ctypes.c_int(descriptor).value}").st_mode & stat.S_IWUSR
             trail = self.trails[path]
             if may_write and path not in self._appending and trail.last == THE_SCRIPT:
-                self.trail_of(path, MISSING).size = size_in(state_of(path))
+                self.trail_of(path, MISSING).closed_as = state_of(path)
+                trail.size = size_in(trail.closed_as)
                 self._notebook.write_if_due()
 
 

@@ -5,6 +5,7 @@ No note says that steps have been taken until they have been synced.
 """
 
 import contextlib
+import filecmp
 import glob
 import os
 import re
@@ -22,6 +23,7 @@ from treefold._runs.record import Record
 from treefold._runs.trails import (
     FILE,
     FOLDER,
+    GONE,
     LINK,
     MISSING,
     OPEN,
@@ -67,6 +69,8 @@ class Earlier:
             for path, trail in trails.items():
                 for call in trail.calls:
                     self._outputs[call].append((attempt, path))
+        self.tops: set[str] = set()
+        """The folders that take what is put aside."""
         self._tops, self._unsynced, self._syncer = dict[str, str](), set[str](), Syncer()
 
     def add(self, attempt: int, path: str, trail: Trail) -> None:
@@ -74,7 +78,7 @@ class Earlier:
         self._outputs[trail.last].append((attempt, path))
 
     def move(self, source: str, target: str) -> None:
-        os.makedirs(os.path.dirname(target), exist_ok=True)
+        _make_folders(os.path.dirname(source), os.path.dirname(target))
         os.rename(source, target)
         self._unsynced.update(f"{os.path.dirname(each)}/" for each in (source, target))
 
@@ -85,7 +89,7 @@ class Earlier:
             raise error
 
     def _copy(self, path: str, target: str) -> None:
-        os.makedirs(os.path.dirname(target), 0o700, exist_ok=True)
+        _make_folders(os.path.dirname(path), os.path.dirname(target))
         self.sync(draft := shutil.copy2(path, f"{target}.part"))
         self.move(draft, target)
 
@@ -98,22 +102,29 @@ class Earlier:
         return "" if kind_in(state_of(left)) in (MISSING, FOLDER) else left
 
     def top_for(self, path: str) -> str:
-        """On the path's own file system: in the store, or else in the highest folder that is the user's."""
+        """On the path's own mount: in the store, or else in the highest folder that the user may write to."""
         if (folder := os.path.dirname(path)) not in self._tops:
-            self._tops[folder] = self._find_top_for(path)
+            self._tops[folder] = top = self._find_top_for(path)
+            self.tops.add(top)
         return self._tops[folder]
 
     def _find_top_for(self, path: str) -> str:
-        top, *higher = (each for each in folders_above(path) if os.path.isdir(each))
-        device = os.stat(top).st_dev
-        if os.path.isdir(self._store) and os.stat(self._store).st_dev == device:
-            return f"{self._store}/aside"
-        for folder in higher[:-1]:
-            status = os.stat(folder)
-            if (status.st_dev, status.st_uid, status.st_mode & stat.S_ISVTX) != (device, os.geteuid(), 0):
-                break
-            top = folder
-        return f"{top}/.treefold-{self._run}"
+        mounts = {each: mount for each in folders_above(path) if (mount := _mount_of(each))}
+        own = next(iter(mounts.values()))
+        for folder in reversed(mounts) if own != _mount_of(self._store) else ():
+            if mounts[folder] == own and (folder != "/" or len(mounts) == 1):
+                with contextlib.suppress(OSError):
+                    with contextlib.suppress(FileExistsError):
+                        os.mkdir(top := os.path.join(folder, f".treefold-{self._run}"), 0o700)
+                    if os.lstat(top).st_uid == os.geteuid():
+                        return top
+        return f"{self._store}/aside"
+
+    def let_go_of_a_link(self, attempt: int, path: str) -> None:
+        """The call that was to remove the original has failed, and a later write would reach both."""
+        with contextlib.suppress(OSError):
+            if (status := os.lstat(path)).st_nlink > 1 and _is_at(status, kept := self.aside(attempt, ORIGINAL, path)):
+                os.unlink(kept)
 
     def keep_the_original(self, attempt: int, path: str, how: str) -> None:
         """Before it is changed. If it cannot be kept, a restart finds another file there, and is stopped."""
@@ -121,7 +132,7 @@ class Earlier:
         with contextlib.suppress(OSError):
             if os.path.lexists(kept):
                 return
-            os.makedirs(os.path.dirname(kept), 0o700, exist_ok=True)
+            _make_folders(os.path.dirname(path), os.path.dirname(kept))
             if how != "unlinked" and status.st_size <= MOST_COPIED_BYTES:
                 self._copy(path, kept)
             elif how in ("unlinked", "moved"):
@@ -176,9 +187,12 @@ class Earlier:
 
     def _take_away(self, attempt: int, path: str, trail: Trail) -> None:
         left, now = self.aside(attempt, LEFT, path), state_of(path)
-        if now == trail.before or os.path.lexists(left) or trail.stamp not in ("", now):
+        if trail.size == GONE or os.path.lexists(left) or trail.stamp not in ("", now):
             return
-        if kind_in(trail.before) == FILE and not os.path.lexists(self.aside(attempt, ORIGINAL, path)):
+        if kind_in(trail.before) == FILE:  # What has replaced it may have its size and time.
+            if not os.path.lexists(kept := self.aside(attempt, ORIGINAL, path)) or _is_at(os.lstat(path), kept):
+                return
+        elif now == trail.before:
             return
         # A power cut leaves a file empty.
         if not size_in(now) or trail.size in (OPEN, size_in(now)) or ends_with(path, trail.size, trail.added):
@@ -189,7 +203,8 @@ class Earlier:
         if kind not in (MISSING, UNKNOWN):
             self._unsynced.add(path)
         if not state_of(path) and kind == FOLDER:
-            os.mkdir(path)
+            os.mkdir(path, 0o700)
+        if kind == kind_in(state_of(path)) == FOLDER and trail.is_replaced and state_of(path) != trail.before:
             os.chmod(path, int(rest))
         elif not state_of(path) and kind == LINK:
             os.symlink(bytes.fromhex(rest), os.fsencode(path))
@@ -222,6 +237,30 @@ def _new_folders(trails: dict[str, Trail]) -> Iterator[str]:
             yield path
 
 
+def _make_folders(model: str, folder: str) -> None:
+    """Each has the mode of the one that it stands for, or is private."""
+    if not os.path.isdir(folder):
+        _make_folders(os.path.dirname(model), os.path.dirname(folder))
+        os.makedirs(folder, 0o700, exist_ok=True)
+        if os.path.basename(model) == os.path.basename(folder):
+            os.chmod(folder, stat.S_IMODE(os.stat(model).st_mode) | 0o700)
+
+
+def _mount_of(folder: str) -> tuple[int, str] | None:
+    """A rename crosses neither a device nor a bind mount."""
+    with contextlib.suppress(OSError):
+        descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY)
+        try:
+            return os.fstat(descriptor).st_dev, Path(f"/proc/self/fdinfo/{descriptor}").read_text().split()[5]
+        finally:
+            os.close(descriptor)
+    return None
+
+
+def _is_at(status: os.stat_result, path: str) -> bool:
+    return os.path.samestat(status, os.lstat(path))
+
+
 def _is_a_lock(path: str, trail: Trail) -> bool:
     return trail.is_locked and not size_in(trail.before) and state_of(path).startswith(f"{FILE} 0 ")
 
@@ -251,18 +290,26 @@ def sync_files(record: Record, attempt: int) -> None:
 def tidy_up(record: Record, last: int, *, has_finished: bool) -> None:
     """A restart that ends short of an earlier attempt gives that one's files back, by renames alone."""
     earlier = Earlier(record, notes_in(record.store / "files"))
+    for path in {path for trails in earlier.trails.values() for path in trails}:
+        earlier.top_for(path)
     if has_finished or last == 1:
-        tops = {earlier.top_for(path) for trails in earlier.trails.values() for path in trails}
         for attempt, trails in earlier.trails.items():
             for path, trail in trails.items():
+                with contextlib.suppress(OSError):
+                    os.unlink(earlier.aside(attempt, ORIGINAL, path))
                 is_made_again = path in earlier.trails.get(last, ()) and not trail.is_shared
-                for which in (ORIGINAL, *[LEFT] * is_made_again):
-                    with contextlib.suppress(OSError):
-                        os.unlink(earlier.aside(attempt, which, path))
-        for folder in (each for top in tops for each in (*paths_below(top), top)):
-            with contextlib.suppress(OSError):
-                os.rmdir(folder)
-        return
+                with contextlib.suppress(OSError):
+                    left = earlier.left_by(attempt, path) if is_made_again else ""
+                    if left and (trail.closed_as in ("", state_of(left)) or filecmp.cmp(left, path, shallow=False)):
+                        os.unlink(left)
+    else:
+        _give_back(earlier, last)
+    for folder in (each for top in earlier.tops for each in (*paths_below(top), top)):
+        with contextlib.suppress(OSError):
+            os.rmdir(folder)
+
+
+def _give_back(earlier: Earlier, last: int) -> None:
     reached, settled = earlier.progress.get(last, (0, 0)), set[str]()
     for progress, attempt in sorted(((it, each) for each, it in earlier.progress.items()), reverse=True):
         for path in earlier.trails[attempt].keys() - settled if progress > reached else ():

@@ -40,6 +40,8 @@ class Trail(msgspec.Struct, array_like=True):
     """Those whose items have written it. What each has left is the file's beginning, of that size."""
     is_locked: bool = False
     """While it was empty. If it still is, it is a lock, and other runs must go on finding the same file."""
+    closed_as: str = ""
+    """Its state as the script let go of it. In another it may be somebody else's, and so is never deleted."""
 
 
 class Notes(msgspec.Struct):

@@ -21,6 +21,7 @@ from treefold._guards.evidence.states import (
     LEFT,
     MADE,
     MISSING,
+    NEW,
     OUTPUTS_LINK,
     REMOVED,
     REWRITTEN,
@@ -231,6 +232,8 @@ class MadeFiles:
                 events += _left(real, file, state)
                 if os.path.normpath(file.path) != real:
                     events.append(_link_to(real, file.path))
+            if file.state == MISSING and not is_folder(real):
+                events.append(Event(NEW, real, SPECIAL))
             if is_changed and file.state != MISSING:
                 events.append(Event(REWRITTEN, real, SPECIAL))
             elif real not in still_open and file.state == MISSING and self._may_be_a_cache(real, file):

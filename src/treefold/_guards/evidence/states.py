@@ -68,7 +68,9 @@ JOB = "job"
 """The id of one that has been run for the call."""
 MARKER = "marker"
 """The real path of an empty folder that a task has made. The state is `FOLDER` if a task has found or used it."""
-OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY, TAKEN_OVER, MARKER)
+NEW = "new"
+"""The real path of an output that was missing before this task. Only a submitted script's tracer needs to know."""
+OUTPUTS = (LEFT, ADDED, REMOVED, MADE, TEMPORARY, TAKEN_OVER, MARKER, NEW)
 LOGGED = "logged"
 """The real path of a file to which the caller has written workers' records or prints. The state is an `Addition`."""
 REMOTE = "remote"

@@ -33,6 +33,7 @@ from treefold._guards.evidence.states import (
     MADE,
     MARKER,
     MISSING,
+    NEW,
     OUT_OF_REACH,
     OUTPUTS,
     OUTPUTS_LINK,
@@ -147,7 +148,7 @@ class DataFiles:
         if left := [use._replace(how=LEFT) for use in uses if use.how == TEMPORARY]:
             self._temporary.append((task, left))
         self.earlier_workers.note(uses, task)
-        made = [use for use in uses if use.how in OUTPUTS and use.how not in (TEMPORARY, TAKEN_OVER)]
+        made = [use for use in uses if use.how in OUTPUTS and use.how not in (TEMPORARY, TAKEN_OVER, NEW)]
         if any(use.how in (LEFT, ADDED, REMOTE) for use in uses):
             self.may_have_told_paths = True
         versions = {(use.name, use.state) for use in made}  # Their digests go with them, so that no node takes another.
