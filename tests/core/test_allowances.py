@@ -2,7 +2,11 @@
 
 import random
 
-from treefold._engine.core.node.allowances import Allowance, Allowances, Use
+import pytest
+
+from tests.core.test_sharing_a_node import Node
+from treefold._engine.core.messages import End, Ping
+from treefold._engine.core.node.allowances import Allowance, Allowances, Ask, Use
 
 GB = 1 << 30
 
@@ -25,15 +29,126 @@ def test_accounts_share_equally_what_they_can_use():
     assert (given["ana"].promised_elsewhere, given["ana"].held_elsewhere) == (60 * GB, 20 * GB)
 
 
+def waiting(since, gigabytes):
+    return Use(since, asks=(Ask(0, since, gigabytes * GB, gigabytes * GB),))
+
+
 def test_the_first_in_line_keeps_the_room_that_it_waits_for():
-    given = divide(ana=busy(0, least=60), ben=Use(1, asked_bytes=70 * GB), cy=Use(2, asked_bytes=30 * GB))
-    assert [each.admitted_bytes // GB for each in given.values()] == [60, 40, 0]
+    given = divide(ana=busy(0, least=60), ben=waiting(1, 70), cy=waiting(2, 30))
+    assert [each.granted for each in given.values()] == [set(), set(), set()]
+    given = divide(ana=busy(0, least=30), ben=waiting(1, 70), cy=waiting(2, 30))
+    assert [each.granted for each in given.values()] == [set(), {0}, set()]
 
 
 def test_a_job_that_could_never_fit_holds_up_no_other():
-    persisted = Use(held_bytes=60 * GB, least_bytes=60 * GB)
-    given = divide(ana=persisted, ben=Use(1, asked_bytes=70 * GB), cy=Use(2, asked_bytes=30 * GB))
-    assert given["cy"].admitted_bytes == 30 * GB
+    with_a_full_disk = Use(held_bytes=60 * GB, least_bytes=60 * GB)
+    given = divide(ana=with_a_full_disk, ben=waiting(1, 70), cy=waiting(2, 30))
+    assert (given["ben"].granted, given["cy"].granted) == (set(), {0})
+
+
+def test_the_line_goes_by_the_jobs_that_wait():
+    ana = Use(0, True, 1, GB, GB, GB, asks=(Ask(0, 2, 60 * GB, 60 * GB),))
+    assert [each.granted for each in divide(ana=ana, ben=waiting(1, 60)).values()] == [set(), {0}]
+
+
+def test_persisted_values_make_way_for_their_own_accounts_job_and_for_anothers():
+    persisted = {"held_bytes": 60 * GB, "least_bytes": 60 * GB, "movable_bytes": 60 * GB}
+    assert divide(ana=Use(1, asks=waiting(1, 70).asks, **persisted), ben=Use())["ana"].granted == {0}
+    given = divide(ana=Use(**persisted), ben=waiting(1, 70))
+    assert (given["ana"].kept_bytes, given["ben"].granted) == (30 * GB, set())
+
+
+def test_accounts_take_turns_at_one_gpu():
+    root, holders = Allowances(32, GB, 1, 0), []
+    for now in range(100):
+        has = {name: frozenset({0} if holders[-1:] == [name] else ()) for name in ("ana", "ben")}
+        given = root.divide({name: Use(0, gpus=has[name], least_gpus=1, wanted_gpus=1) for name in has}, now)
+        holders.append(next((name for name, each in given.items() if not each.closed_gpus), None))
+    assert [holders[now] for now in (0, 29, 31, 59, 63, 90)] == ["ana", "ana", "ben", "ben", "ana", "ana"]
+
+
+class Machine:
+    """Accounts' own schedulers, whose messages to and from the root node are late by chance."""
+
+    def __init__(self, seed, names=("ana", "ben", "cy")):
+        self.draw, self.nodes, self.now = random.Random(seed), {name: Node(2, GB) for name in names}, 0.0
+        self.usable = self.nodes[names[0]].scheduler.usable
+        self.root, self.heard, self.paused = Allowances(2, self.usable, 0, 0), dict.fromkeys(names, Use()), set()
+        self.up, self.down = {name: [] for name in names}, {name: [] for name in names}
+        for node in self.nodes.values():
+            node.scheduler.allow(Allowance(0, granted=frozenset(), may_try=False, is_alone=False))
+
+    def step(self):
+        self.now += 0.1
+        for name, node in self.nodes.items():
+            node.now = self.now
+            for _ in range(self.draw.randint(0, len(self.down[name]))):
+                node.scheduler.allow(self.down[name].pop(0))
+            for job in node.scheduler.jobs.keys() - self.paused:
+                node.scheduler.heard(job, Ping([job]), self.now)
+            node.decide()
+            self.up[name].append(node.scheduler.tenancy.use(0))
+            for _ in range(self.draw.randint(0, len(self.up[name]))):
+                self.heard[name] = self.up[name].pop(0)
+        for name, allowance in self.root.divide(self.heard, self.now).items():
+            self.down[name].append(allowance)
+        assert sum(node.scheduler.ledger.pinned_bytes for node in self.nodes.values()) <= self.usable
+
+    def finish_some(self):
+        """Gives the jobs that have ended."""
+        ended = set()
+        for node in self.nodes.values():
+            for run in [run for run in node.runs if self.draw.random() < 0.3]:
+                node.finish(run, 0.1)
+                if run.task.job not in self.paused:
+                    node.scheduler.heard(run.task.job, End(run.task.job, "succeeded"), self.now)
+                    ended.add(run.task.job)
+        return ended
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_jobs_that_each_fit_alone_take_turns_within_the_memory_beside_paused_callers(seed):
+    machine, calls, ended = Machine(seed), set(), set()
+    draw = machine.draw
+    for step in range(1500):
+        if step < 300 and draw.random() < 0.05:
+            job, size = f"job {step}", draw.choice([0.01, 0.3, 0.55, 0.7])
+            machine.nodes[draw.choice([*machine.nodes])].submit(
+                job, job, model_bytes=int(size * machine.usable), count=1
+            )
+            (machine.paused if draw.random() < 0.2 else calls).add(job)
+        machine.step()
+        if (ended := ended | machine.finish_some()) == calls and step >= 300:
+            break
+    assert ended == calls
+
+
+def test_an_item_is_too_large_only_once_other_accounts_have_made_way():
+    machine = Machine(0, ("ana", "ben"))
+    (ana, ben), model = machine.nodes.values(), int(0.35 * machine.usable)
+    for name, node in machine.nodes.items():
+        node.submit(name, name, model_bytes=model, count=1)
+    done = set()
+    for _ in range(300):
+        machine.step()
+        for name, node in machine.nodes.items():
+            for run in [*node.runs] if name not in done else ():
+                node.scheduler.measured(run.worker, int(0.4 * machine.usable))
+                node.decide()
+                if run in node.runs:
+                    node.finish(run)
+                    node.scheduler.heard(name, End(name, "succeeded"), machine.now)
+                    done.add(name)
+        assert not any(job.failure for node in (ana, ben) for job in node.scheduler.jobs.values())
+    assert done == {"ana", "ben"}
+    ana.submit("huge", "huge", model_bytes=model, count=1), ben.submit("other", "other", model_bytes=model, count=1)
+    for _ in range(300):
+        machine.step()
+        for run in ana.runs:
+            ana.scheduler.measured(run.worker, int(0.7 * machine.usable))
+        for run in [*ben.runs]:
+            ben.finish(run)
+    assert ana.scheduler.jobs["huge"].failure.kind == "memory"
 
 
 def test_only_one_tries_a_task_that_does_not_seem_to_fit():

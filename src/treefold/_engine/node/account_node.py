@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 
 from treefold._engine.core.node.allowances import Allowance, Use
-from treefold._engine.core.node.use import use_of
 from treefold._engine.node.account_protocol import CancelFor, HasRuns, Roll, RootSays, Terms
 from treefold._engine.node.daemon import Node
 from treefold._engine.node.inspector import Inspector
@@ -52,7 +51,7 @@ class _AccountsNode(Node):
         self._had_runs: bool | None = None
         self._report: asyncio.TimerHandle | None = None
         gpus = frozenset(range(len(self._runtime.gpus)))
-        self._runtime.allow(Allowance(0, admitted_bytes=0, may_try=False, closed_gpus=gpus))
+        self._runtime.allow(Allowance(0, granted=frozenset(), may_try=False, is_alone=False, closed_gpus=gpus))
         connection = Connection(
             socket.socket(fileno=terms.control_fd), Cipher(terms.secrets[1]), Cipher(terms.secrets[0])
         )
@@ -85,7 +84,7 @@ class _AccountsNode(Node):
 
     def _report_use(self) -> None:
         self._report = None
-        if (use := use_of(self._runtime.scheduler, len(self._runtime.gpus))) != self._told:
+        if (use := self._runtime.scheduler.tenancy.use(len(self._runtime.gpus))) != self._told:
             self._root.send(use)
             self._told = use
         if (has_runs := self._runs.are_unfinished) not in (None, self._had_runs):

@@ -227,7 +227,7 @@ class RootNode(Presence):
                 self._noted_runs[name] = account.has_runs
                 unawaited(self._chores.submit(self._with_runs.note, name, account.has_runs))
         uses = {name: account.use for name, account in self._accounts.items() if account.use}
-        for name, allowance in self._allowances.divide(uses).items():
+        for name, allowance in self._allowances.divide(uses, self._loop.time()).items():
             self._accounts[name].keep_told(allowance)
 
     # Holders of the nodes' key

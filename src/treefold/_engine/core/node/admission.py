@@ -1,8 +1,10 @@
 """Which queued jobs a node takes on. Those that do not fit together wait their turn, and none starves."""
 
+import itertools
 import math
 from collections.abc import Callable
 
+from treefold._engine.core.node.allowances import Ask
 from treefold._engine.core.node.budget import MemoryBudget
 from treefold._engine.core.node.job import NodeJob
 from treefold._engine.core.node.ledger import Ledger, buffer_bytes, least_bytes
@@ -16,7 +18,7 @@ MOST_TASKS_SHARE = 0.5  # beyond this, a job with large tasks runs fewer of them
 class Admission:
     def __init__(self, cores: int, usable: int, ledger: Ledger, budget: MemoryBudget) -> None:
         self._cores, self._usable, self._ledger, self._budget = cores, usable, ledger, budget
-        self._look_at, self._job_count = 0.0, 0
+        self._look_at, self._job_count, self._numbers = 0.0, 0, itertools.count()
 
     def admit_in_turn(
         self, jobs: list[NodeJob], silent: list[NodeJob], admit: Callable[[NodeJob], None], now: float
@@ -25,6 +27,8 @@ class Admission:
 
         `silent` also has the jobs with nothing to run here. They may be waiting for a node that a queued job holds.
         """
+        for job in silent:
+            job.ask = None
         states = {"asked" if job.is_held_back and job not in silent else job.state for job in jobs}
         is_due = now >= self._look_at or len(jobs) != self._job_count
         if not ("asked" in states or ("waiting" in states and is_due)):
@@ -36,6 +40,7 @@ class Admission:
         # A job may pass one that waits only if that one could run beside all that have passed it.
         for_passers = math.inf
         for position, job in enumerate(present):
+            asked, job.ask = job.ask, None
             if job not in chosen and not job.is_held_back:
                 if job.is_queued and job.orders:
                     job.state = "waiting"
@@ -44,12 +49,12 @@ class Admission:
             new = self._ledger.new_bytes(job.keys) + job.unnamed_bytes
             new += buffer_bytes(job.admit) if new else 0
             if job.unnamed_bytes and new + job.working_bytes > self._budget.free_bytes():
-                pass  # its names may show that the blocks are here already
-            elif job.needed_bytes > for_passers or not self._fits(job, active, silent):
+                job.ask = asked  # its names may show that the blocks are here already
+            elif job.needed_bytes > for_passers or not (self._fits(job, active, silent) and self._has_room(job, asked)):
                 job.state = job.state if job.admitted else "waiting"
             elif self._budget.make(new, job, silent):
                 admit(job)
-                for_passers -= job.needed_bytes
+                job.ask, for_passers = None, for_passers - job.needed_bytes
             else:
                 self._look_at = now
                 return job
@@ -59,12 +64,17 @@ class Admission:
         self._look_at, self._job_count = now + LOOK_AGAIN_S, len(jobs)
         return None
 
-    def _is_allowed(self, job: NodeJob, admitted_bytes: float) -> bool:
+    def _has_room(self, job: NodeJob, asked: Ask | None) -> bool:
         """Beside other accounts' jobs. A small one that has room does not wait for the root node's word."""
-        if job.needed_bytes <= min(SMALL_JOBS_SHARE * self._usable, self._budget.free_bytes()):
+        granted = self._budget.allowance.granted
+        if granted is None or job.needed_bytes <= min(SMALL_JOBS_SHARE * self._usable, self._budget.free_bytes()):
             return True
-        nbytes = least_bytes(job.admit) if self._budget.allowance.may_try else job.needed_bytes
-        return self._budget.least_bytes() + nbytes <= admitted_bytes
+        here = max(sum(job.admit.buffer_sizes) - self._ledger.unpinned_bytes(job.keys) - job.unnamed_bytes, 0)
+        least = max(least_bytes(job.admit) - here, 0)
+        if not asked or job.needed_bytes - here > asked.nbytes:
+            asked = Ask(next(self._numbers), job.asked_at, job.needed_bytes - here, least)
+        job.ask = asked
+        return asked.number in granted
 
     def _fits(self, job: NodeJob, active: list[NodeJob], silent: list[NodeJob]) -> bool:
         """A job that is alone may always try. What a silent driver's job holds can go to disk."""
@@ -82,9 +92,6 @@ class Admission:
         if earlier >= CALLERS_A_NODE and sum(other.wanted_cores for other in active) >= self._cores:
             tasks = min(max(other.all_tasks_bytes for other in active), MOST_TASKS_SHARE * self._usable)
             promised += int(tasks) + sum(each.waiting_bytes for each in (job, *active))
-        allowance = self._budget.allowance
-        if allowance.admitted_bytes < math.inf and not self._is_allowed(job, allowance.admitted_bytes):
-            return False
         if not active or promised <= self._usable:
             return True
         nbytes = own + job.working_bytes + job.waiting_bytes

@@ -13,21 +13,40 @@ from treefold._engine.core.messages import Message
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 """An account may claim any, and the sums have to fit into the messages to others."""
+GPU_TURN_S = 30.0  # long beside the seconds that a worker takes to import a library, start CUDA and upload a model
+MOST_ASKS = 32
+
+
+class Ask(Message):
+    """For the room of one job. A number is never used again, so a grant that comes late admits nothing."""
+
+    number: Count
+    since: float
+    nbytes: Count
+    least_bytes: Count
+    """With this it would try, if `nbytes` are not to be had even on an empty node."""
 
 
 class Use(Message):
+    """Work that cannot start, as a silent caller's, counts only for what it holds."""
+
     since: float = inf
     """When its oldest job came."""
     is_running: bool = False
     wanted_cores: Count = 0
     held_bytes: Count = 0
-    """Without what it would give up at once: the cache, and idle workers."""
     least_bytes: Count = 0
     """What it needs to run one task of each admitted job. With none, it is what it holds."""
     wanted_bytes: Count = 0
     """And to run all that it could."""
-    asked_bytes: Count = 0
-    """What a queued job would add to `least_bytes`."""
+    asks: Annotated[tuple[Ask, ...], msgspec.Meta(max_length=MOST_ASKS)] = ()
+    cached_bytes: Count = 0
+    """Beside `held_bytes`, what it would give up at once: the cache, and idle workers."""
+    movable_bytes: Count = 0
+    """Of `least_bytes`, what can go to disk. It is counted only while some job waits."""
+    needs_the_node: bool = False
+    """For the last try of a task that has not fitted."""
+    has_vacated: bool = False
     gpus: frozenset[int] = frozenset()
     """Those that it has workers on, or knows that it may use."""
     least_gpus: Count = 0
@@ -41,10 +60,19 @@ class Allowance(Message):
     """It may always run one task."""
     held_elsewhere: int = 0
     promised_elsewhere: int = 0
-    admitted_bytes: float = inf
-    """How far admissions may raise its `least_bytes`."""
+    cached_elsewhere: int = 0
+    granted: frozenset[int] | None = None
+    """The numbers of its asks. With None it need not ask."""
+    is_crowded: bool = False
+    """Whether a job of any account waits for room."""
+    kept_bytes: float = inf
+    """It moves what it can to disk, until its `least_bytes` are no more."""
+    must_vacate: bool = False
+    """Even the inputs of its jobs that have work go to disk."""
     may_try: bool = True
     """Whether it may start a task that does not seem to fit. The first in line may, while no other runs any."""
+    is_alone: bool = True
+    """Whether the others have given up all that they can."""
     closed_gpus: frozenset[int] = frozenset()
 
     @property
@@ -56,44 +84,82 @@ class Allowances:
     def __init__(self, cores: int, usable: int, gpus: int, node_bytes: int) -> None:
         """Each account's node takes `node_bytes` for itself, and `usable` allows for one."""
         self._cores, self._usable, self._node_bytes = cores, usable, node_bytes
+        self._grants: dict[str, dict[int, int]] = {}
+        """Each counts as taken until its ask is gone. The same report has that job in `least_bytes`, if anywhere."""
         self._all_gpus = frozenset(range(gpus))
         self._gpus: dict[str, set[int]] = {}
+        self._gpu_line: dict[str, float] = {}
+        """In order, each with when its turn began."""
 
-    def divide(self, uses: Mapping[str, Use]) -> dict[str, Allowance]:
-        line = dict(sorted(uses.items(), key=lambda each: (each[1].since, each[0])))
+    def divide(self, uses: Mapping[str, Use], now: float = 0.0) -> dict[str, Allowance]:
+        line = dict(sorted(uses.items(), key=lambda each: (not each[1].needs_the_node, each[1].since, each[0])))
         active = {account: use for account, use in line.items() if use.since < inf}
         for_nodes = self._node_bytes * (len(uses) - 1)
         held, running = sum(use.held_bytes for use in uses.values()), sum(use.is_running for use in uses.values())
-        ceilings = self._ceilings(line, self._usable - for_nodes)
+        cached = sum(use.cached_bytes for use in uses.values())
+        kept = self._grant(line, self._usable - for_nodes)
+        granted = {account: sum(grants.values()) for account, grants in self._grants.items()}
+        wanted = {account: use.wanted_bytes + granted[account] for account, use in uses.items()}
         idle = sum(use.held_bytes for account, use in uses.items() if account not in active)
-        share = _equal_share(self._usable - for_nodes - idle, (use.wanted_bytes for use in active.values()))
+        share = _equal_share(self._usable - for_nodes - idle, map(wanted.__getitem__, active))
         promised = {
-            account: max(use.held_bytes, use.least_bytes, min(use.wanted_bytes, share)) for account, use in uses.items()
+            account: max(use.held_bytes, use.least_bytes + granted[account], min(wanted[account], share))
+            for account, use in uses.items()
         }
         all_promised = sum(promised.values())
-        first = min(active, key=lambda account: not active[account].wanted_cores, default=None)
-        self._move_gpus(line)
+        first = min(active, key=lambda it: not (uses[it].wanted_cores or uses[it].needs_the_node), default=None)
+        is_wanted_whole = first is not None and uses[first].needs_the_node
+        present = {name for name, use in uses.items() if use.held_bytes + use.cached_bytes and not use.has_vacated}
+        is_crowded = any(len(use.asks) > len(self._grants[account]) for account, use in uses.items())
+        self._take_turns_at_gpus(line, now)
         return {
             account: Allowance(
                 _equal_share(self._cores, [self._cores, *(it.wanted_cores for it in active.values() if it is not use)]),
-                for_nodes + held - use.held_bytes,
-                for_nodes + all_promised - promised[account],
-                ceilings[account] if len(uses) > 1 else inf,
-                running == use.is_running and first in (None, account),
-                self._all_gpus - self._gpus[account],
+                held_elsewhere=for_nodes + held - use.held_bytes,
+                promised_elsewhere=for_nodes + all_promised - promised[account],
+                cached_elsewhere=cached - use.cached_bytes,
+                granted=frozenset(self._grants[account]) if len(uses) > 1 else None,
+                is_crowded=is_crowded or is_wanted_whole,
+                kept_bytes=kept.get(account, inf),
+                must_vacate=is_wanted_whole and account != first,
+                may_try=running == use.is_running and first in (None, account),
+                is_alone=present <= {account} and first in (None, account),
+                closed_gpus=self._all_gpus - self._gpus[account],
             )
             for account, use in uses.items()
         }
 
-    def _ceilings(self, line: dict[str, Use], usable: int) -> dict[str, int]:
-        """The first in line keeps the room that others' jobs leave until it is enough, unless it never would be."""
-        ceilings = {account: use.least_bytes for account, use in line.items()}
-        room = max(usable - sum(ceilings.values()), 0)
-        at_most = usable - sum(use.least_bytes for use in line.values() if not use.wanted_bytes)
-        for account, use in sorted(line.items(), key=lambda each: each[1].asked_bytes > at_most):
-            ceilings[account] += (given := min(use.asked_bytes, room))
-            room -= given
-        return ceilings
+    def _grant(self, uses: dict[str, Use], usable: int) -> dict[str, int]:
+        """In the order in which the jobs came. The first that waits keeps the room that is left until it is enough.
+
+        Gives the `kept_bytes` of the accounts that can make up the rest at once.
+        """
+        self._grants = {
+            account: {ask.number: old[ask.number] for ask in use.asks if ask.number in old}
+            for account, use in uses.items()
+            for old in [self._grants.get(account, {})]
+        }
+        room = usable - sum(use.least_bytes + sum(self._grants[account].values()) for account, use in uses.items())
+        asks = ((ask, name) for name, use in uses.items() for ask in use.asks if ask.number not in self._grants[name])
+        for ask, account in sorted(asks, key=lambda each: each[0].since):
+            others = {name: use for name, use in uses.items() if name != account}
+            at_most = usable - sum(it.least_bytes - it.movable_bytes for it in others.values() if not it.wanted_bytes)
+            if (nbytes := ask.nbytes if ask.nbytes <= usable else ask.least_bytes) > at_most:
+                continue
+            if (short := nbytes - room - uses[account].movable_bytes) > 0:
+                return _shed(short, others)
+            self._grants[account][ask.number], room = nbytes, room - nbytes
+        return {}
+
+    def _take_turns_at_gpus(self, line: dict[str, Use], now: float) -> None:
+        """An account goes last once it has had a device for a turn."""
+        wanting = [account for account, use in line.items() if use.least_gpus]
+        turns = {account: self._gpu_line.get(account, inf) for account in (*self._gpu_line, *wanting)}
+        for account in [account for account, began in turns.items() if began + GPU_TURN_S <= now]:
+            del turns[account]
+            turns[account] = inf
+        self._move_gpus({account: line[account] for account in (*turns, *line) if account in line})
+        self._gpu_line = {it: min(turns[it], now) if self._gpus[it] else inf for it in turns if it in wanting}
 
     def _move_gpus(self, line: dict[str, Use]) -> None:
         """A device passes to another account only once the last has said that it has let go of it."""
@@ -112,6 +178,15 @@ class Allowances:
         if any(len(own) < due[account] for account, own in self._gpus.items()):
             for account, own in self._gpus.items():
                 own.difference_update(sorted(own & line[account].gpus)[: max(len(own) - due[account], 0)])
+
+
+def _shed(nbytes: int, uses: dict[str, Use]) -> dict[str, int]:
+    """Nothing unless that is enough. The last in line go first."""
+    kept = {}
+    for account, use in reversed(uses.items()):
+        if nbytes > 0 and use.movable_bytes:
+            kept[account], nbytes = use.least_bytes - min(nbytes, use.movable_bytes), nbytes - use.movable_bytes
+    return kept if nbytes <= 0 else {}
 
 
 def _equal_share(total: int, wants: Iterable[int]) -> int:

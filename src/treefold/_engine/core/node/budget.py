@@ -57,17 +57,22 @@ class MemoryBudget:
         idle = self._interpreters.idle_bytes() + sum(map(_PRIVATE_BYTES, self._workers.idle()))
         return self.used_bytes() - self._ledger.cached_bytes - idle
 
-    def least_bytes(self) -> int:
-        """Enough for one task of each admitted job."""
-        tasks = sum(max(job.working_bytes, job.task_bytes) for job in self._jobs.values() if job.admitted)
-        return self._ledger.pinned_bytes + self._ledger.value_bytes + self.unnamed_bytes() + tasks
+    def least_bytes(self, working: Iterable[NodeJob]) -> int:
+        """Enough for one task of each of those jobs."""
+        tasks = sum(max(job.working_bytes, job.task_bytes) for job in working)
+        held = self._ledger.pinned_bytes + self._ledger.value_bytes + self._spilling_bytes
+        return held + self.unnamed_bytes() + tasks
+
+    def wants_it_all(self, job: NodeJob) -> bool:
+        """For the last try of a task that has not fitted."""
+        return job.stopped is not None and job.worker_bytes >= self._usable
 
     @property
     def _most_bytes(self) -> int:
         return self._usable - self.allowance.held_elsewhere
 
     def unused_bytes(self) -> int:
-        return self._most_bytes - self.used_bytes()
+        return self._most_bytes - self.allowance.cached_elsewhere - self.used_bytes()
 
     def free_bytes(self) -> int:
         """What is neither used nor promised."""
@@ -99,9 +104,10 @@ class MemoryBudget:
 
     def leave_room_for_reuse(self) -> None:
         """Freed results keep their pages only in free memory, and that saves more than old inputs do."""
-        if self.allowance.is_shared and (short := int(SPARED_SHARE * self._usable) - self.free_bytes()) > 0:
+        spared = int(SPARED_SHARE * self._usable) + self.allowance.cached_elsewhere
+        if self.allowance.is_shared and (short := spared - self.free_bytes()) > 0:
             self._ledger.evict(short)
-            self.reclaim(-self.free_bytes())
+            self.reclaim(self.allowance.cached_elsewhere - self.free_bytes())
         if self._ledger.cached_bytes:
             foldings = (job.folding for job in self._jobs.values() if job.folding.running)
             wanted = max((2 * each.slots * each.sizing.mapped_bytes for each in foldings), default=0)
@@ -254,14 +260,14 @@ class MemoryBudget:
 
     def is_far_from_full(self) -> bool:
         most_bytes = self.used_bytes() + len(self._workers.busy) * MOST_STOPPING_BYTES
-        return not self._has_paused and most_bytes <= self._most_bytes
+        return not self._has_paused and most_bytes <= self._most_bytes - self.allowance.cached_elsewhere
 
     def stop_overflow(self, now: float) -> tuple[WorkerState, str] | None:
         """Stop tasks until the rest fit. Returns a worker whose task can never fit here, and why."""
         if self.is_far_from_full():
             return None
         self._interpreters.reclaim(self.used_bytes() + self._stopping_bytes() - self._most_bytes)
-        if self.unused_bytes() < 0:
+        if self.used_bytes() > self._most_bytes:
             self._workers.end_all(lambda worker: worker.ending and worker.rise_bytes > NOISE_BYTES, patience_s=0)
         hopeless = self._stop_the_largest() if self._overflow() > 0 else None
         self._pause_growth(now)
@@ -282,8 +288,9 @@ class MemoryBudget:
         alive = [worker for worker in self._workers.all.values() if not worker.ending]
         rising = [worker for worker in alive if worker.task and worker.rise_bytes > NOISE_BYTES]
         ahead = sum(min(STOPPING_TICKS * worker.rise_bytes, MOST_STOPPING_BYTES) for worker in rising)
-        is_leaving = self._leaving_bytes() > 0
-        for worker in rising if is_leaving and self.used_bytes() + ahead > self._most_bytes else ():
+        is_full = ahead > self.unused_bytes()
+        is_leaving = self._leaving_bytes() > 0 or (is_full and self.allowance.cached_elsewhere > 0)
+        for worker in rising if is_leaving and is_full else ():
             worker.paused_at = min(worker.paused_at, now)
         for worker in alive:
             worker.paused_at = worker.paused_at if is_leaving else inf
@@ -312,7 +319,8 @@ class MemoryBudget:
         had_it_all &= not any(each.admitted and each.folding.shelf.is_in_striped_round for each in self._jobs.values())
         had_it_all &= self.allowance.may_try
         is_too_large = sum(job.admit.buffer_sizes) + grown > self._usable and not culprit.task.is_divisible
-        if culprit.is_frugal and (is_too_large or (had_it_all and culprit.promised_bytes >= self._usable)):
+        was_the_last_try = had_it_all and culprit.promised_bytes >= self._usable and self.allowance.is_alone
+        if culprit.is_frugal and (is_too_large or was_the_last_try):
             return culprit, self.explain(job, culprit.task, grown + self._shared_bytes(job, culprit.task))
         if had_it_all or is_too_large:  # All else is spilled before its last try.
             job.stopped, job.worker_bytes, job.need.is_frugal = culprit.task.span, self._usable, True
@@ -370,12 +378,17 @@ class MemoryBudget:
             self._begin_spill(nbytes, values, set(), needy)
         return self.spill is not None
 
-    def _spill(self, nbytes: int, resting: list[NodeJob], needy: NodeJob, is_last_resort: bool) -> bool:
+    def spill_for_another_account(self, nbytes: int, resting: list[NodeJob]) -> None:
+        self._begin_spill(nbytes, self._store.resting(self._jobs.values()), set(), None)
+        if not self.spill:
+            self._spill(nbytes, resting, None, is_last_resort=False)
+
+    def _spill(self, nbytes: int, resting: list[NodeJob], needy: NodeJob | None, is_last_resort: bool) -> bool:
         for job in resting:
             if job.folding.shelf.is_in_striped_round:  # Its driver is silent.
                 job.folding.shelf.set_round(None)
         values = [value for job in resting for value in job.folding.peak.resting_values()]
-        blocks_of = {job.id for job in resting} - {needy.id}
+        blocks_of = {job.id for job in resting if job is not needy}
         self._begin_spill(nbytes, values, blocks_of, needy, is_last_resort)
         self._is_spilling_inputs = self.spill is not None
         return self.spill is not None
@@ -385,12 +398,14 @@ class MemoryBudget:
         nbytes: int,
         values: list[ValueId],
         blocks_of: set[JobId],
-        needy: NodeJob,
+        needy: NodeJob | None,
         is_last_resort: bool = False,
         is_optional: bool = False,
     ) -> None:
-        if needy.has_met_a_full_disk and not is_last_resort:
+        if needy and needy.has_met_a_full_disk and not is_last_resort:
             return
         before = self._ledger.used_bytes
-        self.spill = self._ledger.spill(nbytes, values, blocks_of, needy.id, is_last_resort, is_optional)
+        self.spill = self._ledger.spill(
+            nbytes, values, blocks_of, needy.id if needy else "", is_last_resort, is_optional
+        )
         self._spilling_bytes = before - self._ledger.used_bytes

@@ -233,6 +233,8 @@ class Dispatch:
             return False
         if step.kind == "map" and self._is_another_accounts_turn(job):
             return False
+        if self._budget.wants_it_all(job) and not self._budget.allowance.is_alone:
+            return False
         warm = choice.worker if choice else self._workers.warm_for(job)
         # A used worker may be the cause of a failure.
         if warm and (job.folding.is_retry(step) or warm.is_frugal != job.need.is_frugal):

@@ -7,11 +7,11 @@ device passes to another caller only by the end of a worker, which costs the nex
 from collections.abc import Iterable
 from math import ceil, inf
 
+from treefold._engine.core.node.allowances import GPU_TURN_S
 from treefold._engine.core.node.job import NodeJob
 from treefold._engine.core.node.shares import NO_WORK_S
 from treefold._engine.core.node.workers import WorkerState, WorkerTable
 
-GPU_TURN_S = 30.0  # long beside the seconds that a worker takes to import a library, start CUDA and upload a model
 _ROUNDING = 1e-9
 
 
