@@ -21,7 +21,7 @@ from examples.seismic.tti import AnisotropicWaveSolver
 import treefold
 from benchmarks.figures import positive, spread
 
-WAYS = ("dask", "cached", "prebuilt", "checkpoint")
+WAYS = ("dask", "live", "prebuilt", "checkpoint")
 SHAPE, RECEIVERS, WARMING_CALLS = (40, 40, 30), 100, 2
 SOURCES = [(x, y, 20) for x in (100, 300, 500, 700) for y in (150, 400, 650)]
 configuration["log-level"] = "ERROR"
@@ -71,12 +71,14 @@ def start(way, stack, workers, solver, folder, shots):
 
         return lambda velocity: sum(client.gather([submit(velocity, shot) for shot in shots]))
     cluster = stack.enter_context(treefold.Cluster.local(1, workers))
-    if way == "cached":
-        fn, options = gradient_with_the_cached_solver, {"scratch": [cached_solver]}
-    else:
-        fn, options = functools.partial(gradient, solver), {"scratch": [solver]}
-    options |= {"checkpoint": f"{folder}/saved"} if way == "checkpoint" else {}
     stack.callback(lambda: print(f"\n{way}: {cluster.last_report}"))
+    if way == "live":  # The shots that a worker builds share one solver.
+        solvers = cluster.persist(lambda shot: (cached_solver(), shot), shots, live=True, scratch=[cached_solver])
+        return lambda velocity: cluster.map_reduce(
+            lambda row: gradient(row[0], velocity, path, row[1]), np.add, solvers, scratch=[solvers]
+        )
+    fn, options = functools.partial(gradient, solver), {"scratch": [solver]}
+    options |= {"checkpoint": f"{folder}/saved"} if way == "checkpoint" else {}
     return lambda velocity: cluster.map_reduce(functools.partial(fn, velocity, path), np.add, shots, **options)
 
 

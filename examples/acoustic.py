@@ -104,20 +104,20 @@ def ricker(frequency, samples):
     return (1 - 2 * phase) * np.exp(-phase)
 
 
-cached_solver = functools.cache(Solver)  # building one takes seconds, so each process keeps its own
+cached_solver = functools.cache(Solver)  # building one takes seconds, so each worker does so once in a call
 WORK_SPACE = [cached_solver]  # every shot overwrites a solver's fields before it reads them
 
 
-def solver_for(velocity, shot, born=False):
-    return cached_solver(velocity[shot.columns].shape, *shot.traces.shape, born)
+def solver_for(velocity, shot, born=False, make=cached_solver):
+    """It serves all shots of a survey. A script of many calls passes `make=Solver`, and captures what it gets."""
+    return make(velocity[shot.columns].shape, *shot.traces.shape, born)
 
 
-def misfit_and_gradient(velocity, shot, frequency, change=None):
+def misfit_and_gradient(solver, velocity, shot, frequency, change=None):
     """Half the squared residual, and its gradient with respect to squared slowness in `shot.columns`.
 
     With a `change` to the squared slowness, the traces are set against the waves that it scatters.
     """
-    solver = solver_for(velocity, shot, born=change is not None)
     if change is not None:
         solver.change.data[:] = np.pad(change[shot.columns], BORDER)
     residual = solver.forward(velocity, shot, frequency) - shot.traces

@@ -2,7 +2,7 @@
 
 import numpy as np
 import survey
-from acoustic import WORK_SPACE, misfit_and_gradient
+from acoustic import Solver, misfit_and_gradient, solver_for
 from scipy.optimize import Bounds, minimize
 
 import treefold
@@ -17,6 +17,7 @@ true, start = survey.read_velocity(options)
 segy = options.out / "inversion.sgy"
 survey.write_survey(segy, true, FREQUENCY, options)
 shots = list(survey.read_shots(segy))
+solver = solver_for(start, shots[0], make=Solver)  # built once here, since a cached one would be built in each call
 
 # The optimizer's unknowns are changes to the velocity, scaled up with depth and held at zero in the water.
 scale = np.linspace(0, 1, true.shape[1]) * ~survey.is_water(true)
@@ -30,10 +31,10 @@ def objective(x):
     velocity = velocity_at(x)
 
     def one_shot(shot):
-        misfit, gradient = misfit_and_gradient(velocity, shot, FREQUENCY)
+        misfit, gradient = misfit_and_gradient(solver, velocity, shot, FREQUENCY)
         return misfit, treefold.Window(gradient, offset=(shot.columns.start, 0), shape=velocity.shape)
 
-    misfit, gradient = options.map_reduce(one_shot, treefold.add, shots, scratch=WORK_SPACE)
+    misfit, gradient = options.map_reduce(one_shot, treefold.add, shots, scratch=[solver])
     print(f"misfit {misfit!r}, gradient digest {survey.digest(gradient)}", flush=True)
     return misfit, (gradient * -2 / velocity**3 * scale).ravel()
 

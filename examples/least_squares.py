@@ -4,7 +4,7 @@ import dataclasses
 
 import numpy as np
 import survey
-from acoustic import WORK_SPACE, misfit_and_gradient, solver_for
+from acoustic import WORK_SPACE, Solver, misfit_and_gradient, solver_for
 from scipy.optimize import minimize
 
 import treefold
@@ -31,6 +31,7 @@ else:
 # The optimizer's unknowns are changes to the squared slowness, scaled up with depth and held at zero in the water.
 scale = np.linspace(0, 1, true.shape[1]) * ~survey.is_water(true) / smooth**2
 images = []
+solver = solver_for(smooth, reflections[0], born=True, make=Solver)  # built once here, for all iterations
 
 
 def change_at(x):
@@ -41,10 +42,10 @@ def objective(x):
     change = change_at(x)
 
     def one_shot(shot):
-        misfit, gradient = misfit_and_gradient(smooth, shot, FREQUENCY, change)
+        misfit, gradient = misfit_and_gradient(solver, smooth, shot, FREQUENCY, change)
         return misfit, treefold.Window(gradient, offset=(shot.columns.start, 0), shape=smooth.shape)
 
-    misfit, gradient = options.map_reduce(one_shot, treefold.add, reflections, scratch=WORK_SPACE)
+    misfit, gradient = options.map_reduce(one_shot, treefold.add, reflections, scratch=[solver])
     print(f"misfit {misfit!r}, gradient digest {survey.digest(gradient)}", flush=True)
     return misfit, (gradient * scale).ravel()
 

@@ -4,7 +4,7 @@ import operator
 
 import numpy as np
 import survey
-from acoustic import WORK_SPACE, misfit_and_gradient
+from acoustic import WORK_SPACE, misfit_and_gradient, solver_for
 from scipy.ndimage import laplace
 
 import treefold
@@ -20,7 +20,7 @@ model = treefold.stream(smooth)  # a shot begins once its own columns have reach
 
 def migrate(shot):
     # The smooth model explains the direct wave, so what is left to migrate is the reflections.
-    _, image = misfit_and_gradient(model, shot, FREQUENCY)
+    _, image = misfit_and_gradient(solver_for(model, shot), model, shot, FREQUENCY)
     return treefold.Window(image, offset=(shot.columns.start, 0), shape=model.shape)
 
 
