@@ -99,7 +99,8 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Caveats](caveats.md)
 - [Finding impure functions without slowing pure ones](impure-functions.md)
 - [A cached function runs in each worker, and all must agree](cached-functions.md)
-- [A cache's entry lasts while all that it used is unchanged](lasting-caches.md)
+- [A cache's entry lasts while all that it used is unchanged](lasting-caches.md), which [lost](what-lasts-between-calls.md)
+- [State lasts between calls only where the user has named it](what-lasts-between-calls.md)
 - [Users' modules: ship the files, then lay the caller's state over the import](users-modules.md)
 - [A module that only workers import binds its worker to one call](modules-that-only-workers-import.md)
 - [Code that a loop would not run runs under the tracer](code-that-runs-again.md)

@@ -1,5 +1,7 @@
 # A cache's entry lasts while all that it used is unchanged
 
+[This design was removed](what-lasts-between-calls.md). Commit 9f12bb3f has it.
+
 **Problem.** At e7ff702b a worker's caches ended with each call. That was the cure for [stale entries](cached-functions.md), but inversions repeat the call. A study timed these on six cores, in seconds an iteration:
 
 | Program | Dask | e7ff702b |

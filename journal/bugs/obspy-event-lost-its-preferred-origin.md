@@ -6,10 +6,8 @@
 
 **Cause.** ObsPy's `ResourceIdentifier.__setstate__` gives each copy another key, and its pickle has an address.
 
-**Fix.** A reducer sends an identifier without its links, and keys it by its id. The event then binds it as it loads.
+**Fix.** A reducer sends an identifier without its addresses, and with the object that it refers to. The first version left the binding to the event, and a tester showed that an arrival beside a lone origin then lost its pick.
 
-**Still open.** An identifier whose object does not travel with it, such as an arrival's pick beside a lone origin, finds nothing in a worker.
-
-**Cost.** None.
+**Cost.** An origin brings its arrivals' picks.
 
 **Test.** `tests/answers/test_edits_and_libraries.py`.

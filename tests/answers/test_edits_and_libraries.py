@@ -52,6 +52,29 @@ PROGRAMS = {
         assert cluster.map_reduce(depth, operator.add, read) == 30
     assert [*map(depth, cluster.imap(lambda event: event.copy(), events))] == [10, 20] == [*map(depth, events)]
     """,
+    "an arrival's pick": """
+    # needs: obspy
+    from obspy import UTCDateTime
+    from obspy.core.event import Arrival, Event, Origin, Pick
+    picks = [Pick(time=UTCDateTime(time)) for time in (1, 2)]
+    events = [Event(picks=[each], origins=[Origin(arrivals=[Arrival(pick_id=each.resource_id.id)])]) for each in picks]
+    time_of = lambda origin: origin.arrivals[0].pick_id.get_referred_object().time.timestamp
+    assert cluster.map_reduce(time_of, operator.add, [each.origins[0] for each in events]) == 3
+    """,
+    "a Devito function that an item returns": """
+    # needs: devito
+    from devito import Function, Grid
+    grid = Grid((100, 100))
+    log = functools.cache(lambda: open("shots.log", "a"))  # To close it, the worker collects garbage.
+    def gradient(shot):
+        function = Function(name="gradient", grid=grid)
+        function.data[:] = shot + 1
+        print(shot, file=log())
+        return [function]
+    for _ in range(2):
+        with treefold.Cluster.local(1, 1) as new:
+            assert [each.data.sum() for each in new.map_reduce(gradient, operator.add, range(2))] == [10_000, 20_000]
+    """,
     "SEG-Y headers": """
     # needs: obspy segyio
     import obspy, segyio
@@ -89,7 +112,7 @@ PROGRAMS = {
     import matplotlib.pyplot as plt, pandas
     def width(begin):
         return cluster.map_reduce(lambda _: (begin(), plt.plot([0, 1]), plt.gcf().get_figwidth())[2], max, range(2))
-    assert width(plt.clf) == 6.4
+    assert width(lambda: plt.figure(figsize=(5, 3))) == 5 and width(int) == 6.4
     plt.figure("section", figsize=(12, 3))
     for begin in (plt.clf, lambda: plt.figure(1), lambda: plt.figure("section"), lambda: pandas.Series([1]).plot()):
         with raises(treefold.ImpureFunction, "open in your own process"):

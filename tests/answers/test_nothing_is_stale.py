@@ -102,7 +102,9 @@ PROGRAMS = {
     fn = functools.cache(lambda shot: slowly(pandas.Series([6000]).geo.arrival))
     """,
     "a frozen object's identity": """
-    Station = dataclasses.make_dataclass("Station", ["x"], frozen=True)
+    @dataclasses.dataclass(frozen=True)
+    class Station:
+        x: int
     stations = [Station(0), Station(1)]
     nearest = functools.cache(lambda: slowly(stations[0]))
     fn = lambda shot: (nearest() is stations[0]) * 6000 / earth.VELOCITY
@@ -184,6 +186,18 @@ PROGRAMS = {
         return kernel(offset)
     # main
     options = {"scratch": True}
+    """,
+    "a kernel's table in a tensor in scratch": KERNELS
+    + """
+    # needs: torch
+    import torch
+    slowness = (work := torch.zeros(4, dtype=torch.float64)).numpy()
+    kernel = numba.njit(lambda offset: offset * slowness[0])
+    def arrival(offset):
+        work[:] = 1 / earth.VELOCITY
+        return kernel(offset)
+    # main
+    options = {"scratch": [kernels.work]}
     """,
     "an overload's variable": KERNELS
     + """

@@ -2,7 +2,6 @@
 
 import functools
 import sys
-import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -32,8 +31,6 @@ class _Adapted:
     def __init__(self, pyplot: Any, callers: Callable[[], list[int | str]]) -> None:
         self._plain = {name: getattr(pyplot, name) for name in self.NAMES}
         self._open, self._callers, self._depth = pyplot._pylab_helpers.Gcf, callers, 0
-        self._jobs = weakref.WeakKeyDictionary[Any, object]()
-        """For each figure, the list of the job that has made it."""
 
     def _call(self, name: str, /, *arguments: Any, **keywords: Any) -> Any:
         self._depth += 1
@@ -42,17 +39,13 @@ class _Adapted:
         finally:
             self._depth -= 1
 
-    def _is_the_jobs(self, manager: Any) -> bool:
-        return bool(manager) and self._jobs.get(manager.canvas.figure) is self._callers()
-
     def figure(self, num: Any = None, *arguments: Any, **keywords: Any) -> Any:
-        if num in self._callers() and not self._is_the_jobs(self._open.figs.get(num)):
+        if num in self._callers() and num not in self._open.figs:
             raise _refusal(f"figure {num!r}")
-        self._jobs[figure := self._call("figure", num, *arguments, **keywords)] = self._callers()
-        return figure
+        return self._call("figure", num, *arguments, **keywords)
 
     def gcf(self) -> Any:
-        if self._callers() and not self._is_the_jobs(self._open.get_active()):
+        if self._callers() and not self._open.figs:
             raise _refusal("current figure")
         return self._call("gcf")
 

@@ -29,6 +29,7 @@ class PickledValue:
             raise
         except Exception as error:
             raise NotSerializable(f"a result of type {type(value).__name__} cannot be pickled: {error}") from error
+        self._owner = value if self._arrays else None  # A library may free its arrays' memory with it, as Devito does.
         stop = pickle_bytes = sum(map(len, self._frames))
         self._buffers = []
         for array, _ in self._arrays:

@@ -70,8 +70,11 @@ class LastingCode:
             self._may_compile |= not COMPILE_ANY_CLASS.isdisjoint(packages)
             modules = shipment.reach.as_objects
             near = (code for code in [*self._states] if code in self._came_late or code.__module__ in modules)
-            now = {code: _state_of(code, shipment, setup, hashed) for code in self._in(shipment).union(near)}
-            changed, self._stamped[shipment] = self._note(now), {*map(id, now)}
+            found = self._in(shipment).union(near)
+            due = [code for code in found if self._may_compile or _is_numbas(code) or code not in self._states]
+            self._has_unstamped |= len(due) < len(found)
+            now = {code: _state_of(code, shipment, setup, hashed) for code in due}
+            changed, self._stamped[shipment] = self._note(now), {*map(id, found)}
             if self._last_setup.keys() == setup.state.keys() and (it := changes(self._last_setup, setup.state)):
                 changed["setup"] = it
             self._last_setup = setup.state
