@@ -54,6 +54,8 @@ class Changes:
         trail.last, trail.closed_as = THE_SCRIPT, ""
         self.counts[path] += 1
         self._notebook.changes += 1
+        if how != "unlinked":
+            self._earlier.before_a_write(path)
         if how == "appended":
             self._appending.setdefault(path, None)
             trail.size = OPEN if trail.size == GONE else trail.size
@@ -72,6 +74,8 @@ class Changes:
         if is_the_original and how != "updated":  # Others may update it too.
             self._notebook.write_before_a_change()  # The original must not be aside with no note.
             self._earlier.keep_the_original(self._notebook.attempt, path, how)
+            if trail.first_added:  # A restart cuts those rows off.
+                self._earlier.before_a_write(path)
         return trail
 
     def note_a_call(self, path: str, call: str, flags: int) -> Callable[[int], None] | None:
@@ -84,9 +88,9 @@ class Changes:
     def note_anothers_write(self, path: str) -> None:
         self._appending.update(dict.fromkeys(self._appending.keys() & {path}))
 
-    def stamp_those_updated(self, thread: int) -> None:
+    def stamp_those_updated(self, script: int) -> None:
         """What changes one from now until the script's next write is another run."""
-        maps = os.fsdecode(Path(f"/proc/{thread}/maps").read_bytes()) if self._updating else ""
+        maps = os.fsdecode(Path(f"/proc/{script}/maps").read_bytes()) if self._updating else ""
         for path in (each for each in self._updating if f" {each}\n" not in maps):
             if not self.trails[path].stamp and self.trails[path].last == THE_SCRIPT:
                 self.trail_of(path, MISSING).stamp = state_of(path)
@@ -96,8 +100,8 @@ class Changes:
         hows, arriving, name = dict[str, str](), dict[str, str](), name.rstrip("/")
         for each in (*paths_below(name), name) if state_of(name) else ():
             state, rest = state_of(each), each.removeprefix(name)
-            if source and not keeps_its_name:  # A link would share what is written under the new name.
-                hows[source + rest] = "moved" if kind_in(state) == FILE else "unlinked"
+            if source and not keeps_its_name:
+                hows[source + rest] = "unlinked"
             if target:
                 hows[target + rest], arriving[target + rest] = "unlinked", state
         return self._note_all(hows, arriving)
@@ -118,7 +122,6 @@ class Changes:
                 trail, state = self.trails[path], state_of(path)
                 if error:
                     self.trails[path] = trail = was
-                    self._earlier.let_go_of_a_link(self._notebook.attempt, path)
                     if error == errno.EEXIST and not (was.before or was.is_replaced or was.stamp or was.calls):
                         was.before = UNKNOWN  # Two runs have asked for one name.
                 elif not state:

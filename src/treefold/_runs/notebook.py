@@ -22,7 +22,7 @@ class Notebook:
         self._record, self._store, self._attempt = record, record.store / "files", Attempt(record.attempts, attempt)
         self.attempt, self.news = attempt, Notes()
         self.epoch = self.changes = 0
-        """The script's place in its course. The first counts its calls, and the second its changes since the last."""
+        """The script's place in its course. The first counts its calls, and the second its changes and jobs since."""
         self._serial, self._copies, self._checked_at, self._due_at = 0, 0, -math.inf, -math.inf
 
     def earlier_notes(self) -> list[tuple[int, Notes]]:

@@ -39,6 +39,7 @@ from treefold._runs.trails import (
     stamp_of,
     state_of,
 )
+from treefold._system.births import inode_of
 from treefold._system.under_run import ATTEMPT
 
 LEFT, ORIGINAL = "left", "original"
@@ -69,6 +70,7 @@ class Earlier:
             for path, trail in trails.items():
                 for call in trail.calls:
                     self._outputs[call].append((attempt, path))
+        self._linked: dict[tuple[int, int], str] = {}
         self.tops: set[str] = set()
         """The folders that take what is put aside."""
         self._tops, self._unsynced, self._syncer = dict[str, str](), set[str](), Syncer()
@@ -120,11 +122,12 @@ class Earlier:
                         return top
         return f"{self._store}/aside"
 
-    def let_go_of_a_link(self, attempt: int, path: str) -> None:
-        """The call that was to remove the original has failed, and a later write would reach both."""
+    def before_a_write(self, path: str) -> None:
+        """An original that is kept by a link may have got another name, or the call to remove it may have failed."""
         with contextlib.suppress(OSError):
-            if (status := os.lstat(path)).st_nlink > 1 and _is_at(status, kept := self.aside(attempt, ORIGINAL, path)):
-                os.unlink(kept)
+            if kept := self._linked.pop(inode_of(path, follows=False), ""):
+                os.unlink(kept) if os.lstat(kept).st_size > MOST_COPIED_BYTES else self._copy(path, kept)
+                self.sync()
 
     def keep_the_original(self, attempt: int, path: str, how: str) -> None:
         """Before it is changed. If it cannot be kept, a restart finds another file there, and is stopped."""
@@ -133,10 +136,12 @@ class Earlier:
             if os.path.lexists(kept):
                 return
             _make_folders(os.path.dirname(path), os.path.dirname(kept))
-            if how != "unlinked" and status.st_size <= MOST_COPIED_BYTES:
+            if how == "unlinked":
+                with contextlib.suppress(OSError):  # Some file systems have no links.
+                    os.link(path, kept)
+                    self._linked[status.st_dev, status.st_ino] = kept
+            if status.st_size <= MOST_COPIED_BYTES and not os.path.lexists(kept):
                 self._copy(path, kept)
-            elif how in ("unlinked", "moved"):
-                os.link(path, kept)
             elif how == "emptied" and (status.st_nlink, status.st_uid) == (1, os.geteuid()):
                 os.close(os.open(path, os.O_WRONLY))  # The script's own open may be going to fail.
                 self.move(path, kept)
@@ -190,7 +195,8 @@ class Earlier:
         if trail.size == GONE or os.path.lexists(left) or trail.stamp not in ("", now):
             return
         if kind_in(trail.before) == FILE:  # What has replaced it may have its size and time.
-            if not os.path.lexists(kept := self.aside(attempt, ORIGINAL, path)) or _is_at(os.lstat(path), kept):
+            kept = self.aside(attempt, ORIGINAL, path)
+            if not os.path.lexists(kept) or inode_of(path, follows=False) == inode_of(kept):
                 return
         elif now == trail.before:
             return
@@ -257,10 +263,6 @@ def _mount_of(folder: str) -> tuple[int, str] | None:
     return None
 
 
-def _is_at(status: os.stat_result, path: str) -> bool:
-    return os.path.samestat(status, os.lstat(path))
-
-
 def _is_a_lock(path: str, trail: Trail) -> bool:
     return trail.is_locked and not size_in(trail.before) and state_of(path).startswith(f"{FILE} 0 ")
 
@@ -313,8 +315,13 @@ def _give_back(earlier: Earlier, last: int) -> None:
     reached, settled = earlier.progress.get(last, (0, 0)), set[str]()
     for progress, attempt in sorted(((it, each) for each, it in earlier.progress.items()), reverse=True):
         for path in earlier.trails[attempt].keys() - settled if progress > reached else ():
-            if left := earlier.left_by(attempt, path):
-                settled.add(path)
+            settled.add(path)  # If it is not aside it is in its place, unless a replay has passed it on.
+            holders = [
+                it
+                for it in sorted(earlier.trails)
+                if it == attempt or (it > attempt and earlier.trails[attempt][path].calls)
+            ]
+            if left := next(filter(None, (earlier.left_by(each, path) for each in holders)), ""):
                 with contextlib.suppress(OSError):
                     if os.path.lexists(path):
                         earlier.move(path, earlier.aside(last, "displaced", path))

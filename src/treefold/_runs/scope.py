@@ -17,7 +17,7 @@ from treefold._libraries.cache_folders import (
 )
 from treefold._runs.trails import folders_above
 
-_OF_A_CHECKPOINT = re.compile(r"(.*)/(format|job-[0-9a-f]{16}(/.*)?)")
+_OF_A_CHECKPOINT = re.compile(r"(.*)/(format(\.[0-9a-f]+\.unfinished)?|job-[0-9a-f]{16}(/.*)?)")
 _OF_A_SYSTEM = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec", "include", "share")
 
 
