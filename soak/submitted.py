@@ -45,7 +45,7 @@ def leaf(item):
 for call in range(calls):
     state = treefold.map_reduce(leaf, lambda a, b: a + b, range(count))
     state = hashlib.sha256(state.encode()).hexdigest()
-    with logging.FileHandler(f"turns-{seed}").stream as file:  # A log keeps every attempt's rows.
+    with logging.FileHandler(f"turns-{seed}").stream as file:  # A restart takes these rows back.
         print(os.environ["TREEFOLD_ATTEMPT"].rpartition("/")[2], file=file)
 print("answer", state)
 """
@@ -73,8 +73,7 @@ def one_run(draws: random.Random) -> dict:
         "its end": FRUITLESS not in row["reason"] and (status or f"answer {expected(*spec)}\n" not in log),
         "another answer": any(it != f"answer {expected(*spec)}" for it in log.splitlines() if it[:7] == "answer "),
         "saves are left": not status and row["saved_bytes"],
-        # One that was paused with the file open may add its one row.
-        "two drivers": any(turns[turns.index(it) :].count(it - 1) > 1 for it in {*turns}),
+        "two drivers": turns != sorted(turns) or (not status and turns[-spec[1] :] != [row["attempt"]] * spec[1]),
     }
     return row | {"wrong": [name for name, is_so in wrong.items() if is_so]}
 

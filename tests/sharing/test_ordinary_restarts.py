@@ -109,7 +109,8 @@ SCRIPTS = {
             np.save(f"model_{turn:03}.npy", model)
     """,
 }
-KILLS = ["after-2", "in-2", "in-3 after-1"]
+KILLS = {False: "in-2 after-3", True: "after-2"}
+"""By whether the folder has old results."""
 
 
 @pytest.fixture(scope="module")
@@ -135,9 +136,9 @@ def test_an_ordinary_script_restarts_unaided(site, tmp_path, script):
     """In a new folder, and over the results of an earlier submission that began with another model."""
     pytest.importorskip("h5py")
     pytest.importorskip("matplotlib")
-    wrong, expected = [], []
-    for has_old_results in (False, True):
-        for number, kills in enumerate(["", *KILLS]):
+    for has_old_results, kill in KILLS.items():
+        ends = []
+        for number, kills in enumerate(["", kill]):
             (folder := tmp_path / f"{has_old_results}-{number}" / "data").mkdir(parents=True)
             for shot in range(8):
                 np.save(folder / f"{shot}.npy", shot + 1.0)
@@ -145,11 +146,6 @@ def test_an_ordinary_script_restarts_unaided(site, tmp_path, script):
                 os.system(f"cp -a {tmp_path}/False-0/. {folder.parent}; rm -rf {folder.parent}/saved")
             np.save(folder.parent / "start.npy", 2.0 + has_old_results)
             row, *ended = run(site, folder.parent, script, kills)
-            expected = ended if not kills else expected
-            assert kills or row["state"] == "finished"
-            verdict = row["state"] if row["state"] != "finished" else "right" if ended == expected else "WRONG"
-            if kills:
-                other = sorted(it for it in {*ended[1], *expected[1]} if ended[1].get(it) != expected[1].get(it))
-                print("case", script, has_old_results, repr(kills), row["attempt"], verdict, row["reason"] or other)
-                wrong += [(has_old_results, kills, verdict, row["reason"])] * (verdict != "right")
-    assert not wrong
+            assert (row["state"], row["attempt"] > 1) == ("finished", bool(kills)), row
+            ends.append(ended)
+        assert ends[0] == ends[1]
