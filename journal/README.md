@@ -83,6 +83,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [A restart and the files that saved items left](files-that-items-left.md)
 - [On a resume, whatever might count does](whatever-might-count.md)
 - [No lease, no overwriting, and `treefold.output`](leases.md)
+- [No lease, no change](no-lease-no-change.md)
 - [imap: values in order, in bounded memory](imap.md)
 - [persist: values that stay on the nodes](persist.md)
 - [Live values, and items that return to their state](live-values.md)

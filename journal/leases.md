@@ -1,5 +1,7 @@
 # No lease, no overwriting
 
+The rule has since been [inverted](no-lease-no-change.md): what this page lets through without a lease now waits too.
+
 ## The problem
 
 A node that is silent for 1.5 s loses its items, but may only be paused or cut off. Its attempt could later empty a file that another attempt had finished, or that the script had written since.

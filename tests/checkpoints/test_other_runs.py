@@ -70,8 +70,11 @@ def test_an_earlier_runs_worker_is_shut_out_or_its_damage_is_named(start_script,
                 assert (tmp_path / "trace").read_bytes() == b"whole"
                 with open(tmp_path / "backup", "r+b") as file:  # as a writer would that no lease holds
                     file.write(b"draft")
-            else:
-                wait_until((tmp_path / "spoiler waits").exists)
+            else:  # With no lease it gets no further than its write, to a file that has no name any more.
+                family = node.children(recursive=True)
+                wait_until(
+                    lambda: (tmp_path / "spoiler waits").exists() or any(is_at_the_fence(it.pid) for it in family)
+                )
         (tmp_path / "second goes on").touch()
         printed, said = second.communicate()
     assert (not printed and "trace changed after its item" in said) if is_linked else printed == "whole\n", said

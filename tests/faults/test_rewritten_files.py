@@ -79,3 +79,33 @@ def test_calls_take_turns_at_values_whose_builds_rewrite_files_but_a_repair_does
     sums = cluster.persist(lambda value: mark(tmp_path / "holder", os.getpid()) * 0 + sum(value), values)
     node_of(int(os.readlink(tmp_path / "holder"))).kill()
     assert cluster.map_reduce(lambda row: row[1], operator.add, values.zip(sums), timeout=100) == 0
+
+
+def test_what_a_silent_node_has_read_of_such_a_file_does_not_count(cluster, tmp_path):  # noqa: F811
+    def model(item):
+        with open(tmp_path / "shot", "w") as shot:
+            if not mark(tmp_path / "first", os.getpid()) and mark(tmp_path / "emptied", node_of(os.getpid()).pid):
+                until((tmp_path / "may end").is_symlink)
+            shot.write("whole")
+        return tmp_path / "shot"
+
+    def read(path):
+        if mark(tmp_path / "reader", os.getpid()):
+            node_of(os.getpid()).suspend()
+            until((tmp_path / "emptied").is_symlink)
+            text = path.read_text()
+            node_of(os.getpid()).resume()
+            return text
+        until((tmp_path / "may read").is_symlink)
+        return path.read_text()
+
+    def is_back():
+        return len([row for row in cluster.status() if row.get("jobs")]) == 2
+
+    job = cluster.submit(read, operator.add, cluster.persist(model, range(1)))
+    until(lambda: (tmp_path / "emptied").is_symlink() and is_back())
+    mark(tmp_path / "may end")
+    until(lambda: not cluster._session.custody.is_repairing)
+    os.kill(int(os.readlink(tmp_path / "emptied")), signal.SIGKILL)  # The one that was silent has to finish the call.
+    mark(tmp_path / "may read")
+    assert job.result() == "whole"

@@ -13,6 +13,7 @@ from collections.abc import Callable, Collection
 from typing import NoReturn
 
 from treefold._guards.evidence.whereabouts import is_a_machines_socket
+from treefold._guards.open_files import files
 from treefold._guards.open_files.descriptors import descriptors
 from treefold._guards.tracing import tracing, write_guard
 from treefold._guards.tracing.damage import HOLDS_NO_DATA
@@ -51,6 +52,7 @@ def _try(handler: Callable[[], object], answer: mmap.mmap, private: Collection[s
     try:
         os.setpgid(0, 0)
         tracing.ask("guard", (key := os.urandom(8), NewOutput, *write_guard.cache_places(), write_guard.logs()))
+        files.guard.lift_the_lease()
         _share_nothing(private)
         cut_off()
         signal.signal(signal.SIGALRM, signal.SIG_DFL)

@@ -38,6 +38,9 @@ class OpenFiles(Guard):
         self.written: weakref.WeakSet[Any] = weakref.WeakSet()
         self.made_by_mkstemp: dict[int, os.stat_result] = {}
         self.before_writing: Callable[[], None] = lambda: None
+        self.before_changing: Callable[[], None] = lambda: None
+        self.lift_the_lease: Callable[[], None] = lambda: None
+        """In a fork that can change no file."""
         self.note_unfinished: Callable[[list[str]], None] = lambda paths: None
 
     def install(self) -> None:

@@ -354,6 +354,8 @@ class SystemCallTracer:
         """`_registers` are the thread's."""
         if not (fence := self._fence) or not fence.sees_every_call or thread in self._installing:
             return False
+        if isinstance(self._threads[thread], NewOutput):  # It changes nothing, and a wait would void the trial.
+            return False
         register, value = self._machine.at_entry
         code, *arguments = (self._registers[each] for each in self._machine.registers)
         with contextlib.suppress(OSError):  # The thread has been killed, or hides its memory.

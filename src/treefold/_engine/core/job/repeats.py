@@ -35,6 +35,7 @@ class Repeats:
         """While no node can map: the bytes of the inputs that nodes have received, and since when that is so."""
         self.is_put_off = False
         """A later job is to map the `unmended` items, since this one has lost its inputs."""
+        self._outdated: list[Member] = []
         self.repairs = 0
         """Those that are writing the files of values that the job reads. It returns after them."""
         self.error: JobError | None = None
@@ -109,6 +110,21 @@ class Repeats:
                     others = (each.heard for each in roster.members.values() if each is not member)
                     begun = ranges.union(*(items for each in others for items in (each.mapping, each.done)))
                     self._cuts.add(ranges.intersect(going_on, begun))  # It goes on in a file that it did not begin.
+
+    def void_reads_beside_a_repair(self, now: float) -> None:
+        """A silent node reads its own values without asking, and may find their files half written. It drops all."""
+        roster = self._roster
+        for member in roster.members.values() if self.repairs and roster.live else ():
+            if Cause.SILENT in member.causes and Cause.OUTDATED not in member.causes:
+                roster.mark(member, Cause.OUTDATED, now)
+                roster.touched.add(member.id)
+                self._outdated.append(member)
+        for member in [*self._outdated] if not self.repairs else ():
+            has_work = not (status := member.heard.status) or status.done or status.running
+            if member.answers and roster.is_up_to_date(member) and not has_work:
+                self._outdated.remove(member)
+                roster.clear(member, Cause.OUTDATED, now)
+                roster.touched.add(member.id)
 
     def wind_down(self, now: float, *, is_called_off: bool) -> None:
         """Nodes begin no more items."""

@@ -21,6 +21,7 @@ class Cause(Enum):
     RESTARTING = auto()
     UNSTOPPABLE = auto()
     SILENT = auto()
+    OUTDATED = auto()
     UNLIKE = auto()
     LEAVING = auto()
     WAITING = auto()
@@ -53,6 +54,7 @@ TERMS = {
     Cause.RESTARTING: Terms("lost", True, True, "it kept restarting", "it had kept restarting"),
     Cause.UNSTOPPABLE: Terms("lost", True, False, "a worker could not be stopped", "a worker was slow to stop"),
     Cause.SILENT: Terms("lost", False, False, "it went silent{}", "it was silent for a while"),
+    Cause.OUTDATED: Terms("lost", True, False, "a repair rewrote its items' files", "it was silent during a repair"),
     Cause.UNLIKE: Terms("sat out", True, False, "{}"),
     # Its pieces still count, and it keeps the items that it has begun. See `handover`.
     Cause.LEAVING: Terms("ok", True, False, "it was leaving"),

@@ -1,0 +1,7 @@
+# Loading a job emptied the script's zip store
+- **Found by:** an independent model tester, on the changes since 9f12bb3f.
+- **How it showed:** A job that only read a Zarr array gave 0 for 20, and destroyed its zip. Items that returned theirs had them emptied by the caller. An array at `memory://` read as zeros.
+- **Cause:** Those stores' own pickles open the zip again with `"w"`, or leave the files behind.
+- **Fix:** A zip that is open for writing is refused, and a closed one travels read-only. fsspec's memory is refused unless it is empty.
+- **Cost:** Any other class whose pickle empties a file is still not seen.
+- **Test:** `tests/usercode/test_zip_stores.py`
