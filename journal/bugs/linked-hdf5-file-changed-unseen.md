@@ -7,4 +7,6 @@
 - **Cost:** One look at each object, for each version of a file, and two looks at each linked file in each task. A node needs all the linked files, even those that `fn` never reads.
 - **Test:** `tests/usercode/test_handles.py::test_a_file_that_an_hdf5_file_links_to_may_not_be_replaced`
 
-Not covered: a source that the caller lacks at the call, and a virtual dataset whose sources are a pattern.
+Not covered: a source that the caller lacks at the call.
+
+Sources that are a pattern, as in `block%b.h5`, were missed at first. They are now listed up to the first number that has no file. Test: `tests/answers/test_edits_and_libraries.py`.

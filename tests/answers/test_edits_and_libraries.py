@@ -75,6 +75,40 @@ PROGRAMS = {
         with treefold.Cluster.local(1, 1) as new:
             assert [each.data.sum() for each in new.map_reduce(gradient, operator.add, range(2))] == [10_000, 20_000]
     """,
+    "a virtual dataset whose sources are a pattern": """
+    # needs: h5py
+    import h5py
+    def write(path, value):
+        with h5py.File("new", "w") as file:
+            file["gain"] = [value]
+        os.replace("new", path)
+    write("block0.h5", 1), write("block1.h5", 1)
+    with h5py.File("all.h5", "w", libver="latest") as file:
+        space, plan = h5py.h5s.create_simple((2,), (h5py.h5s.UNLIMITED,)), h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+        space.select_hyperslab((0,), (h5py.h5s.UNLIMITED,), (1,), (1,))
+        plan.set_virtual(space, b"block%b.h5", b"gain", h5py.h5s.create_simple((1,)))
+        h5py.h5d.create(file.id, b"gain", h5py.h5t.NATIVE_INT64, space, plan)
+    file = h5py.File("all.h5")
+    def read(_):
+        while not os.path.exists("replaced"):
+            time.sleep(0.01)
+        return int(file["gain"][1])
+    job = cluster.submit(read, max, [0])
+    write("block1.h5", 2), pathlib.Path("replaced").touch()
+    with raises(Exception, "block1.h5"):
+        job.result()
+    """,
+    "JAX's arrays that the caller has traced and then changed": """
+    # needs: jax
+    import jax
+    scalar, row, inner = np.array(1.0), np.ones(1), np.ones(4)
+    broadcast, nested = np.broadcast_to(row, 4), jax.jit(lambda x: (x * inner).sum())
+    for body in (lambda x: x * scalar, lambda x: (x * broadcast).sum(), lambda x: nested(x) + 1):
+        (traced := jax.jit(body))(1.0)
+        scalar += 1; row += 1; inner += 1
+        with raises(treefold.NotSerializable, "was traced when"):
+            cluster.map_reduce(lambda _: float(traced(1.0)), max, [0])
+    """,
     "SEG-Y headers": """
     # needs: obspy segyio
     import obspy, segyio

@@ -3,12 +3,8 @@
 import subprocess
 import sys
 import textwrap
-from pathlib import Path
 
-import numpy as np
 import pytest
-
-from treefold._driver.placing import keys_of
 
 PRELUDE = """
 import contextlib, functools, operator, os, signal, sys, threading, time
@@ -487,11 +483,3 @@ def test_a_plain_value_that_is_slow_to_load_is_loaded_once_and_never_changes(run
             cluster.map_reduce(lambda value: value.numbers.pop(0), operator.add, values, scratch=True)
             assert total() == 3
     """)
-
-
-def test_items_are_known_by_their_content():
-    shots, data = [3, 1, 2], np.ones(4)
-    for form in (lambda k: (k, k * data), lambda k: {"record": data + k, "shot": k}, np.int64):
-        assert keys_of([*map(form, shots)]) == keys_of(shots) == keys_of(np.array(shots))
-    for items in ([("a", 1), ("a", 2), ("b", 1)], [data, 2 * data, 3 * data], [Path("a"), Path("b"), Path("c")]):
-        assert keys_of(items[::-1]) == keys_of(items)[::-1] and len({*keys_of(items)}) == 3

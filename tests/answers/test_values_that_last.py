@@ -122,6 +122,29 @@ PROGRAMS = {
     with contextlib.suppress(treefold.InputChanged):
         assert cluster.map_reduce(int, max, values) == 1
     """,
+    "a server": """
+    import socket
+    server = socket.create_server(("127.0.0.1", 0))
+    address = server.getsockname()
+    ask = lambda _: socket.create_connection(address).close() or 1
+    values, vouched = (cluster.persist(ask, [0], live=True, ignore_files=each) for each in ([], ["/dev/tcp"]))
+    assert cluster.map_reduce(int, max, values) == 1
+    kill_the_worker()
+    assert cluster.map_reduce(int, max, vouched) == 1
+    with raises(treefold.InputChanged, f"/dev/tcp/{address[1]}"):
+        cluster.map_reduce(int, max, values)
+    """,
+    "a file that comes beside the script while the build looks for a module": """
+    def build(_):
+        pathlib.Path(f"result{os.getpid()}").touch()
+        os.utime(".", (0, os.getpid()))  # Python lists a folder again if its time has changed.
+        with contextlib.suppress(ImportError):
+            importlib.import_module("a_faster_solver")
+        return 1
+    values = cluster.persist(build, [0], live=True)
+    kill_the_worker()
+    assert cluster.map_reduce(int, max, values) == 1
+    """,
     "many files": """
     for number in range(10_100):
         pathlib.Path(f"chunk{number}").touch()

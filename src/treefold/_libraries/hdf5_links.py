@@ -1,6 +1,7 @@
 """The other files that an HDF5 file reads from: by external links, virtual datasets and external storage."""
 
 import contextlib
+import itertools
 import os
 import sys
 from collections.abc import Iterator
@@ -21,7 +22,7 @@ def linked_paths(file: Any, path: str) -> list[str]:
     while waiting:
         parent, names = waiting.pop()
         for kind, name in names:
-            if (linked := _find(kind, name, parent)) and linked not in found:
+            for linked in {*_find_all(kind, name, parent)} - found:
                 found.add(linked)
                 waiting.append((linked, [] if kind == _RAW else _names_in(linked)))
     return sorted(found - {path})
@@ -53,6 +54,15 @@ def _links_of(file: Any) -> Iterator[tuple[str, str]]:
                 yield _VIRTUAL, os.fsdecode(made.get_virtual_filename(number))
             for number in range(made.get_external_count()):
                 yield _RAW, os.fsdecode(made.get_external(number)[0])
+
+
+def _find_all(kind: str, name: str, parent: str) -> Iterator[str]:
+    """A virtual dataset's "%b" stands for each block's number, and its "%%" for one sign."""
+    parts = name.split("%%") if kind == _VIRTUAL else [name]
+    is_a_pattern = kind == _VIRTUAL and any("%b" in each for each in parts)
+    numbered = ("%".join(each.replace("%b", str(at)) for each in parts) for at in itertools.count())
+    names = numbered if is_a_pattern else ["%".join(parts)]
+    return itertools.takewhile(bool, (_find(kind, each, parent) for each in names))
 
 
 def _find(kind: str, name: str, parent: str) -> str:

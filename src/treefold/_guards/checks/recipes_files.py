@@ -22,6 +22,7 @@ from treefold._guards.tracing.opened_files import (
     LISTED,
     LOOKED_AT,
     REWRITTEN,
+    SERVERS,
     UNSEEN,
     WRITTEN,
     OpenedFiles,
@@ -84,6 +85,11 @@ class RecipesFiles(Guard):
         """Once these items have been built."""
         with unnoticed():
             path = self._compare(span, self._inputs(self.take()))
+        if path.startswith(SERVERS):
+            raise InputChanged(
+                f"values of {self._name} have to be built again, and their build asks a server, whose answers nothing "
+                f'can compare. If those do not change, pass ignore_files=["{path}"].'
+            )
         if path:
             raise InputChanged(
                 f"values of {self._name} have to be built again, and {path} is not as it was when they were first "
@@ -144,6 +150,8 @@ class RecipesFiles(Guard):
         inputs = {key for key, state in first.items() if not state.is_written} | found.keys()
         for key in sorted(each for each in inputs if opened.get(each) not in (WRITTEN, REWRITTEN)):
             now, path = found.get(key) or self._now(key), path_of_key(key)
+            if path.startswith(SERVERS):
+                return path
             if then := first.get(key):
                 is_same = now.is_like(then)
             elif key.startswith(LOOKED_AT) and (path.endswith(".py") or not os.path.isfile(path)):

@@ -6,12 +6,15 @@ import os
 import stat
 from collections.abc import Sequence
 
-from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, width_of_a_path
+from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
 
 WRITTEN, REWRITTEN, UNSEEN = "written", "rewritten", "unseen"
 """The second is for a file that is written in place, and not as a log is."""
 LOOKED_AT, LISTED = "stat ", "list "
 """Either comes before a path that was not opened for its content."""
+SERVERS = "/dev/tcp/"
+"""With a port, it stands for a connection, as in bash. So `ignore_files=` can list it."""
+_NAME_SERVICE = "port 53"
 _OPENS, _MAKES = ("open", "creat", "exec"), ("mkdir", "rename")
 _LOOKS = ("stat", "lstat", "newfstatat", "access", "faccessat", "readlink")
 
@@ -47,6 +50,12 @@ class OpenedFiles:
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
         if call.startswith("getdents"):
             return self._note(LISTED, path_of(thread, arguments[0]))
+        if (
+            call == "connect"
+            and (peer := peer_of(thread, call, arguments)).startswith("port")
+            and peer != _NAME_SERVICE
+        ):
+            self.changes[LOOKED_AT + SERVERS + peer.split()[1]] = ""
         if not call.startswith((*_OPENS, *_MAKES, *_LOOKS)):
             return None
         width = width_of_a_path(call)
