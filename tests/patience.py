@@ -11,7 +11,14 @@ from treefold._engine.wire.lag import PRETENDED_LAG
 FOLDERS = {"answers", "checkpoints", "memory", "report", "sharing", "storage", "usercode"}
 ALWAYS_PATIENT = {*FOLDERS, "launch", "nodes", "values"}
 """A death shows without any silence. The few tests there that are about silence use the fixture `usual_patience`."""
-PATIENT_FILES = {"test_contract.py", "test_costs.py", "test_demo.py", "test_docs.py", "test_wire_bytes.py"}
+PATIENT_FILES = {
+    "test_contract.py",
+    "test_costs.py",
+    "test_demo.py",
+    "test_docs.py",
+    "test_large_jobs.py",
+    "test_wire_bytes.py",
+}
 INJECTS_FAULTS = re.compile(r"SIGSTOP|SIGKILL|(kill|killpg|suspend|terminate)\(|\.pids\b|[Tt]estbed|LocalNodes|Altered")
 LONGEST_S = 900
 

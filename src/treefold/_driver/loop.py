@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import resource
+import sys
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -9,6 +11,8 @@ from typing import Any, TypeVar
 from treefold._driver.outcome import Outcome
 from treefold._engine.wire.pool import in_background
 from treefold._system.cores import use_own_cores
+from treefold._system.libc import share_one_heap
+from treefold._system.machine import limit
 
 Result = TypeVar("Result")
 CLOSED = "this cluster has been closed"
@@ -17,6 +21,8 @@ _LOOK_S = 0.05  # a loop that stops drops what is posted to it at that moment
 
 class LoopThread:
     def __init__(self) -> None:
+        if limit(resource.RLIMIT_AS) < sys.maxsize:  # Each transfer has a thread, and each heap takes 64 MB of that.
+            share_one_heap()
         self._loop = asyncio.SelectorEventLoop()  # not the program's choice, which may be uvloop
         self._thread = in_background(self._run_then_close)
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import reprlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple, NoReturn
@@ -15,6 +14,7 @@ from treefold._libraries.torch import is_tensor
 from treefold._ops.initial import NO_INITIAL, columns_and_leaves, number_type, numeric_parts
 from treefold._ops.known_ops import runs_no_users_code
 from treefold._ops.variants import at_their_limit, counting, is_narrow, nudged, widened
+from treefold._python.notes import briefly
 from treefold._python.objects import is_larger
 from treefold._values.compare import clear_differences, differences, distances, last_place, summarize
 from treefold._values.ownership import Ownership
@@ -304,7 +304,7 @@ class _Described:
 
     def __init__(self, value: Any) -> None:
         is_long = isinstance(value, dict) and len(value) > _MOST_SHOWN_KEYS  # A Counter's repr sorts them all.
-        self.text = reprlib.repr(dict(itertools.islice(value.items(), _MOST_SHOWN_KEYS)) if is_long else value)
+        self.text = briefly(dict(itertools.islice(value.items(), _MOST_SHOWN_KEYS)) if is_long else value)
         self.shape = _shape(value)
         self.is_array = isinstance(value, np.ndarray)
         self.summary = summarize(value, in_order=False)  # The order of a heap or of `list(set(a + b))` is no promise.

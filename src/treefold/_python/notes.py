@@ -28,6 +28,13 @@ def show_item(error: BaseException, item: object) -> None:
         add_note(error, f"The item is {_BRIEF.repr(item)}.")
 
 
+def briefly(value: object) -> str:
+    try:
+        return reprlib.repr(value)
+    except ValueError:  # A long integer has no repr.
+        return f"<{type(value).__name__}>"
+
+
 def take_place(error: BaseException) -> str:
     return str(vars(error).pop(_PLACE, ""))
 

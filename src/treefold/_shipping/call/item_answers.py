@@ -1,7 +1,6 @@
 """What a worker may ask its driver about the items, or tell of them."""
 
 import contextlib
-import reprlib
 import threading
 import time
 from collections.abc import Iterator
@@ -13,6 +12,7 @@ from treefold._ops.bad_items import BadItems
 from treefold._ops.fold import Folder
 from treefold._ops.thread_pools import in_one_thread
 from treefold._python.contexts import around_users_code
+from treefold._python.notes import briefly
 from treefold._shipping.call.findings import SharedContainers
 from treefold._shipping.call.inputs import PackedInputs
 from treefold._shipping.call.tidying import tidying_up
@@ -49,7 +49,7 @@ class ItemAnswers:
     def _map(self, index: int, folder: Folder) -> None:
         def expect(value: Any) -> None:
             """It sees the value as a worker does, before shared parts are copied."""
-            self.expected[index] = digest(value), reprlib.repr(value)
+            self.expected[index] = digest(value), briefly(value)
 
         items = [Ownership().copy(self._inputs.items[index])]
         with default_float_state():

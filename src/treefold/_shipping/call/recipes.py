@@ -5,12 +5,16 @@ Of the program's objects a recipe holds only those that its values name, so the 
 
 import mmap
 import os
+import sys
 import threading
 import weakref
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import IO, Any
 
+from treefold._engine.core import ranges
 from treefold._engine.core.blocks import digest
+from treefold._engine.core.tree import Span
 from treefold._errors import JobError
 from treefold._shipping.call.packed_job import PackedJob
 from treefold._shipping.pack import questions
@@ -39,9 +43,9 @@ ABOUT_THE_INPUTS = (
 class Saved:
     """Bytes in the file, for as long as this object lasts."""
 
-    def __init__(self, file: IO[bytes], offset: int, nbytes: int, name: bytes) -> None:
+    def __init__(self, file: IO[bytes], offset: int, nbytes: int, name: bytes, freed: deque[Span]) -> None:
         self._file, self._offset, self._nbytes, self.name = file, offset, nbytes, name
-        weakref.finalize(self, _free, os.getpid(), file, offset, nbytes).atexit = False
+        weakref.finalize(self, _free, os.getpid(), file, offset, nbytes, freed).atexit = False
 
     def view(self) -> memoryview:
         """It is valid while this object lasts."""
@@ -50,16 +54,19 @@ class Saved:
         return map_file(self._file.fileno(), self._offset, self._nbytes, shared=False)
 
 
-def _free(pid: int, file: IO[bytes], offset: int, nbytes: int) -> None:
+def _free(pid: int, file: IO[bytes], offset: int, nbytes: int, freed: deque[Span]) -> None:
     if pid == os.getpid() and not file.closed:
         punch_hole(file.fileno(), offset, whole_pages(nbytes))
+        freed.append((offset, offset + whole_pages(nbytes)))
 
 
 class RecipeFile:
     """It has no name, so it goes with the process. What recurs, such as a model that has not changed, is there once."""
 
     def __init__(self) -> None:
-        self._file, self._end, self._lock = temporary_file("the caller"), 0, threading.Lock()
+        self._file, self._lock = temporary_file("the caller"), threading.Lock()
+        self._gaps, self._freed = [(0, sys.maxsize)], deque[Span]()
+        """The collector may free a range while its thread has the lock."""
         self._saved = weakref.WeakValueDictionary[bytes, Saved]()
 
     def close(self) -> None:
@@ -69,8 +76,11 @@ class RecipeFile:
         if saved := self._saved.get(name := digest(*parts)):
             return saved
         with self._lock:
-            at, self._end = self._end, self._end + whole_pages(nbytes := sum(map(len, parts)))
-        saved = Saved(self._file, at, nbytes, name)
+            gaps = ranges.union(self._gaps, [self._freed.popleft() for _ in range(len(self._freed))])
+            room = whole_pages(nbytes := sum(map(len, parts)))
+            at = next(start for start, stop in gaps if stop - start >= room)
+            self._gaps = ranges.subtract(gaps, [(at, at + room)])
+        saved = Saved(self._file, at, nbytes, name, self._freed)
         try:
             for part in parts:
                 while part:

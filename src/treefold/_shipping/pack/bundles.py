@@ -64,7 +64,12 @@ class Bundles:
         bundle = DeferredCall(_load, [NEXT_BUFFER] * len(arrays), pickle.dumps(forms))
         self._beside += zip(arrays, itertools.repeat(()))
         self._homes |= dict.fromkeys(homes, (bundle, homes))
-        return DeferredCall(dict, DeferredCall(zip, keys, bundle)) if keys else DeferredCall(type(container), bundle)
+        return DeferredCall(_with_keys, bundle, keys) if keys else DeferredCall(type(container), bundle)
+
+
+def _with_keys(arrays: list[Array], keys: list[Any]) -> dict[Any, Array]:
+    """The keys come second, since they may have a buffer too, and buffers are read in the order of their adding."""
+    return dict(zip(keys, arrays, strict=True))
 
 
 def _load(buffers: list[Any], forms: bytes) -> list[Array]:
