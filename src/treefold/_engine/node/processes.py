@@ -29,8 +29,8 @@ from treefold._engine.node.pulse import GroupsPulse
 from treefold._engine.supervision.protocol import (
     INLINE_BYTES,
     LENGTH,
-    LONGEST_RECORD_BYTES,
     LONGEST_MESSAGE_BYTES,
+    LONGEST_RECORD_BYTES,
     MARK,
     Ask,
     Computed,
