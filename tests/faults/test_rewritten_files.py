@@ -109,3 +109,37 @@ def test_what_a_silent_node_has_read_of_such_a_file_does_not_count(cluster, tmp_
     os.kill(int(os.readlink(tmp_path / "emptied")), signal.SIGKILL)  # The one that was silent has to finish the call.
     mark(tmp_path / "may read")
     assert job.result() == "whole"
+
+
+def test_a_call_in_an_imaps_loop_takes_its_turn_once_that_has_mapped_ahead(tmp_path):
+    def build(item):
+        (tmp_path / "table").write_text("whole")
+        return [item]
+
+    def first(value):
+        mark(tmp_path / "begun")
+        until((tmp_path / "may end").is_symlink)
+        return "first"
+
+    with treefold.Cluster.local(1, 2) as local:
+        values = local.persist(build, range(1), live=True)
+        loop = local.imap(first, values)
+        until((tmp_path / "begun").is_symlink)
+        job = local.submit(sum, operator.add, values)
+        assert local._loop.call(lambda: job.id not in local._session.runs and not job.done())
+        mark(tmp_path / "may end")
+        assert (job.result(), [*loop]) == (0, ["first"])
+
+
+def test_a_rebuilds_own_copy_of_its_file_is_no_input(tmp_path):
+    def build(item):
+        (tmp_path / "table").write_text("whole")
+        if mark(tmp_path / "first"):
+            node_of(os.getpid()).kill()
+            signal.pause()
+        return [os.getpid()]
+
+    with treefold.Cluster.local(2, 1) as local:
+        values = local.persist(build, range(1), live=True, ignore_files=[tmp_path / "first"])
+        os.kill(builder := local.map_reduce(sum, operator.add, values), signal.SIGKILL)
+        assert local.map_reduce(sum, operator.add, values) != builder

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from treefold._engine.core.form import Checking
 from treefold._engine.core.parcels import SeriesId
-from treefold._engine.core.position import IS_A_REBUILD, NO_ITEM, new_position
+from treefold._engine.core.position import IS_A_REBUILD, IS_A_REPEAT, NO_ITEM, new_position
 from treefold._engine.core.tree import Span, first_span
 from treefold._engine.supervision.protocol import Compute
 from treefold._errors import ImpureFunction
@@ -107,7 +107,7 @@ class _Builder:
         def keep(item: Any) -> int:
             index, position = self._position[0] - 1, self._workers_position
             position[0] = index + 1 if self._shows_items else NO_ITEM
-            position[IS_A_REBUILD] = self._is_a_rebuild
+            position[IS_A_REBUILD] = self._is_a_rebuild or position[IS_A_REPEAT]
             try:
                 with filling.building():
                     self._new[index] = LiveItem(build(item), job.inputs)

@@ -16,7 +16,7 @@ TRACER, TRACE_FROM, TRACED_UNTIL, HAS_PROGRAMS = 10, 11, 12, 13
 """The tracer's id, and from when it is to follow the worker. While it does: when it will next look at the lease, and
 whether a program has been started."""
 IS_A_REBUILD = 14
-"""Whether the worker is building a live value again, which makes it a repeat meanwhile."""
+"""Whether the worker is building a live value again, which makes it a repeat. A tracer then keeps the copies."""
 ONLY_TO_FINISH = -1
 """In place of a lease: the worker is ending, and its item may change only the files that earlier tasks left open."""
 NO_ITEM = 0
