@@ -27,6 +27,8 @@ The lease now covers the whole task, since buffers are flushed and live values a
 - *A node that is back may have its lease after one decision.* The offers take a round trip. And an attempt whose item another node had finished was left to run on as a repeat, so it could append to the finished file.
 - *A repair only has to withhold its values' places.* See [that bug](bugs/call-read-files-that-a-repair-was-rewriting.md).
 - *Trace repeats on local nodes too.* It was written and taken out before it ran: all of a killed node's items are repeats, and would stop at every call.
+- *treefold's own blocks of unwatched calls can be nested.* A checkpoint's recorder took the second end of one for the task's end, so later files were signed for no job. An older test failed in about half its runs. The recorder now counts.
+- *An exit handler's trial may wait like any other code.* It then showed nothing, and a handler that writes was not refused. Four tests caught that.
 
 ## Still open
 

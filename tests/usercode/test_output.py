@@ -10,6 +10,7 @@ import pytest
 
 import treefold
 from tests.faults.test_leases import mark, until
+from treefold._guards.evidence.signatures import signing_job
 
 
 @pytest.fixture
@@ -144,3 +145,16 @@ def test_a_checkpoint_resumes_only_while_the_files_are_there(folder, tmp_path):
     assert contents(folder) == dict.fromkeys("0123", "rows")
     (folder / "2").unlink()
     assert "out/2" in run() or (folder / "2").exists()
+
+
+def test_it_does_not_end_a_checkpoints_record_of_the_task(one_worker, tmp_path):
+    """A file that is signed for no job would not be kept from an earlier run's worker."""
+
+    def fn(item):
+        with treefold.output(tmp_path / "report") as path:
+            path.write_text("converged")
+        with open(tmp_path / "trace", "w"):
+            return signing_job(str(tmp_path / "trace"))
+
+    job = one_worker.submit(fn, max, range(1), checkpoint=tmp_path / "saved", same_inputs=True)
+    assert job.result() == job.id

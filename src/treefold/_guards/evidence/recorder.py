@@ -7,7 +7,7 @@ import functools
 import os
 import re
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import PurePath
 
@@ -89,7 +89,8 @@ class Recorder:
         self._log, self._worker, self._passing = log, worker, ("/proc/", "/dev/std", *temporary)
         self._installed, self._updated = InstalledFiles(temporary, self._note_once), UpdatedFiles(self._write)
         self._seen: set[tuple[object, ...]] = set()
-        self._unwatched: set[int] = set()
+        self._unwatched = Counter[int]()
+        """By thread: how often it has asked for that, in blocks that may be nested."""
         self._importing: dict[int, int] = {}
         """By thread, for how many more paths a listing is the import system's."""
         self._pythons, self._obstacles, self._dates = ChildPythons(), Obstacles(), Dates()
@@ -114,9 +115,9 @@ class Recorder:
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> Callable[[int], None] | LateCut | None:
         self._effects, self._targets, self._late_cut = [], [], None
         self._obstacles.begin(call)
-        if thread in self._unwatched:
-            if call in _HOW and path_in(thread, arguments[: width_of_a_path(call)]) == SIGNS + LOOK_AGAIN:
-                self._unwatched.remove(thread)
+        if self._unwatched[thread]:
+            path = path_in(thread, arguments[: width_of_a_path(call)]) if call in _HOW else ""
+            self._unwatched[thread] += (path == SIGNS + LOOK_AWAY) - (path == SIGNS + LOOK_AGAIN)
         elif call in _HOW:
             if self._importing and (left := self._importing.pop(thread, 0)) > 1:
                 self._importing[thread] = left - 1
@@ -285,7 +286,7 @@ class Recorder:
         if sign == IMPORT_LISTS:
             self._importing[thread] = 2
         elif sign == LOOK_AWAY:
-            self._unwatched.add(thread)
+            self._unwatched[thread] += 1
         elif sign == TIMED:
             self._write(Event(TIMED, "", SPECIAL))
         elif sign.startswith(ATTRIBUTES_OF):
