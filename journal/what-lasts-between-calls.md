@@ -39,6 +39,6 @@ The first version had these faults, which testers found within minutes:
 | `import torch` in the script rebuilt all live values in each iteration, if any method read the model | Classes count only once a job needs JAX or torch, or a worker has imported one. |
 | The same `setup` was refused over live values once a field in its reach had changed | It is compared by name there, as before. The change gets new workers, which build the values after the first `setup`. |
 | It missed environment variables, the working folder, `scratch=True`, and a tensor in `scratch=` | They count. |
-| A class that one call named and the next fetched in mid-job kept its trace | Known classes that may come late are stamped ahead. Any other that has changed raises `InputChanged`. |
+| A class that one call named and the next fetched in mid-job kept its trace | Known classes that may come late are stamped ahead. Any other that has changed raises `InputChanged`, if its job needs a compiler. To refuse it whenever a worker had one failed a sound sweep of `submit` calls. |
 
-**What it does not do.** The compilers are still a list. Live values go with their workers, since nothing shows which of them a trace has touched. A read-only map of under 8 GiB that lasting code names is hashed whole, because its times need not show a write through another map.
+**What it does not do.** The compilers are still a list. A class that comes unforeseen in mid-job can meet an old trace, if the job reaches JAX or torch only through a library that does not declare it. Live values go with their workers, since nothing shows which of them a trace has touched. A read-only map of under 8 GiB that lasting code names is hashed whole, because its times need not show a write through another map.

@@ -308,3 +308,27 @@ LARGE_MAP = """
 
 def test_a_map_that_setup_reaches_is_not_copied(tmp_path):
     run(Program(LARGE_MAP), tmp_path)
+
+
+SWEEP = """
+    # needs: torch
+    # file: survey.py
+    GAIN = 0
+    class Shot:
+        def gain(self):
+            return GAIN
+    # main
+    import pickle, survey
+    cluster.map_reduce(lambda _: importlib.import_module("torch") and 0, max, [0])
+    def gain(saved):
+        while not os.path.exists("submitted"):
+            time.sleep(0.01)
+        return pickle.loads(saved).gain()
+    jobs = [cluster.submit(gain, max, [pickle.dumps(survey.Shot())]) for survey.GAIN in (1, 2)]
+    pathlib.Path("submitted").touch()
+    assert [job.result() for job in jobs] == [1, 2]
+"""
+
+
+def test_a_class_may_come_late_to_jobs_that_use_no_compiler(tmp_path):
+    run(Program(SWEEP), tmp_path)

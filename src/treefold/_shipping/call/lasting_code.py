@@ -18,7 +18,6 @@ from treefold._shipping.call.stamps import HashedArrays, Stamp, State, changes
 from treefold._shipping.pack.code import Shipment
 from treefold._shipping.pack.packages import is_library_module
 from treefold._shipping.pack.settings import current_folder
-from treefold._system.waiting import renew_after_fork
 
 
 def _is_numbas(code: Any) -> bool:
@@ -35,6 +34,8 @@ def _state_of(code: Any, shipment: Shipment, setup: Stamp, hashed: HashedArrays)
 
 
 class LastingCode:
+    """One cluster's."""
+
     def __init__(self) -> None:
         self._states = weakref.WeakKeyDictionary[Any, State]()
         """Of the code that the present workers may have compiled."""
@@ -80,15 +81,16 @@ class LastingCode:
             self._last_setup = setup.state
             return f"{self._edits}:{setup.text}", changed
 
-    def after_a_later_part(self, shipment: Shipment, setup: Stamp) -> None:
-        """It is too late for new workers."""
+    def after_a_later_part(self, shipment: Shipment, setup: Stamp, packages: Iterable[str]) -> None:
+        """It is too late for new workers, so a job that has a compiler among its `packages` has to be refused."""
         with self._lock:
-            self._may_compile |= not COMPILE_ANY_CLASS.isdisjoint(shipment.reach.modules)
+            self._may_compile |= (has_a_compiler := not COMPILE_ANY_CLASS.isdisjoint(packages))
             stamped = self._stamped.setdefault(shipment, set())
             now = {code: _state_of(code, shipment, setup, {}) for code in self._in(shipment) if id(code) not in stamped}
             stamped.update(map(id, now))
             self._came_late.update(now)
-            for name, what in self._note(now).items():
+            changed = self._note(now)
+            for name, what in changed.items() if has_a_compiler or any(map(_is_numbas, now)) else ():
                 raise InputChanged(
                     f"`{name}` came only in mid-job, and workers may have compiled it in an earlier call. Since then "
                     f"this has changed: {what}. Name it in fn."
@@ -100,7 +102,3 @@ class LastingCode:
             with self._lock:
                 self._edits += self._has_unstamped and not self._may_compile
                 self._may_compile = True
-
-
-lasting_code = LastingCode()
-renew_after_fork(lasting_code, "_lock")
