@@ -20,7 +20,7 @@ def migrate(shot):
         with open("gate") as gate:
             fcntl.flock(gate, fcntl.LOCK_SH)
     value = int(Path(f"shots/{shot}").read_text())
-    Path(f"mapped/{shot}").touch()
+    Path(f"__pycache__/{shot}").touch()  # Only a cache takes a mark while the caller is paused.
     return value
 
 def pause_once(self, member, status, heard=Unattended.heard):
@@ -38,7 +38,7 @@ print(treefold.map_reduce(migrate, operator.add, range(256), checkpoint="saved")
 
 def test_a_file_that_was_read_while_the_caller_was_paused_is_an_input(tmp_path, start_script, run_script):
     (tmp_path / "job.py").write_text(JOB)
-    for folder in ("shots", "mapped"):
+    for folder in ("shots", "__pycache__"):
         (tmp_path / folder).mkdir()
     for shot in range(256):
         (tmp_path / f"shots/{shot}").write_text("1")
@@ -46,7 +46,7 @@ def test_a_file_that_was_read_while_the_caller_was_paused_is_an_input(tmp_path, 
         fcntl.flock(gate, fcntl.LOCK_EX)
         script = start_script("pause")
         wait_until(lambda: psutil.Process(script.pid).status() == psutil.STATUS_STOPPED)
-    wait_until((tmp_path / "mapped/255").exists)
+    wait_until((tmp_path / "__pycache__/255").exists)
     script.send_signal(signal.SIGCONT)
     assert script.communicate()[0] == "256\n"
     (tmp_path / "shots/255").write_text("2")
