@@ -156,5 +156,5 @@ def test_it_does_not_end_a_checkpoints_record_of_the_task(one_worker, tmp_path):
         with open(tmp_path / "trace", "w"):
             return signing_job(str(tmp_path / "trace"))
 
-    job = one_worker.submit(fn, max, range(1), checkpoint=tmp_path / "saved", same_inputs=True)
+    job = one_worker.submit(fn, max, range(1), checkpoint=tmp_path / "saved")
     assert job.result() == job.id

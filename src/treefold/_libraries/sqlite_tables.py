@@ -1,10 +1,12 @@
 """SQLite drops a table by writes within its file, so a tracer learns of it too late. Its authorizer tells before."""
 
+import contextlib
 import functools
 import os
+import sys
 from typing import Any
 
-from treefold._libraries.row import WorkerFacts
+from treefold._libraries.row import InstancesOf, WorkerFacts
 from treefold._system.file_changes import DESTROYED, MADE, THINNED, WRITTEN
 
 _PARAMETERS = ("database", "timeout", "detect_types", "isolation_level", "check_same_thread")
@@ -18,6 +20,15 @@ class _Connect(functools.partial[Any]):
 
     def __reduce__(self) -> str:
         return "connect"
+
+
+def databases(instances_of: InstancesOf, *, in_transaction: bool) -> list[Any]:
+    """The open connections."""
+    kind, found = getattr(sys.modules.get("sqlite3"), "Connection", None), []
+    for each in instances_of(kind) if kind else ():
+        with contextlib.suppress(Exception):  # It is closed.
+            found += [each] if each.in_transaction == in_transaction else []
+    return found
 
 
 def adapt_sqlite(sqlite: Any, worker: WorkerFacts) -> None:

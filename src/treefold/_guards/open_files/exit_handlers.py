@@ -20,6 +20,7 @@ from treefold._guards.open_files import files
 from treefold._guards.open_files.descriptors import Descriptors
 from treefold._guards.open_files.exit_trial import A_SERVER, output_of
 from treefold._guards.tracing.system_calls import forbid_removals
+from treefold._libraries.sqlite_tables import databases
 from treefold._libraries.writers import SAVERS, TO_OPEN_FILES
 from treefold._python import collector
 from treefold._python.finalizers import has_users_finalizer, is_finalized
@@ -170,7 +171,7 @@ def _opens_a_file_to_write(names: set[str]) -> bool:
 
 def _may_write_to(left_open: Descriptors, names: set[str]) -> bool:
     """Which of the files a handler holds is not searched for, so any counts."""
-    if "commit" in names and databases(in_transaction=True):
+    if "commit" in names and databases(collector.instances_of, in_transaction=True):
         return True
     is_for_a_stream = not names.isdisjoint(("stdin", "stdout", "stderr"))
     writes = names & TO_OPEN_FILES - ({"write"} if is_for_a_stream else set())
@@ -182,15 +183,6 @@ def _is_an_output(fd: int, status: os.stat_result) -> bool:
         is_written = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE
         return bool(fd > 2 and is_written and stat.S_ISREG(status.st_mode) and status.st_nlink)
     return False
-
-
-def databases(*, in_transaction: bool) -> list[Any]:
-    """SQLite's open connections."""
-    kind, found = getattr(sys.modules.get("sqlite3"), "Connection", None), []
-    for each in collector.instances_of(kind) if kind else ():
-        with contextlib.suppress(Exception):  # It is closed.
-            found += [each] if each.in_transaction == in_transaction else []
-    return found
 
 
 def _name_of(function: Any) -> str:

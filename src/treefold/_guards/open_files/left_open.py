@@ -24,6 +24,7 @@ from treefold._guards.open_files.held_back import (
     writing_finalizers,
 )
 from treefold._libraries import fortran, mpi
+from treefold._libraries.sqlite_tables import databases
 from treefold._libraries.writers import parquet_writers_class
 from treefold._python import collector, finalizers
 from treefold._python.contexts import around_users_code
@@ -202,7 +203,7 @@ class LeftOpen(Guard):
             *reversed(exit_handlers.guard.closers),
             *(
                 each.close
-                for each in (*holders, *_parquet_writers(), *exit_handlers.databases(in_transaction=False))
+                for each in (*holders, *_parquet_writers(), *databases(collector.instances_of, in_transaction=False))
                 if has_a_librarys_close(each)
             ),
         ]:
