@@ -1,7 +1,6 @@
 """What ends a submitted run and what does not, and what is left of it then."""
 
 import json
-import os
 import signal
 import subprocess
 
@@ -160,7 +159,8 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
     assert (row["state"], row["attempt"], printed(log, "answer")) == ("finished", 1, ["[6] 10"]), (row, log)
 
 
-def test_a_run_that_its_store_refuses_says_so_and_can_be_cancelled(site, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_run_that_its_store_refuses_says_so_and_can_be_cancelled(site, tmp_path, monkeypatch, is_restarted):
     pytest.importorskip("obstore")
     with mock_s3(monkeypatch) as server, mock_s3(monkeypatch) as renewed:
         renewed.objects = server.objects  # It stands for the same store with new credentials.
@@ -170,9 +170,11 @@ def test_a_run_that_its_store_refuses_says_so_and_can_be_cancelled(site, tmp_pat
         (pid,) = wait_until(lambda: [int(path.name[4:]) for path in tmp_path.glob("pid-*")])
         server.fate = lambda method, key: "403"
         wait_until(lambda: "waiting: its store fails" in site.run("status").stdout)
-        os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: "waiting: a node cannot drive it" in site.run("status").stdout)
+        if is_restarted:
+            site.stop_node(signal.SIGINT)
+            site.start_node()
+            wait_until(lambda: "waiting: a node cannot drive it" in site.run("status").stdout)
         site.variables |= renewed.environment
         assert site.run("cancel", run).returncode == 0
         assert "was cancelled" in site.run("status").stdout
-        wait_until(lambda: not has_a_secret(site))
+        wait_until(lambda: not (has_a_secret(site) or is_running(pid)))

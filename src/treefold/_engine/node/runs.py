@@ -36,6 +36,7 @@ class _Run:
     nodes: int = 0
     pause_s: float = TAKEOVER_S
     is_minded: bool = False
+    end_its_minder: Callable[[], None] = lambda: None
     timer: asyncio.TimerHandle | None = field(default=None, repr=False)
 
     @property
@@ -135,7 +136,9 @@ class Runs:
     def _mind_after(self, run: _Run, seconds: float) -> None:
         if run.timer:
             run.timer.cancel()
-        if run.ticket and not run.has_ended:
+        if run.has_ended:  # One that its store refuses cannot read of a cancel. Any other ends by itself.
+            run.timer = self._loop.call_later(TAKEOVER_S, lambda: run.end_its_minder())
+        elif run.ticket:
             run.timer = self._loop.call_later(seconds, self._start_a_minder, run)
 
     def _start_a_minder(self, run: _Run) -> None:
@@ -151,6 +154,7 @@ class Runs:
         try:
             with start("minder", errand) as minder:
                 assert minder.stderr
+                run.end_its_minder = minder.kill
                 last_words = b"".join(deque(minder.stderr, 1)).decode(errors="replace").strip()
                 trouble = last_words if minder.wait() > 0 else ""
         except (OSError, ValueError) as error:
