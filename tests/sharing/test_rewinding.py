@@ -23,7 +23,8 @@ import itertools, os, signal, subprocess, sys, time
 
 def hear(event, arguments, steps=itertools.count(1), script=os.getpid()):
     changes = event in ("os.rename", "os.rmdir", "os.mkdir", "os.symlink", "os.link", "os.truncate", "os.utime")
-    if os.getpid() != script and changes and (event == "os.truncate" or "/work" in str(arguments)):
+    is_the_runs = event == "os.truncate" or f"/{os.environ['STEP']}/work" in str(arguments)
+    if os.getpid() != script and changes and is_the_runs:
         is_idle = event == "os.mkdir" and ("/aside" in arguments[0] or os.path.exists(arguments[0]))
         is_idle |= event == "os.rmdir" and not os.path.isdir(arguments[0])
         if not is_idle and next(steps) == int(os.environ["STEP"]):
@@ -150,6 +151,7 @@ def test_a_file_that_another_has_open_stays(site, tmp_path):
 def test_a_cancel_gives_back_what_items_had_written_over_older_files(site, tmp_path):
     text = """
         for turn in range(2):
+            open(f"part-{ATTEMPT}", "w").close()
             list(treefold.imap(lambda name: open(name, "w").write(f"{turn}"), ["image"]))
             time.sleep(900 * (ATTEMPT > 1))
         die_in(1)
@@ -160,6 +162,7 @@ def test_a_cancel_gives_back_what_items_had_written_over_older_files(site, tmp_p
     site.run("cancel", run)
     row, log = site.outcome(run)
     assert (row["state"], image.read_text()) == ("cancelled", "1"), log
+    assert [each.name for each in tmp_path.glob("part-*")] == ["part-1"]
 
 
 def start_by_hand(store, folder, text, number, *launcher):

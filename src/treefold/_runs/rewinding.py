@@ -164,7 +164,7 @@ class Earlier:
             for path in sorted(trails.keys() - others, reverse=True):
                 step()
                 if trails[path].before != UNKNOWN and kind_in(state_of(path)) not in (MISSING, FOLDER):
-                    self._take_away(attempt, path, trails[path])
+                    self.take_away(attempt, path, trails[path])
             for path in sorted(_new_folders(trails), reverse=True):
                 step()
                 with contextlib.suppress(OSError):  # It may hold others' files.
@@ -190,7 +190,7 @@ class Earlier:
                     if kind_in(state_of(path)) == FILE and (call := self.jobs.get(signing_job(path))) is not None:
                         yield attempt, path, Trail(MISSING, call, is_replaced=True, calls={call: 0})
 
-    def _take_away(self, attempt: int, path: str, trail: Trail) -> None:
+    def take_away(self, attempt: int, path: str, trail: Trail) -> None:
         left, now = self.aside(attempt, LEFT, path), state_of(path)
         if trail.size == GONE or os.path.lexists(left) or trail.stamp not in ("", now):
             return
@@ -302,7 +302,7 @@ def tidy_up(record: Record, last: int, *, has_finished: bool) -> None:
                 is_made_again = path in earlier.trails.get(last, ()) and not trail.is_shared
                 with contextlib.suppress(OSError):
                     left = earlier.left_by(attempt, path) if is_made_again else ""
-                    if left and (trail.closed_as in ("", state_of(left)) or filecmp.cmp(left, path, shallow=False)):
+                    if left and (trail.closed_as == state_of(left) or _are_alike(left, path)):
                         os.unlink(left)
     else:
         _give_back(earlier, last)
@@ -311,8 +311,21 @@ def tidy_up(record: Record, last: int, *, has_finished: bool) -> None:
             os.rmdir(folder)
 
 
+def _are_alike(one: str, other: str) -> bool:
+    return state_of(one) == state_of(other) if os.path.islink(one) else filecmp.cmp(one, other, shallow=False)
+
+
 def _give_back(earlier: Earlier, last: int) -> None:
     reached, settled = earlier.progress.get(last, (0, 0)), set[str]()
+    for path, trail in (
+        earlier.trails.get(last, {}).items() if max(earlier.progress.values(), default=reached) > reached else ()
+    ):
+        if (trail.before, trail.calls, trail.is_locked) == (MISSING, {}, False) and kind_in(state_of(path)) in (
+            FILE,
+            LINK,
+        ):
+            with contextlib.suppress(OSError):  # It may have a name that the furthest attempt has not used.
+                earlier.take_away(last, path, trail)
     for progress, attempt in sorted(((it, each) for each, it in earlier.progress.items()), reverse=True):
         for path in earlier.trails[attempt].keys() - settled if progress > reached else ():
             settled.add(path)  # If it is not aside it is in its place, unless a replay has passed it on.
