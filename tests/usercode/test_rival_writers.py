@@ -284,3 +284,20 @@ def test_a_cached_handle_must_be_to_the_callers_file(one_worker, tmp_path):
         paths.reverse()
         with pytest.raises(treefold.ImpureFunction, match="cache_clear"):
             one_worker.map_reduce(lambda _: archive()["gain"], operator.add, [0])
+
+
+@pytest.mark.parametrize("is_an_item", [False, True])
+def test_an_object_may_not_empty_its_file_as_it_is_unpickled(cluster, tmp_path, is_an_item):
+    class Volume:
+        def __init__(self, path):
+            open(path, "w").close()
+            self.path = path
+
+        def __reduce__(self):
+            return type(self), (self.path,)
+
+    (volume := Volume(tmp_path / "image")).path.write_text("rows")
+    fn, items = (bool, [volume]) if is_an_item else (lambda _: bool(volume), [0])
+    with pytest.raises(treefold.ImpureFunction, match="as it is unpickled"):
+        cluster.map_reduce(fn, max, items)
+    assert volume.path.read_text() == "rows"
