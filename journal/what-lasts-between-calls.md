@@ -42,3 +42,14 @@ The first version had these faults, which testers found within minutes:
 | A class that one call named and the next fetched in mid-job kept its trace | Known classes that may come late are stamped ahead. Any other that has changed raises `InputChanged`, if its job needs a compiler. To refuse it whenever a worker had one failed a sound sweep of `submit` calls. |
 
 **What it does not do.** The compilers are still a list. A class that comes unforeseen in mid-job can meet an old trace, if the job reaches JAX or torch only through a library that does not declare it. Live values go with their workers, since nothing shows which of them a trace has touched. A read-only map of under 8 GiB that lasting code names is hashed whole, because its times need not show a write through another map.
+
+## Older faults that remain
+
+These were weighed by reading, and nothing was built unless the row says so.
+
+| Fault | Why it remains |
+|---|---|
+| A library's own cache outlives a file that compiled code or `os.open` read, or that was missing | Only the tracer sees such reads, and a pure `fn` must not pay for one. New workers for every call [were 12 times slower](bugs/librarys-cache-outlived-its-file.md), and would end all live values. |
+| The user's compiled code chooses its instructions by the processor | Builds that differ now [sit out](bugs/nodes-mixed-builds-on-their-own-disks.md), which covers `-march=native` on each node. One build that chooses as it runs, and two models of GPU, need hardware that we lack. |
+| Libraries in the system's folders are not compared | Nodes of two distributions differ in all of them, so a comparison would end every such cluster. |
+| A file that `build` only overwrites with h5py counts as its input, so the rebuild is refused | Tried: let a file pass if it is emptied with no read since its first open. The tracer has no names for `read`, `fstat` and `close`, so it cannot tell. |

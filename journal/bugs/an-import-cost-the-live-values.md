@@ -6,9 +6,9 @@
 
 **Cause.** Every variable that the process had set counted as read by the values' code. And a worker that had read 10,000 files counted as outdated.
 
-**Fix.** Only the variables that the code or the table of libraries names count, unless the code mentions `environ` or `getenv`, and so could compute a name. A worker with live values has no limit on files. After a reload, the new classes are compared with the first state, so a comment changes nothing.
+**Fix.** Only the variables that the code or the table of libraries names count, unless the code could compute a name: it uses `environ` or `getenv` with anything but a constant. A worker with live values has no limit on files. After a reload, the new classes are compared with the first state, so a comment changes nothing.
 
-**Still open.** An import that sets a variable still costs values whose code mentions `environ`.
+**Still open.** An import that sets a variable still costs values whose code could compute a variable's name.
 
 **Cost.** Such a worker looks at each of its files before each call.
 

@@ -106,10 +106,16 @@ PROGRAMS = {
     "a variable that an import sets": """
     class Shot(int):
         def apply(self):
-            return 2 * self
-    shots = cluster.persist(Shot, range(3), live=True)
+            return int(os.environ.get("GAIN", "2")) * self
+    class Computed(int):
+        def apply(self):
+            return os.environ.get("GAIN" + str(self))
+    shots, others = (cluster.persist(each, range(3), live=True) for each in (Shot, Computed))
     os.environ.setdefault("KMP_INIT_AT_FORK", "FALSE")
     assert cluster.map_reduce(Shot.apply, max, shots) == 4
+    os.environ["GAIN1"] = "3"
+    with raises(treefold.InputChanged, "$GAIN1"):
+        list(cluster.imap(Computed.apply, others))
     """,
     "a module that was missing": """
     def build(_):

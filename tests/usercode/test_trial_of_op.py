@@ -341,3 +341,13 @@ def test_files_that_xarray_has_opened_are_no_write(tmp_path):
     with treefold.Cluster.local(workers=1) as cluster:
         joined = cluster.map_reduce(xr.open_dataset, lambda a, b: xr.concat([a, b], "time"), paths)
     assert joined["rain"].values.tolist() == [*range(8)]
+
+
+@pytest.mark.parametrize(("first", "later"), [(0, np.True_), (np.int64(0), np.uint8(200))])
+def test_narrow_numbers_beside_large_arrays_are_checked_too(cluster, first, later):
+    def fn(shot):
+        return np.ones(300_000), {"count": later if shot >= 32 else first, "names": []}
+
+    with pytest.raises(treefold.NotAssociative, match="grouped"):
+        cluster.map_reduce(fn, treefold.add, range(64))
+    assert cluster.map_reduce(fn, treefold.add, range(64), check_op=False)[0][0] == 64

@@ -55,6 +55,21 @@ def nested_code(code: types.CodeType) -> list[types.CodeType]:
 
 
 @functools.lru_cache(maxsize=1024)
+def may_compute_a_variables_name(code: types.CodeType) -> bool:
+    """False if it uses the environment only as in `environ["A"]`, `environ.get("A")` and `getenv("A", "1")`."""
+    passed_over = ("EXTENDED_ARG", "PUSH_NULL", "PRECALL")
+    steps = [each for each in dis.get_instructions(code) if each.opname not in passed_over]
+    for at, step in enumerate(steps):
+        if step.opcode in dis.hasname and step.argval in ("environ", "environb", "getenv", "expandvars"):
+            rest = steps[at + 1 + (steps[at + 1].argval == "get") :]
+            count = len([*itertools.takewhile(lambda each: each.opname in ("LOAD_CONST", "LOAD_SMALL_INT"), rest)])
+            is_used = rest[count].opname in ("CALL", "BINARY_SUBSCR") or rest[count].argrepr == "[]"
+            if not (count and is_used) or step.argval == "expandvars":
+                return True
+    return any(map(may_compute_a_variables_name, nested_code(code)))
+
+
+@functools.lru_cache(maxsize=1024)
 def owners_of(code: types.CodeType, attribute: str) -> frozenset[str]:
     """The globals of which it reads that attribute, and "" if it mentions the name in any other way."""
     found = set[str]().union(*(owners_of(each, attribute) for each in nested_code(code)))

@@ -93,7 +93,8 @@ class Delivery:
     def load(self, root: memoryview, span: Span, op: Op, copied_below_bytes: float = inf) -> Any:
         """A large value keeps using the memory of `root` if that is writable, since a copy might not fit beside it."""
         with copying_arrays(len(root), copied_below_bytes):
-            return joins.load([copy_memory(root) if root.readonly else root], span, self._inputs.originals(), op)
+            stored, inputs = copy_memory(root) if root.readonly else root, self._inputs
+            return joins.load([stored], span, inputs.originals(), op, check_op=inputs.manifest.check_op)
 
     def finish(self, load: Callable[[Op], Any], bad_items: dict[int, str], *, keeps_windows: bool = False) -> Any:
         """`load` takes `op`, and gives the root's value."""

@@ -1,5 +1,6 @@
 """What some code reads, for code whose effects last from call to call: in live values, in compilers or by `setup`."""
 
+import os
 import types
 from collections.abc import Callable
 from typing import Any
@@ -7,7 +8,7 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
-from treefold._python.mentions import mentions
+from treefold._python.mentions import may_compute_a_variables_name, mentions
 from treefold._shipping.pack.cache_entries import CACHE, attributes_of
 from treefold._shipping.pack.code import Shipment
 from treefold._shipping.pack.digests import Digester
@@ -21,7 +22,6 @@ State = dict[str, object]
 HashedArrays = dict[int, tuple[Array, Any]]
 _GIVE_MODULES = {"modules", "import_module", "__import__"}
 _LOOK_INTO_OBJECTS = frozenset({"getattr", "hasattr", "vars", "__dict__", "attrgetter"})
-_READ_VARIABLES = {"environ", "environb", "getenv", "expandvars"}
 
 
 class _WithoutEntries(Digester):
@@ -69,7 +69,10 @@ class Stamp:
         digester.of([*reach.classes])
         state |= {f"the class `{name}`": digest for name, digest in digester.classes.items()}
         # Many imports set a variable, so only code that could compute a name depends on all that are set.
-        variables = capture_variables(reach.strings, with_changed=not reach.names.isdisjoint(_READ_VARIABLES))
+        aliases = (name for name, it in reach.variables() if it is os.environ or it is os.getenv)
+        may_read_any = any(not name.endswith(("environ", "getenv")) for name in aliases)
+        may_read_any |= any(may_compute_a_variables_name(each) for _, each in reach.visited)
+        variables = capture_variables(reach.strings, with_changed=may_read_any)
         self.state = state | {f"${name}": value for name, value in variables.items()}
 
         named = frozenset(name for _, each in reach.visited for name in mentions(each).globals)
