@@ -79,6 +79,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [What stands for a persisted value in a checkpoint, and libraries' values](checkpoints-over-persisted-values.md)
 - [The image so far](the-image-so-far.md)
 - [Submitted runs: who drives, and what stops a restart](submitted-runs.md)
+- [A restart puts the run's files back](putting-files-back.md)
 - [What ends a submitted run](what-ends-a-run.md)
 - [A restart and the files that saved items left](files-that-items-left.md)
 - [On a resume, whatever might count does](whatever-might-count.md)
