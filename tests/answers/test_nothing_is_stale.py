@@ -167,6 +167,13 @@ PROGRAMS = {
     def arrival(offset):
         return offset / earth.VELOCITY
     """,
+    "a gufunc's cache on disk": KERNELS
+    + """
+    @numba.guvectorize(["void(float64[:], float64[:])"], "(n)->(n)", cache=True)
+    def divide(both, out):
+        out[0] = both[0] / both[1]
+    arrival = lambda offset: divide(np.array([offset, earth.VELOCITY]))[0]
+    """,
     "a kernel's table in scratch": KERNELS
     + """
     slowness = np.zeros(4)
