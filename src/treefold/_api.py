@@ -47,7 +47,8 @@ def map_reduce(
         return Call(options.get("timeout")).run(lambda call: _map_reduce(call, fn, op, items, cluster, options))
 
     if tensors := tensors_to_differentiate(fn, op, options):
-        return differentiable_sum(run, tensors, fn, op, items, options, is_held=Zipped.of(items) is not None)
+        is_held = Zipped.of(items) is not None
+        return differentiable_sum(run, tensors, fn, op, items, options, is_held=is_held, is_nested=_worker.inside)
     return Call(options.get("timeout")).run(lambda call: _map_reduce(call, fn, op, items, cluster, options))
 
 

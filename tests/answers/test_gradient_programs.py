@@ -278,3 +278,24 @@ def test_a_past_loss_does_not_hold_its_inputs(total):
     past = [step() for _ in range(3)]
     gc.collect()
     assert past[1][1]() is None
+
+
+def test_a_nested_call_draws_each_item_just_before_it_maps_it(cluster):
+    def score(shot, run=treefold.map_reduce):
+        torch.manual_seed(shot)
+        samples = (torch.randn(3) for _ in range(2))
+        return run(lambda sample: (w * sample * torch.rand(3)).sum(), operator.add, samples).item()
+
+    w = parameter(3)
+    assert cluster.map_reduce(score, operator.add, range(2)) == score(0, loop) + score(1, loop)
+
+
+def test_it_can_still_be_differentiated(cluster):
+    def misfit(shot):
+        return treefold.map_reduce(
+            lambda gain: (w * gain).square().sum(), operator.add, (shot + gain for gain in range(2))
+        )
+
+    w = parameter(3)
+    (got,) = torch.autograd.grad(cluster.map_reduce(misfit, operator.add, range(2)), w)
+    assert torch.allclose(got, 12 * w)

@@ -59,6 +59,7 @@ model = range(10)
 """
 FROM_A_WORLD_OF_ONE = {
     "rank": "rank = comm.Get_rank()\nfn = lambda shot: rank",
+    "who": "mpi = comm\nwho = mpi.Get_rank()\nfn = lambda shot: who",
     "slab": "rank, size = comm.rank, comm.size\nslab = model[rank::size]\nfn = lambda shot: sum(slab)",
     "mine": "def cut():\n    return model[comm.rank :]\nmine = cut()\nfn = lambda shot: sum(mine)",
     "me": "def init():\n    global me\n    me = comm.rank\ninit()\nfn = lambda shot: me",
@@ -76,7 +77,12 @@ SOUND = """
 rank = comm.rank
 weight = 2 + rank
 weight = comm.bcast(weight)
-size = len(model)
+
+def floor():
+    return comm.rank
+
+import math
+size = math.floor(len(model))
 
 class Solver:
     def __init__(self):

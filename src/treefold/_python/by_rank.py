@@ -5,6 +5,7 @@ import contextlib
 import linecache
 import re
 from collections.abc import Iterable
+from pathlib import PurePath
 
 Scope = tuple[str, ...]
 """A file, and the names of the classes and functions that lead to a place in it."""
@@ -29,6 +30,11 @@ class ByRank:
         for file in files:
             with contextlib.suppress(SyntaxError, ValueError):
                 trees[file] = ast.parse("".join(linecache.getlines(file)))
+        imports = (it for each in trees.values() for it in ast.walk(each) if isinstance(it, ast.Import))
+        own = {part for file in trees for part in PurePath(file).with_suffix("").parts[-2:]}
+        self._libraries = {
+            it.asname or it.name for each in imports for it in each.names if own.isdisjoint(it.name.split("."))
+        }
         for file, tree in [*trees.items()] * 3:  # A name may be used before the text that sets it.
             self._follow(tree, (file,))
 
@@ -87,6 +93,10 @@ class ByRank:
                 return self._depends(value, scope)  # Rank 0 has the whole.
             case ast.Lambda():
                 return any(self._depends(each, scope) for each in node.args.defaults)
+            case ast.Attribute(owner, "Get_rank"):
+                return "COMM_SELF" not in ast.unparse(owner)
+            case ast.Call(ast.Attribute(ast.Name(owner), name)) if owner in self._libraries and name in self._calls:
+                pass  # It only has the name of the script's function.
             case ast.Call(ast.Name(name) | ast.Attribute(_, name)) if (
                 _COLLECTIVE.fullmatch(name) or name in self._calls
             ):

@@ -77,13 +77,18 @@ def differentiable_sum(
     options: Mapping[str, Any],
     *,
     is_held: bool = False,
+    is_nested: bool = False,
 ) -> Result:
-    """Items that `is_held` are on the nodes, and cannot change."""
+    """Items that `is_held` are on the nodes, and cannot change. A nested call draws each just before it maps it."""
     if not is_recording():
         with autograd.captured.travelling(tensors):
             return run(fn, op, items, options)
     deadline = time.monotonic() + timeout if (timeout := options.get("timeout")) else None
-    rows = items if is_held else as_sequence(items, {"fn": fn, "op": op}, deadline)
+    if is_nested and type(items) not in STORED:
+        rows: Any = []
+        items = (rows.append(each) or each for each in items)
+    else:
+        rows = items if is_held else as_sequence(items, {"fn": fn, "op": op}, deadline)
     if isinstance(costs := options.get("costs"), Iterator):
         options = {**options, "costs": [*costs]}
     total = _Sum(run, tensors, fn, rows, options, is_leafwise=op is add, is_held=is_held)
@@ -93,7 +98,7 @@ def differentiable_sum(
     with autograd.captured.travelling(tensors):
         if is_expected and is_plain and (result := total.in_one_pass(seed)) is not None:
             return cast(Result, result)
-        result = run(fn, op, items if type(items) in STORED else rows, options)
+        result = run(fn, op, items if type(items) in STORED or is_nested else rows, options)
     return cast(Result, total.in_place_of(result)) if len(rows) else result
 
 
