@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import functools
 import gzip
@@ -9,6 +10,7 @@ import importlib
 import mmap
 import operator
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -31,7 +33,9 @@ from tests.faults.test_leases import (  # noqa: F401
 )
 from tests.usercode.test_probes import states, tries  # noqa: F401
 from tests.usercode.test_upgrades import start_node  # noqa: F401
-from treefold._engine.supervision.lease import UNDO
+from treefold._engine.core.position import IS_A_REPEAT, LEASE, TASK, new_position
+from treefold._engine.supervision.lease import UNDO, Lease
+from treefold._system.spared_locks import opened
 
 
 def in_c(name, *arguments):
@@ -169,12 +173,16 @@ def test_a_repeat_that_is_cut_off_stores_nothing_more_into_its_map(start_node, t
             node.resume()
 
 
-def test_a_worker_that_is_ending_finishes_its_log_and_changes_no_other_file(cluster, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("by_a_map", [False, True])
+def test_a_worker_that_is_ending_finishes_its_log_and_changes_no_other_file(cluster, tmp_path, by_a_map):  # noqa: F811
     def migrate(item):
+        (path := tmp_path / f"shot {item}").write_text("------")
+        with open(path, "r+b") as file:
+            record = mmap.mmap(file.fileno(), 0) if by_a_map else None
         if log.cache_info().currsize and mark(tmp_path / "first", f"{os.getpid()} {item}"):
             node_of(os.getpid()).suspend()
             until((tmp_path / "yielded").is_symlink)
-        (tmp_path / f"shot {item}").write_text("raw")
+        record.write(b"raw") if record else path.write_text("raw")
         print(item, file=log())
         time.sleep(0.2)  # Each task has one item.
         return item
@@ -228,10 +236,28 @@ def test_a_repeat_that_cannot_keep_its_copy_does_not_empty_the_file(cluster, tmp
     assert cluster.map_reduce(convert, operator.add, range(1)) == ["rows"]
 
 
+def test_one_that_has_no_room_in_its_temporary_folder_keeps_it_beside_the_file(tmp_path, monkeypatch):
+    def copy(source, target, flags):
+        if target.startswith(str(tmp_path / "tmp")):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        shutil.copy(source, target)
+
+    for name in ("tmp", "out"):
+        (tmp_path / name).mkdir()
+    (shot := tmp_path / "out/shot").write_text("rows")
+    position = new_position()
+    position[0], position[TASK], position[IS_A_REPEAT], position[LEASE] = 1, 1, True, 2**62
+    monkeypatch.setattr(lease := Lease(position, str(tmp_path / "tmp/1"), opened), "_copy", copy)
+    assert lease.allows(str(shot), is_emptying=True)
+    shot.write_text("")
+    assert not lease.settle([0]) and shot.read_text() == "rows" and os.listdir(shot.parent) == ["shot"]
+
+
 def test_a_held_item_gives_its_core_to_another_caller(start_node, tmp_path):  # noqa: F811
     script = (
         "import os, signal, sys, time, treefold\n"
         "def fn(caller):\n"
+        "    open('attempts', 'a').write('x')\n"
         "    os.kill(caller, signal.SIGSTOP)\n"
         "    while not os.path.exists('served'):\n"
         "        with treefold.output('shot') as path:\n"
@@ -244,6 +270,9 @@ def test_a_held_item_gives_its_core_to_another_caller(start_node, tmp_path):  # 
             until(lambda: psutil.Process(caller.pid).status() == psutil.STATUS_STOPPED)
             with treefold.Cluster(address) as other:
                 assert other.map_reduce(int, operator.add, range(4), timeout=100) == 6
+            (tmp_path / "served").touch()
+            caller.send_signal(signal.SIGCONT)
+            assert caller.wait(100) == 0 and (tmp_path / "attempts").read_text() == "x"  # It was not killed for that.
         finally:
             caller.kill()
 

@@ -1,6 +1,7 @@
 """A worker's import of a user's module damages no file, and leaves nothing behind for later jobs."""
 
 import _bisect
+import contextlib
 import importlib
 import logging
 import operator
@@ -296,6 +297,17 @@ def test_h5py_writes_to_any_store_that_it_opens_for_updating(one_worker, module,
     with pytest.raises(treefold.JobError, match=r"survey\.h5"):
         one_worker.map_reduce(loaded.shoot, operator.add, range(8))
     assert contents() == before
+
+
+def test_an_import_may_renew_a_cache_of_its_own_only_if_that_is_listed(cluster, module, tmp_path):
+    (cache := tmp_path / "cache").write_text("old")
+    name = module(f"pathlib.Path({str(cache)!r}).write_text('new')", is_imported=False)
+    with contextlib.suppress(treefold.JobError):
+        cluster.map_reduce(lambda _: bool(importlib.import_module(name)), max, [0])
+    assert cache.read_text() == "old"
+    name = module(f"pathlib.Path({str(cache)!r}).write_text('new') # again", is_imported=False)
+    assert cluster.map_reduce(lambda _: bool(importlib.import_module(name)), max, [0], ignore_files=[cache])
+    assert cache.read_text() == "new"
 
 
 def test_a_function_that_was_bound_during_the_import_works_afterwards(cluster, module):

@@ -10,6 +10,7 @@ import operator
 import os
 import shelve
 import subprocess
+import tempfile
 import threading
 import time
 import zipfile
@@ -290,6 +291,7 @@ def test_a_cached_handle_must_be_to_the_callers_file(one_worker, tmp_path):
 def test_an_object_may_not_empty_its_file_as_it_is_unpickled(cluster, tmp_path, is_an_item):
     class Volume:
         def __init__(self, path):
+            tempfile.TemporaryFile().close()  # That opens a folder with "w".
             open(path, "w").close()
             self.path = path
 
@@ -298,6 +300,6 @@ def test_an_object_may_not_empty_its_file_as_it_is_unpickled(cluster, tmp_path, 
 
     (volume := Volume(tmp_path / "image")).path.write_text("rows")
     fn, items = (bool, [volume]) if is_an_item else (lambda _: bool(volume), [0])
-    with pytest.raises(treefold.ImpureFunction, match="as it is unpickled"):
+    with pytest.raises(treefold.ImpureFunction, match="image as it is unpickled"):
         cluster.map_reduce(fn, max, items)
     assert volume.path.read_text() == "rows"

@@ -17,6 +17,8 @@ TRACER, TRACE_FROM, TRACED_UNTIL, HAS_PROGRAMS = 10, 11, 12, 13
 whether a program has been started."""
 IS_A_REBUILD = 14
 """Whether the worker is building a live value again, which makes it a repeat. A tracer then keeps the copies."""
+END_SOON = 62
+"""The signal that tells it to finish its files, here since a tracer imports little."""
 ONLY_TO_FINISH = -1
 """In place of a lease: the worker is ending, and its item may change only the files that earlier tasks left open."""
 NO_ITEM = 0

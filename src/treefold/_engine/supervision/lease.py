@@ -101,7 +101,7 @@ class Lease:
         elif needs_a_copy and self.position[LEASE] != ONLY_TO_FINISH:  # A lease that comes now must not skip the copy.
             return self._waits()
         if self.position[LEASE] == ONLY_TO_FINISH:  # To wait would lose what finished items have left in its buffers.
-            if self.is_in_an_item and self._unfinished().isdisjoint((real_path, real_path.rpartition("-")[0])):
+            if self.is_in_an_item and not self.is_unfinished(real_path):
                 raise NotAllowed(errno.EACCES, "this attempt has been stopped, and may not change", real_path)
             return True
         return not self.is_lacking or self._waits()
@@ -135,10 +135,11 @@ class Lease:
         with contextlib.suppress(OSError), io.FileIO(self._list + _UNFINISHED, "w") as listing:
             listing.write(os.fsencode("\0".join(real_paths)))
 
-    def _unfinished(self) -> set[str]:
+    def is_unfinished(self, real_path: str) -> bool:
         with contextlib.suppress(OSError), io.FileIO(self._list + _UNFINISHED) as listing:
-            return {*filter(None, os.fsdecode(listing.read()).split("\0"))}
-        return set()
+            paths = filter(None, os.fsdecode(listing.read()).split("\0"))
+            return not {real_path, real_path.rpartition("-")[0]}.isdisjoint(paths)
+        return False
 
     def note_a_read(self, path: str) -> None:
         """A file that a repeat reads before it empties it may be one that items take turns to update."""
@@ -154,23 +155,29 @@ class Lease:
     def _keep(self, path: str) -> None:
         """What an attempt has written itself is not worth a copy."""
         self._turn_to_the_attempt()
-        copy = f"{self._list}.{os.urandom(4).hex()}"
-        try:
-            if path not in self._seen and stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size:
-                self.position[HAS_COPIES] = True
-                copy += _UPDATED * (_identity_of(path) in self._read)
+        for start in (self._list, f"{os.path.dirname(path)}/{STAGING}{UNDO}") if path not in self._seen else ():
+            try:
+                self._keep_as(f"{start}.{os.urandom(4).hex()}", path)
+                break
+            except OSError as error:  # It may be larger than the room in the temporary folder.
+                if start != self._list and os.path.lexists(path):
+                    why = f"{error.strerror}: a second attempt has no room for its copy, and so leaves"
+                    raise NotAllowed(error.errno, why, path) from None
+        self._seen.add(path)
+
+    def _keep_as(self, copy: str, path: str) -> None:
+        if stat.S_ISREG((status := os.lstat(path)).st_mode) and status.st_size:
+            self.position[HAS_COPIES] = True
+            copy += _UPDATED * (_identity_of(path) in self._read)
+            try:
                 with io.BufferedWriter(io.FileIO(self._list, "a")) as listing:
                     listing.write(os.fsencode(f"{self.position[0] - 1}\0{copy}\0{path}\0"))
                 self._copy(path, f"{copy}~", os.O_CREAT)
                 os.rename(f"{copy}~", copy)
-                self._kept.add(path)
-        except OSError as error:
-            with contextlib.suppress(OSError):
-                os.unlink(f"{copy}~")
-            if os.path.lexists(path):
-                why = f"{error.strerror}: a second attempt cannot keep its copy in {self._temporary}, and so leaves"
-                raise NotAllowed(error.errno, why, path) from None
-        self._seen.add(path)
+            finally:
+                with contextlib.suppress(OSError):
+                    os.unlink(f"{copy}~")
+            self._kept.add(path)
 
     def settle(self, failed: Collection[int]) -> set[int]:
         """Puts back what those items have left shorter than they found it. Gives those whose files still differ."""
@@ -179,7 +186,7 @@ class Lease:
             with io.FileIO(self._list) as listing:
                 words = iter(os.fsdecode(listing.read()).split("\0"))
             for item, copy, path in zip(words, words, words, strict=False):
-                if int(item) in failed and not self._put_back(copy, path):
+                if int(item) in failed and os.path.exists(copy) and not self._put_back(copy, path):
                     spoilt.add(int(item))
                 for each in (copy, f"{copy}~"):
                     with contextlib.suppress(OSError):

@@ -27,8 +27,9 @@ from treefold._guards.tracing.tracer import Orders
 from treefold._guards.tracing.write_guard import cache_places, flush_open_files, refuse_unless_vouched_for
 from treefold._libraries.cache_folders import cache_starts
 from treefold._libraries.tqdm import only_redraws_bars
+from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
-from treefold._shipping.loading.guard import Check, Guard, Import
+from treefold._shipping.loading.guard import Check, Guard, Import, Task
 from treefold._shipping.loading.importer import finder
 from treefold._shipping.pack.packages import is_library_module, top_of
 from treefold._system import appending
@@ -57,8 +58,15 @@ class Imports(Guard):
         self.serving: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
         """Those of a library's pool or event loop, and so go on to run fn's tasks."""
         self.passing = threading.local()
+        self.ignored: tuple[str, ...] = ()
+        """The job's `ignore_files=`, as the beginnings of paths. So one with a wildcard matches none."""
         self.unwritten: dict[str, tuple[str, str, int]] = {}
         """Files that a module which only workers import has meant to write anew: its name, their times, its text."""
+
+    @around_users_code
+    def during_a_task(self, task: Task) -> Iterator[None]:
+        self.ignored = tuple(f"{each}/" for each in task.ignored_files.patterns)
+        yield
 
     def running_a_module(self, what: Import) -> Check:
         return _protected(what.module.__name__, is_callers=what.is_callers)
@@ -124,6 +132,7 @@ class ImportGuard:
         folders = ("/proc", "/sys", tempfile.gettempdir())
         self._free_starts = (
             *(f"{os.path.realpath(each)}/" for each in folders),
+            *imports.ignored,
             *cache_starts(cache_places()[0], [nodes_temp_folder]),
         )
         self._made: set[str] = set()

@@ -4,7 +4,6 @@ While the lease lasts, a thread stops at no call. It stops at all once that has 
 filter is needed, which could never be taken off and would keep setuid programs from their rights.
 """
 
-import contextlib
 import fcntl
 import mmap
 import os
@@ -13,6 +12,7 @@ import sys
 from collections.abc import Callable, Sequence
 
 from treefold._engine.core.position import (
+    END_SOON,
     HAS_PROGRAMS,
     IS_A_REBUILD,
     IS_A_REPEAT,
@@ -51,6 +51,7 @@ class Fence:
         """With the status of each one's stop."""
         self.follows_the_worker = self.sees_every_call = self._has_lapsed = False
         self._leased_until = self._tried_from = 0
+        self._told: set[tuple[int, int]] = set()
         self._without_maps: set[tuple[int, int]] = set()
         """The threads that have been seen to have no shared map since the lease lapsed, each with its task."""
 
@@ -118,8 +119,12 @@ class Fence:
             with open(f"/proc/{thread}/maps", errors="surrogateescape") as maps:
                 paths = [*filter(self._lease.is_shared, _WRITABLE_MAP.findall(maps.read()))]
             self._without_maps.update([key] * (not paths))
-            with contextlib.suppress(NotAllowed):  # No store can be made to fail, and the worker has files to finish.
+            try:
                 return not all(map(self._lease.allows, paths))
+            except NotAllowed:  # The worker makes its maps private as soon as it runs its handler of the node's signal.
+                if key not in self._told and thread == self.worker:
+                    self._told.add(key)
+                    os.kill(self.worker, END_SOON)
         return False
 
 

@@ -83,7 +83,7 @@ class Dispatch:
         if not (has_turns or (waiting and self._free_cores() > 0)):
             return
         held = Counter[NodeJob]()
-        for job in (worker.job for worker in self._workers.busy.values() if worker.job):
+        for job in (it.job for it in self._workers.busy.values() if it.job and not it.lends_its_cores):
             held[job] += job.cores
         shares = CoreShares(self._cores, [job for job in jobs if job.admitted or job not in silent])
         if has_turns:
@@ -203,9 +203,11 @@ class Dispatch:
         wanting = (job for job in jobs if job.is_queued or (job.may_map and job.folding.backlog.queue))
         for worker in self._workers.busy.values() if silent and any(job not in silent for job in wanting) else ():
             is_waiting = worker.is_asking or worker.awaits_a_stream(now) or worker.hangs or worker.is_held_up
-            if (is_waiting or worker.is_at_the_fence) and worker.job and worker.job in silent:
-                worker.job.awaits_driver = True
-                self._workers.end(worker)
+            if worker.job and worker.job in silent and (is_waiting or worker.is_at_the_fence):
+                worker.job.awaits_driver, worker.lends_its_cores = True, worker.is_at_the_fence
+                # One at the fence is in the middle of its files, so it is ended only for its memory.
+                if not worker.is_at_the_fence or any(job.is_queued and job not in silent for job in jobs):
+                    self._workers.end(worker)
 
     def _kept_cores(self, job: NodeJob, paused: list[WorkerState], held: Counter[NodeJob], now: float) -> int:
         """A caller that pauses between two calls keeps its cores, if they would else be gone for a long item."""
@@ -220,7 +222,9 @@ class Dispatch:
         return sum(max(min(cores, own - cores_of(driver)), 0) for driver, cores in kept.items())
 
     def _free_cores(self) -> int:
-        return self._cores - sum(worker.job.cores for worker in self._workers.busy.values() if worker.job)
+        return self._cores - sum(
+            it.job.cores for it in self._workers.busy.values() if it.job and not it.lends_its_cores
+        )
 
     def _start(self, job: NodeJob, step: Step, silent: list[NodeJob], now: float, choice: Choice | None = None) -> bool:
         if self._budget.is_moving(operand.value for operand in step.operands):

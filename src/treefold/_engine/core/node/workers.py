@@ -81,6 +81,8 @@ class WorkerState:
     """Its driver had no room for output at the last sample."""
     is_at_the_fence: bool = False
     """Its item waits for a lease."""
+    lends_its_cores: bool = False
+    """Meanwhile, to other jobs."""
     waited_s: float = 0.0
     waited_at: float = -inf
     """For how long in all it has waited for streams, and when it was last seen to in this task."""
@@ -107,7 +109,7 @@ class WorkerState:
     def note_the_fence(self, is_there: bool) -> None:
         """That wait is no stall. But it makes way for other jobs as a stall does, while its driver is silent."""
         if self.is_at_the_fence and not is_there:
-            self.item_s = self.idle_s = 0.0
+            self.item_s, self.idle_s, self.lends_its_cores = 0.0, 0.0, False
         self.is_at_the_fence = is_there
 
     def note_wait(self, total_s: float, now: float) -> None:
@@ -220,7 +222,7 @@ class WorkerTable:
         worker.stop_at, worker.is_to_stop = now + job.folding.sizing.longest_s(task), False
         worker.task, worker.job, worker.since, worker.bytes_before_task = task, job, now, worker.private_bytes
         worker.promised_bytes, worker.growth_bytes, worker.is_asking = worker.expected_bytes, 0, False
-        worker.is_held_up = worker.is_at_the_fence = worker.cuts_nothing = False
+        worker.is_held_up = worker.is_at_the_fence = worker.lends_its_cores = worker.cuts_nothing = False
         worker.item, worker.activity, worker.item_s, worker.idle_s = None, None, 0.0, 0.0
         worker.waited_at = -inf
         worker.has_mapped |= task.kind == "map"
