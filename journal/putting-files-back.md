@@ -53,7 +53,7 @@ With those the code is about 160 lines longer than the release's, so the saving 
 
 - Items with ranks or live values are not watched.
 - An older file that is updated in place, or that items change, cannot be put back. That stops the restart.
-- So does a kill within a second of a burst of over 100 appends.
+- So does a kill within a second of a burst of over 100 appends to a file that stays open.
 - Another run's rows in a new table that unsaved items share go aside with it, and stay there.
 - Only this machine's processes show whether another has a file open.
 - Nothing has run on NFS, or on separate machines.

@@ -16,6 +16,7 @@ from tests.checkpoints.disks import loop_disk
 from tests.launch.sites import wait_until
 from tests.sharing.test_submit import PRELUDE, Site, printed
 from treefold._runs.record import Record, Submission
+from treefold._runs.trails import notes_in
 
 pytestmark = pytest.mark.timeout(900)
 HOOK = """
@@ -192,6 +193,23 @@ def test_a_replaced_attempt_writes_nothing_more_to_an_open_file(tmp_path):
     record.latest().succeed()
     script.communicate()
     assert (script.returncode, (tmp_path / "latest").read_text()) == (-signal.SIGKILL, "1")
+
+
+def test_the_last_of_many_quick_appends_is_noted_with_no_further_call(tmp_path):
+    text = """
+        rows = open("rows", "ab", buffering=0)
+        for _ in range(2000):
+            rows.write(b"x")
+        sys.stdin.read()
+    """
+
+    def noted_ends():
+        trails = (trail for _, notes in notes_in(record.store / "files") for trail in notes.trails.values())
+        return [added.end for trail in trails for added in trail.added]
+
+    record, script = start_by_hand(tmp_path / "store", tmp_path, text, 1)
+    with script:
+        wait_until(lambda: 2000 in noted_ends())
 
 
 def test_a_power_cut_loses_no_file_that_was_put_aside_or_back(tmp_path):

@@ -169,7 +169,7 @@ class Changes:
             earlier = self._appending[path]
             self._appending[path] = appending = earlier or Appending(size_in(state_of(path)))
             self.trail_of(path, MISSING).added, trail.last = appending.add(thread, call, arguments), THE_SCRIPT
-            self._notebook.write_if_due() if earlier else self._notebook.write_before_a_change()
+            self._notebook.write_if_due(is_of_rows=True) if earlier else self._notebook.write_before_a_change()
         elif (trail.size, trail.last) != (OPEN, THE_SCRIPT):
             self.trail_of(path, MISSING).size, trail.last, trail.closed_as = OPEN, THE_SCRIPT, ""
             trail.calls = trail.calls if path in self._appending else dict.fromkeys(trail.calls, LOST)
@@ -183,6 +183,8 @@ class Changes:
                 self.trail_of(path, MISSING).closed_as = state_of(path)
                 trail.size = size_in(trail.closed_as)
                 self._notebook.write_if_due()
+            elif may_write and path in self._appending:  # Its opening has waited for a note too.
+                self._notebook.write_before_a_change()
 
 
 def _change_by(call: str, flags: int, state: str) -> str:

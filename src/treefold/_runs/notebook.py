@@ -3,6 +3,7 @@
 import functools
 import math
 import os
+import threading
 import time
 from collections.abc import Callable, Iterator
 from typing import TypeVar
@@ -23,7 +24,10 @@ class Notebook:
         self.attempt, self.news = attempt, Notes()
         self.epoch = self.changes = 0
         """The script's place in its course. The first counts its calls, and the second its changes and jobs since."""
-        self._serial, self._copies, self._checked_at, self._due_at = 0, 0, -math.inf, -math.inf
+        self._serial, self._copies, self._checked_at = 0, 0, -math.inf
+        self._due_at, self._has_a_timer = {False: -math.inf, True: -math.inf}, False
+        self.lock = threading.Lock()
+        """For all that goes into a note, since a timer writes those that have waited."""
 
     def earlier_notes(self) -> list[tuple[int, Notes]]:
         return self._surely(lambda: [*notes_in(self._store)])
@@ -45,10 +49,18 @@ class Notebook:
             self.news, self._serial = Notes(), self._serial + 1
         return has_news
 
-    def write_if_due(self) -> None:
-        """A note may wait for the next. A restart that comes between them takes less back, and may be stopped."""
-        if self._due_at <= (now := time.monotonic()):
-            self._due_at = max(self._due_at, now - _BURST * PING_S) + PING_S
+    def write_if_due(self, *, is_of_rows: bool = False) -> None:
+        """A restart that comes while a note waits takes less back. Only one of rows stops it, so those count apart."""
+        if (due_at := self._due_at[is_of_rows]) <= (now := time.monotonic()):
+            self._due_at[is_of_rows] = max(due_at, now - _BURST * PING_S) + PING_S
+            self.write_before_a_change()
+        elif not self._has_a_timer:
+            self._has_a_timer = True
+            threading.Timer(PING_S, self._write_late).start()
+
+    def _write_late(self) -> None:
+        with self.lock:
+            self._has_a_timer = False
             self.write_before_a_change()
 
     def write_before_a_change(self) -> None:
