@@ -17,7 +17,13 @@ These options were weighed by reading, and only the last was built.
 | Kill the attempt where the error would be raised | Chosen, as for a store that fails. |
 
 Under Slurm the job then requeues itself, and does not start nodes again in the grace time. That frees the machines, and costs one attempt for a preemption and not two.
+The first version went by the present `TREEFOLD_CLUSTER`, and so killed a script that had named another cluster there. It now goes by the value that the attempt began with.
 Too few nodes for `min_nodes` still raises, since the script has asked for that.
+
+## Syncing
+
+The first version synced only the script's own files. A tester cut the power after a call with ranks, and its file was empty, since only a checkpoint's workers sync. After any call with no checkpoint the driver now syncs its whole machine. Such a call's files on other machines' own disks are still not synced.
+It also took a name that was too long to open for a lost file, and stopped a run that had exited with 0.
 
 ## Progress
 

@@ -58,6 +58,14 @@ def test_persisted_values_make_way_for_their_own_accounts_job_and_for_anothers()
     assert (given["ana"].kept_bytes, given["ben"].granted) == (30 * GB, set())
 
 
+def test_a_node_with_no_caller_ends_before_a_last_try_or_for_a_job_that_needs_its_memory():
+    root = Allowances(32, 100 * GB, 0, GB)
+    given = root.divide({"ana": Use(0, needs_the_node=True), "ben": Use(is_unused=True)})
+    assert (given["ana"].is_alone, given["ben"].must_vacate) == (False, True)
+    for gigabytes, has_to_end in ((99, False), (100, True)):
+        assert root.divide({"ana": waiting(0, gigabytes), "ben": Use(is_unused=True)})["ben"].must_vacate == has_to_end
+
+
 def test_accounts_take_turns_at_one_gpu():
     root, holders = Allowances(32, GB, 1, 0), []
     for now in range(100):

@@ -67,19 +67,27 @@ def test_three_kills_with_progress_do_not_stop_a_run(site, tmp_path, case):
     assert (row["state"], row["attempt"]) == ("finished", 4), (row, log)
 
 
-def test_a_script_does_not_hear_that_it_has_lost_its_nodes(site, tmp_path):
-    text = """
+@pytest.mark.parametrize(("is_its_own", "attempts", "answer"), [(True, 2, "10"), (False, 1, "none")])
+def test_a_script_hears_of_lost_nodes_only_if_they_are_not_its_runs(site, tmp_path, is_its_own, attempts, answer):
+    text = f"""
         if ATTEMPT == 1:
             import socket
             (closed := socket.socket()).bind(("127.0.0.1", 0))
             os.environ["TREEFOLD_CLUSTER"] = "%s:%s" % closed.getsockname()
+            if {is_its_own}:  # `test_runs_under_slurm` really loses them.
+                os.environ["TREEFOLD_RUNS_CLUSTER"] = os.environ["TREEFOLD_CLUSTER"]
         try:
             print("answer", treefold.map_reduce(abs, operator.add, range(5)))
         except Exception:
             print("answer none")
     """
     row, log = site.outcome(site.submit(tmp_path, text))
-    assert (row["state"], row["attempt"], printed(log, "answer")) == ("finished", 2, ["10"]), (row, log)
+    assert (row["state"], row["attempt"], printed(log, "answer")) == ("finished", attempts, [answer]), (row, log)
+
+
+def test_a_name_that_the_script_could_not_open_is_no_lost_file(site, tmp_path):
+    row, log = site.outcome(site.submit(tmp_path, "try: open('x' * 300, 'w')\nexcept OSError: total(1.0)"))
+    assert (row["state"], row["attempt"]) == ("finished", 1), (row, log)
 
 
 def test_a_node_that_only_has_the_ticket_leaves_a_healthy_run_alone(site, tmp_path):

@@ -14,7 +14,6 @@ from treefold._driver.batch import next_report_file, save_report
 from treefold._driver.collector import memory_bytes
 from treefold._driver.job import Job, Reporter, describe_error
 from treefold._driver.reporting import Tally, empty_report
-from treefold._errors import NoNodesLeft
 from treefold._ops.initial import NO_INITIAL
 from treefold._options import CallOptions
 from treefold._python.collector import resuming_collections
@@ -22,7 +21,7 @@ from treefold._python.frames import without_our_frames
 from treefold._report.report import Report
 from treefold._shipping.pack.moment import InThread
 from treefold._stores.out.out import Out
-from treefold._system.under_run import CALLS, end_the_attempt_for, tell_the_driver
+from treefold._system.under_run import CALLS, tell_the_driver
 from treefold._system.waiting import Readers
 
 Result = TypeVar("Result")
@@ -95,8 +94,6 @@ class Call:
             resume_collections()
             is_going_on, self.job._reporter.error = False, describe_error(error)
             self._raised = type(error).__name__
-            if isinstance(error, NoNodesLeft) and not _worker.inside:
-                end_the_attempt_for(error)
             without_our_frames(error)
             if self.out:
                 self.out.close(error)

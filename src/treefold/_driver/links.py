@@ -371,10 +371,12 @@ class Links:
         causes = "; ".join(f"{address}: {error}" for address, error in itertools.islice(self.errors.items(), 5))
         if count or self.heads:
             return ClusterUnreachable(f"only {count} of {least} nodes answered within {timeout_s:g} s. {causes}")
-        unreachable = ClusterUnreachable(f"no treefold node answered at {', '.join(self._seeds)}. {causes}")
-        if {*self._seeds} >= {*os.environ.get("TREEFOLD_CLUSTER", "").split(",")}:
-            end_the_attempt_for(unreachable)
-        return unreachable
+        return self.all_lost(ClusterUnreachable(f"no treefold node answered at {', '.join(self._seeds)}. {causes}"))
+
+    def all_lost(self, error: JobError) -> JobError:
+        """Gives it back, unless it ends a submitted script's attempt."""
+        end_the_attempt_for(error, self._seeds)
+        return error
 
     def start_dialling(self, address: str) -> None:
         if address not in self._tasks:

@@ -39,9 +39,8 @@ class NodeStates:
                 states += ({*map(os.fsdecode, each)} for each in zip(*(each for _, each in answers), strict=True))
                 hope = Hope(loop.time())
             elif self._is_hopeless(hope, loop.time()):
-                raise NoNodesLeft(
-                    f"for {NO_NODES_S:.0f} s no node has said whether the checkpoint's inputs are the same"
-                )
+                why = f"for {NO_NODES_S:.0f} s no node has said whether the checkpoint's inputs are the same"
+                raise self._links.all_lost(NoNodesLeft(why))
             else:
                 await asyncio.sleep(PING_S)
         return states

@@ -17,7 +17,7 @@ async def wait_for_a_node(links: Links) -> list[Link]:
     hope = Hope(began)
     while not any(link.heard_at > began for link in links.connected()):
         if links.are_given_up(hope):
-            raise NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s")
+            raise links.all_lost(NoNodesLeft(f"every node has refused connections for {NO_NODES_S:.0f} s"))
         if (now := time.monotonic()) >= ask_at:
             ask_at = now + PING_S
             links.ask_for_a_sign_of_life(links.connected())

@@ -10,7 +10,10 @@ REPORT_FILE = "TREEFOLD_REPORT"
 ATTEMPT = "TREEFOLD_ATTEMPT"
 LEDGER = "TREEFOLD_LEDGER"
 """A file of the attempt's driver. Each line adds a number to one of these counts."""
-LAUNCHED, BEGUN, CALLS, SAVED_ITEMS, LOST_NODES = "launched", "begun", "calls", "items", "lost"
+LAUNCHED, BEGUN, LOST_NODES = "launched", "begun", "lost"
+CALLS, CHECKPOINTED_CALLS, SAVED_ITEMS = "calls", "checkpointed", "items"
+RUNS_CLUSTER = "TREEFOLD_RUNS_CLUSTER"
+"""What `TREEFOLD_CLUSTER` was as the attempt began."""
 
 
 def own_attempt() -> tuple[str, int] | None:
@@ -25,9 +28,9 @@ def tell_the_driver(name: str, more: int = 1) -> None:
             ledger.write(f"{name} {more:d}\n".encode())
 
 
-def end_the_attempt_for(error: Exception) -> None:
-    """If this process is part of one, and has lost its nodes. To raise that would end the run, or change its course."""
-    if LEDGER in os.environ:
+def end_the_attempt_for(error: Exception, seeds: list[str]) -> None:
+    """If those lost nodes were the run's own. To raise that error would end the run, or change its course."""
+    if LEDGER in os.environ and {*seeds} >= {*os.environ.get(RUNS_CLUSTER, "").split(",")}:
         tell_the_driver(LOST_NODES)
         try:
             os.write(2, f"treefold: this attempt has lost its nodes: {error!a}\n".encode())

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from treefold._engine.core.node.allowances import Allowance, Use
+from treefold._engine.core.timings import HANDSHAKE_S
 from treefold._engine.node.account_protocol import CancelFor, HasRuns, Roll, RootSays, Terms
 from treefold._engine.node.daemon import Node
 from treefold._engine.node.inspector import Inspector
@@ -84,21 +85,28 @@ class _AccountsNode(Node):
 
     def _report_use(self) -> None:
         self._report = None
-        if (use := self._runtime.scheduler.tenancy.use(len(self._runtime.gpus))) != self._told:
+        use = self._runtime.scheduler.tenancy.use(len(self._runtime.gpus))
+        use.is_unused = self._is_unused
+        if use != self._told:
             self._root.send(use)
             self._told = use
         if (has_runs := self._runs.are_unfinished) not in (None, self._had_runs):
             self._root.send(HasRuns(bool(has_runs)))
             self._had_runs = has_runs
 
+    @property
+    def _is_unused(self) -> bool:
+        return not (self._runtime.clients or self._runs.are_unfinished)
+
     def _sweep(self) -> None:
         super()._sweep()
         self._told = None  # So the next report is sent even if it is the same, as a sign of life.
         if self._is_open:
             self._report_soon()
-        if self._runtime.clients or self._runs.are_unfinished:
+        is_in_the_way = self._runtime.scheduler.budget.allowance.must_vacate
+        if not self._is_unused:
             self._used_at = self._loop.time()
-        elif self._loop.time() > self._used_at + IDLE_S:
+        elif self._loop.time() > self._used_at + (HANDSHAKE_S if is_in_the_way else IDLE_S):  # A caller may be coming.
             self._stop()
 
     def _answer(self, channel: Channel, request: Request) -> None:

@@ -1,6 +1,7 @@
 """What a save vouches for must outlast a power cut, as the save does. A file's size and times can without its data."""
 
 import contextlib
+import errno
 import os
 from collections.abc import Iterable
 from pathlib import PurePath
@@ -31,7 +32,8 @@ class Syncer:
                 os.sync()
                 break
             except OSError as error:
-                failures[path] = error
+                if error.errno not in (errno.ENAMETOOLONG, errno.ELOOP):  # No file can have such a path.
+                    failures[path] = error
         return failures
 
     def _sync_the_way_to(self, folder: str) -> None:

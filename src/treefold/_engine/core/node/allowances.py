@@ -47,6 +47,8 @@ class Use(Message):
     needs_the_node: bool = False
     """For the last try of a task that has not fitted."""
     has_vacated: bool = False
+    is_unused: bool = False
+    """It has no caller and no run, so to vacate it ends, and frees its node's own memory too."""
     gpus: frozenset[int] = frozenset()
     """Those that it has workers on, or knows that it may use."""
     least_gpus: Count = 0
@@ -110,6 +112,8 @@ class Allowances:
         first = min(active, key=lambda it: not (uses[it].wanted_cores or uses[it].needs_the_node), default=None)
         is_wanted_whole = first is not None and uses[first].needs_the_node
         present = {name for name, use in uses.items() if use.held_bytes + use.cached_bytes and not use.has_vacated}
+        present |= {name for name, use in uses.items() if use.is_unused}
+        is_too_large = any(ask.nbytes > self._usable - for_nodes for use in uses.values() for ask in use.asks)
         is_crowded = any(len(use.asks) > len(self._grants[account]) for account, use in uses.items())
         self._take_turns_at_gpus(line, now)
         return {
@@ -121,7 +125,7 @@ class Allowances:
                 granted=frozenset(self._grants[account]) if len(uses) > 1 else None,
                 is_crowded=is_crowded or is_wanted_whole,
                 kept_bytes=kept.get(account, inf),
-                must_vacate=is_wanted_whole and account != first,
+                must_vacate=(is_wanted_whole and account != first) or (is_too_large and use.is_unused),
                 may_try=running == use.is_running and first in (None, account),
                 is_alone=present <= {account} and first in (None, account),
                 closed_gpus=self._all_gpus - self._gpus[account],
