@@ -3,10 +3,14 @@
 import operator
 import os
 import signal
+from pathlib import Path
+
+import psutil
 
 import treefold
-from tests.faults.test_leases import cluster, mark, node_of, until  # noqa: F401
+from tests.faults.test_leases import cluster, mark, node_of, until, word_of  # noqa: F401
 from tests.usercode.test_upgrades import start_node  # noqa: F401
+from treefold._engine.core.position import TASK
 
 
 def test_no_call_reads_a_file_that_a_needless_repair_is_writing(cluster, tmp_path):  # noqa: F811
@@ -143,3 +147,28 @@ def test_a_rebuilds_own_copy_of_its_file_is_no_input(tmp_path):
         values = local.persist(build, range(1), live=True, ignore_files=[tmp_path / "first"])
         os.kill(builder := local.map_reduce(sum, operator.add, values), signal.SIGKILL)
         assert local.map_reduce(sum, operator.add, values) != builder
+
+
+def test_nor_what_it_has_read_of_a_file_that_a_rebuild_was_writing(cluster, tmp_path):  # noqa: F811
+    def build(item):
+        with open(tmp_path / "table", "w") as table:
+            if not mark(tmp_path / "first") and mark(tmp_path / "emptied"):
+                until((tmp_path / "may end").is_symlink)
+            table.write("whole")
+        return [str(tmp_path / "table")]
+
+    def read(paths):
+        if not mark(tmp_path / "reader", os.getpid()):
+            return Path(paths[0]).read_text()
+        node_of(os.getpid()).suspend()
+        until((tmp_path / "emptied").is_symlink)
+        return Path(paths[0]).read_text()
+
+    marks = [tmp_path / each for each in ("first", "emptied", "may end", "reader")]
+    job = cluster.submit(read, operator.add, cluster.persist(build, range(1), live=True, ignore_files=marks))
+    until((tmp_path / "emptied").is_symlink)
+    until(lambda: not word_of(reader := int(os.readlink(tmp_path / "reader")), TASK) and psutil.pid_exists(reader))
+    (node := node_of(int(os.readlink(tmp_path / "reader")))).resume()
+    until(lambda: all(each.answers for each in cluster._session.runs[job.id].coordinator.members.values()))
+    mark(tmp_path / "may end")
+    assert job.result() == "whole" and node.is_running()

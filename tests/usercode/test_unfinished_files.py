@@ -242,3 +242,25 @@ def test_the_loser_of_a_speculation_ends_its_item_and_then_closes_an_unknown_buf
 def test_one_that_never_ends_its_item_fails_the_job(folder):
     with pytest.raises(treefold.JobError, match=f"{folder}.*Close each file in the item"):
         with_a_loser(folder, lambda: time.sleep(600))
+
+
+def test_a_writer_is_finished_before_its_worker_loads_the_job_anew(one_worker, tmp_path):
+    """It does so to try a bad item again."""
+
+    class Rows(list):
+        def __init__(self):
+            self.file = open(tmp_path / "rows", "a")  # noqa: SIM115
+
+        def __del__(self):
+            print(*self, file=self.file, flush=True)
+
+    def fn(item):
+        if item == 3:
+            raise ValueError("corrupt record")
+        own_rows().append(item)
+        return item
+
+    own_rows = functools.cache(Rows)
+    with pytest.warns(Warning, match="on_error"):
+        one_worker.map_reduce(fn, operator.add, range(6), scratch=True, on_error=lambda *_: 0)
+    assert {*(tmp_path / "rows").read_text().split()} == {*"01245"}

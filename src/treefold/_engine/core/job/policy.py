@@ -34,6 +34,8 @@ class Policy:
     placement: Placement = field(default_factory=Placement, compare=False)
     written: Ranges = field(default_factory=list, compare=False)
     """For a repair: the items that wrote a file or started a program in the first run."""
+    rebuilds_rewrite: bool = field(default=False, compare=False)
+    """Whoever takes over an item writes the files of its live values again, as a repair would."""
 
     def __post_init__(self) -> None:
         if type(self.retries) is not int or self.retries < 0:

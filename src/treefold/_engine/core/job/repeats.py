@@ -36,6 +36,7 @@ class Repeats:
         self.is_put_off = False
         """A later job is to map the `unmended` items, since this one has lost its inputs."""
         self._outdated: list[Member] = []
+        self.rebuilds_rewrite = False
         self.repairs = 0
         """Those that are writing the files of values that the job reads. It returns after them."""
         self.error: JobError | None = None
@@ -114,7 +115,7 @@ class Repeats:
     def void_reads_beside_a_repair(self, now: float) -> None:
         """A silent node reads its own values without asking, and may find their files half written. It drops all."""
         roster = self._roster
-        for member in roster.members.values() if self.repairs and roster.live else ():
+        for member in roster.members.values() if (self.repairs or self.rebuilds_rewrite) and roster.live else ():
             if Cause.SILENT in member.causes and Cause.OUTDATED not in member.causes:
                 roster.mark(member, Cause.OUTDATED, now)
                 roster.touched.add(member.id)
