@@ -23,5 +23,5 @@ On real processes, two root nodes served four accounts: four looping callers wit
 With nodes of 1 GB, a call failed after two minutes: an item of 200 MB beside 400 MB of inputs got `OutOfMemory`. The other accounts had vacated, but their three nodes still took 302 MB. **That is open.** To wait for those nodes to end could take for ever, and an item that fits nowhere would wait too.
 A second tester showed the same with accounts that had only run `treefold status`. Nodes with no caller and no run now end for such an item.
 
-That tester also found a small call that waits beside free memory, while a third account's large item waits for a long job. The large item's claim keeps all later jobs out. **That is open too.** To drop the claim would let a stream of calls starve that item.
+That tester also found a small call that waits beside free memory, while a third account's large item waits for a long job. The large item's claim kept all later jobs out. To drop it would let a stream of calls starve that item, so it lapses only for third accounts, and only while it could not fit beside the first anyway.
 A longer run with nodes of 1.3 GB ended after three minutes and six faults, at a bug in its own gauge. Its 133 calls until then were right, and the peak was 948 MB.

@@ -51,6 +51,14 @@ def test_the_line_goes_by_the_jobs_that_wait():
     assert [each.granted for each in divide(ana=ana, ben=waiting(1, 60)).values()] == [set(), {0}]
 
 
+def test_a_task_that_waits_for_the_first_account_keeps_out_only_that_ones_later_jobs():
+    ana, ben = Use(1, False, 1, GB, 90 * GB, 90 * GB), busy(0, least=30, wanted=30)
+    ben.asks = (Ask(0, 3, GB, GB),)
+    given = divide(ana=ana, ben=ben, cy=waiting(2, 5))
+    assert (given["ben"].granted, given["cy"].granted, given["cy"].promised_elsewhere) == (set(), {0}, 31 * GB)
+    assert divide(ana=ana, ben=busy(0, least=5), cy=waiting(2, 20))["cy"].granted == set()
+
+
 def test_persisted_values_make_way_for_their_own_accounts_job_and_for_anothers():
     persisted = {"held_bytes": 60 * GB, "least_bytes": 60 * GB, "movable_bytes": 60 * GB}
     assert divide(ana=Use(1, asks=waiting(1, 70).asks, **persisted), ben=Use())["ana"].granted == {0}

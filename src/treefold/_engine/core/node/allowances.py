@@ -99,7 +99,15 @@ class Allowances:
         for_nodes = self._node_bytes * (len(uses) - 1)
         held, running = sum(use.held_bytes for use in uses.values()), sum(use.is_running for use in uses.values())
         cached = sum(use.cached_bytes for use in uses.values())
-        kept = self._grant(line, self._usable - for_nodes)
+        first = min(active, key=lambda it: not (uses[it].wanted_cores or uses[it].needs_the_node), default=None)
+        # Those that have to wait for the first anyway keep their claims only against it, and against each other.
+        left = self._usable - for_nodes - (uses[first].least_bytes if first else 0)
+        stalled = {
+            name for name, use in active.items() if name != first and not use.is_running and use.least_bytes > left
+        }
+        passers = uses.keys() - stalled - {first}
+        unclaimed = sum(max(uses[name].least_bytes - uses[name].held_bytes, 0) for name in stalled)
+        kept = self._grant(line, self._usable - for_nodes, dict.fromkeys(passers, unclaimed))
         granted = {account: sum(grants.values()) for account, grants in self._grants.items()}
         wanted = {account: use.wanted_bytes + granted[account] for account, use in uses.items()}
         idle = sum(use.held_bytes for account, use in uses.items() if account not in active)
@@ -108,8 +116,7 @@ class Allowances:
             account: max(use.held_bytes, use.least_bytes + granted[account], min(wanted[account], share))
             for account, use in uses.items()
         }
-        all_promised = sum(promised.values())
-        first = min(active, key=lambda it: not (uses[it].wanted_cores or uses[it].needs_the_node), default=None)
+        all_promised, unpromised = sum(promised.values()), sum(promised[it] - uses[it].held_bytes for it in stalled)
         is_wanted_whole = first is not None and uses[first].needs_the_node
         present = {name for name, use in uses.items() if use.held_bytes + use.cached_bytes and not use.has_vacated}
         present |= {name for name, use in uses.items() if use.is_unused}
@@ -120,7 +127,7 @@ class Allowances:
             account: Allowance(
                 _equal_share(self._cores, [self._cores, *(it.wanted_cores for it in active.values() if it is not use)]),
                 held_elsewhere=for_nodes + held - use.held_bytes,
-                promised_elsewhere=for_nodes + all_promised - promised[account],
+                promised_elsewhere=for_nodes + all_promised - promised[account] - unpromised * (account in passers),
                 cached_elsewhere=cached - use.cached_bytes,
                 granted=frozenset(self._grants[account]) if len(uses) > 1 else None,
                 is_crowded=is_crowded or is_wanted_whole,
@@ -133,7 +140,7 @@ class Allowances:
             for account, use in uses.items()
         }
 
-    def _grant(self, uses: dict[str, Use], usable: int) -> dict[str, int]:
+    def _grant(self, uses: dict[str, Use], usable: int, unclaimed: dict[str, int]) -> dict[str, int]:
         """In the order in which the jobs came. The first that waits keeps the room that is left until it is enough.
 
         Gives the `kept_bytes` of the accounts that can make up the rest at once.
@@ -150,7 +157,7 @@ class Allowances:
             at_most = usable - sum(it.least_bytes - it.movable_bytes for it in others.values() if not it.wanted_bytes)
             if (nbytes := ask.nbytes if ask.nbytes <= usable else ask.least_bytes) > at_most:
                 continue
-            if (short := nbytes - room - uses[account].movable_bytes) > 0:
+            if (short := nbytes - room - unclaimed.get(account, 0) - uses[account].movable_bytes) > 0:
                 return _shed(short, others)
             self._grants[account][ask.number], room = nbytes, room - nbytes
         return {}
