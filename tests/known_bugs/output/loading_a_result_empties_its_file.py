@@ -1,0 +1,33 @@
+"""The files that items have written and closed outlive the return of their writers, or the job is refused.
+
+The class reopens its file when it is unpickled, in the mode that it was made with. With --control it only reads it.
+"""
+
+import operator
+import sys
+from pathlib import Path
+
+import treefold
+
+
+class Table:
+    def __init__(self, path, mode):
+        self.path, self.mode, self.file = path, mode, open(path, mode)  # noqa: SIM115
+
+    def __reduce__(self):
+        return Table, (self.path, "r" if "--control" in sys.argv else self.mode)
+
+
+def pick(shot):
+    with (table := Table(f"{shot}.txt", "w")).file as file:
+        file.write("pick")
+    return [table]
+
+
+try:
+    with treefold.Cluster.local(1, 1) as cluster:
+        cluster.map_reduce(pick, operator.add, range(4))
+except treefold.JobError as error:
+    print(f"refused: {error}")
+else:
+    assert (texts := [Path(f"{shot}.txt").read_text() for shot in range(4)]) == ["pick"] * 4, texts
