@@ -6,9 +6,9 @@
 
 **Cause.** The tracer of builds passed over `connect`.
 
-**Fix.** A connection to an internet port counts as a file that never compares equal, `/dev/tcp/PORT`. The rebuild raises `InputChanged`, unless `ignore_files=` lists that.
+**Fix.** A connection to an internet port counts as a file that never compares equal, `/dev/tcp/PORT`. One to a Unix socket, which a tester showed next, is `/dev/unix/ADDRESS`, unless it is a service of the machine's. The rebuild raises `InputChanged`, unless `ignore_files=` lists that.
 
-**Still open.** A Unix socket, a connection that was open before both builds, and what a value asks on first use where no digest shows it.
+**Still open.** A connection that was open before both builds, and what a value asks on first use where no digest shows it.
 
 **Cost.** A build that reads an object store or a database has to say that the data stays the same, or it does not survive a loss.
 

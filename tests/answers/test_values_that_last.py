@@ -60,7 +60,34 @@ SURVEY = """
         edit("survey.py", old, new)
         importlib.reload(survey)
 """
+UNSEEN = """
+    import fcntl, logging, socket, subprocess, tempfile
+    pathlib.Path("model").write_text("1"), pathlib.Path("log").write_text("old")
+    (server := socket.socket(socket.AF_UNIX)).bind("model.socket")
+    server.listen()
+    def through_a_link(_):
+        with tempfile.TemporaryDirectory() as folder:
+            os.symlink(os.path.abspath("model"), f"{{folder}}/fort.10")
+            return int(subprocess.check_output(["cat", "fort.10"], cwd=folder))
+    def under_a_lock(_):
+        with open("model", "a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            return int(pathlib.Path("model").read_text())
+    def from_a_socket(_):
+        with socket.socket(socket.AF_UNIX) as client:
+            return client.connect("model.socket") or 1
+    def with_a_log(_):
+        with open("log", "a") as log:
+            return print("built", pathlib.Path.home().owner(), file=log) or 1
+    values, sound = (cluster.persist(each, range(2), live=True) for each in ({}, with_a_log))
+    edit("model", "1", "100")
+    kill_the_worker()
+    assert cluster.map_reduce(int, max, sound) == 1
+    with raises(treefold.InputChanged, "model"):
+        cluster.map_reduce(int, max, values)
+"""
 PROGRAMS = {
+    **{f"an input {way}": UNSEEN.format(way) for way in ("through_a_link", "under_a_lock", "from_a_socket")},
     **{f"a source {way}": PARAMETERS.format(way) for way in ("by_exec", "by_runpy", "by_a_loader")},
     "a cached property in a slot": """
     # needs: attrs

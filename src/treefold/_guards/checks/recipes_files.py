@@ -116,13 +116,14 @@ class RecipesFiles(Guard):
 
     def begin(self) -> None:
         workers_own = os.path.dirname(tempfile.gettempdir())
-        own = (f"{each}/" for each in (sys.prefix, sys.base_prefix, workers_own))
+        own = (f"{each}/" for each in (sys.prefix, sys.base_prefix))
         with unnoticed():  # Imports list the script's folder, which is no input. These fill their caches first.
             importlib.machinery.PathFinder.find_spec("-")
             next(iter(importlib.metadata.distributions(name="-")), None)
             installs(entry or "." for entry in sys.path)
         try:
-            tracing.ask("note_reads", OpenedFiles((*_SYSTEM, *own, *cache_starts(*write_guard.cache_places()))))
+            passed_over = *_SYSTEM, *own, *cache_starts(*write_guard.cache_places())
+            tracing.ask("note_reads", OpenedFiles(passed_over, f"{workers_own}/"))
         except OSError as error:
             raise self._unseen(str(error)) from None
         self._watched = threading.current_thread()

@@ -48,10 +48,8 @@ from treefold._guards.evidence.states import (
     state_of,
 )
 from treefold._guards.evidence.updated_files import UpdatedFiles
-from treefold._guards.evidence.whereabouts import (
-    is_a_machines_socket,
-)
 from treefold._guards.tracing.late_cut import LateCut
+from treefold._guards.tracing.services import is_a_machines_socket
 from treefold._guards.tracing.system_calls import LOCKING, flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
 from treefold._libraries.cache_folders import is_a_librarys_temporary_file
 from treefold._system.file_stamps import has_fixed_times, is_in_memory, is_stamped_by_a_server, with_any_ctime

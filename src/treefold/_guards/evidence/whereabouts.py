@@ -36,13 +36,6 @@ _OF_A_MACHINE = re.compile(
     """,
     re.VERBOSE,
 )
-_OF_A_SERVICE = re.compile(
-    r"""
-    (/var)?/run/(nscd|nslcd|samba|systemd|dbus|munge|nvidia-[^/]*)/.* | /var/lib/sss/.* | /dev/log | /run/user/\d+/bus
-    | @?/tmp/(\.X11-unix|nvidia-mps)/.*
-    """,
-    re.VERBOSE,
-)
 _OF_A_PROFILE = re.compile(r"PATH|LD_.*|PYTHON.*|VIRTUAL_ENV|CONDA_.*|LANG(UAGE)?|LC_.*")
 _PLAIN_TOOL = re.compile(r"(/usr)?/bin/(uname|hostname|lscpu|nproc|cat|cp|ln|mkdir|mv|rm|rmdir|sleep|true)")
 PLAIN_TOOLS_VARIABLES = ("POSIXLY_CORRECT", "SIMPLE_BACKUP_SUFFIX", "VERSION_CONTROL")
@@ -69,7 +62,3 @@ def is_a_search_path_or_locale(name: str) -> bool:
 
 def is_a_machines_file(path: str) -> bool:
     return bool(_OF_A_MACHINE.fullmatch(path))
-
-
-def is_a_machines_socket(address: str) -> bool:
-    return bool(_OF_A_SERVICE.fullmatch(address))

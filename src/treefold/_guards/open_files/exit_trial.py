@@ -12,12 +12,12 @@ import warnings
 from collections.abc import Callable, Collection
 from typing import NoReturn
 
-from treefold._guards.evidence.whereabouts import is_a_machines_socket
 from treefold._guards.open_files import files
 from treefold._guards.open_files.descriptors import descriptors
 from treefold._guards.tracing import tracing, write_guard
 from treefold._guards.tracing.damage import HOLDS_NO_DATA
 from treefold._guards.tracing.new_output import CONNECTED, NewOutput
+from treefold._guards.tracing.services import is_a_machines_socket
 from treefold._guards.tracing.system_calls import cut_off
 from treefold._system.memory_maps import memory_maps
 

@@ -6,14 +6,15 @@ import os
 import stat
 from collections.abc import Sequence
 
+from treefold._guards.tracing.services import is_a_machines_socket
 from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
 
 WRITTEN, REWRITTEN, UNSEEN = "written", "rewritten", "unseen"
 """The second is for a file that is written in place, and not as a log is."""
 LOOKED_AT, LISTED = "stat ", "list "
 """Either comes before a path that was not opened for its content."""
-SERVERS = "/dev/tcp/"
-"""With a port, it stands for a connection, as in bash. So `ignore_files=` can list it."""
+PORTS, SOCKETS = SERVERS = "/dev/tcp/", "/dev/unix/"
+"""With a port, as in bash, or with a socket's address, each stands for a connection. So `ignore_files=` can list it."""
 _NAME_SERVICE = "port 53"
 _OPENS, _MAKES = ("open", "creat", "exec"), ("mkdir", "rename")
 _LOOKS = ("stat", "lstat", "newfstatat", "access", "faccessat", "readlink")
@@ -41,39 +42,47 @@ def path_of_key(key: str) -> str:
 
 
 class OpenedFiles:
-    def __init__(self, passed_over: tuple[str, ...]) -> None:
-        """Paths that begin so hold no data of the user's."""
-        self._passed_over = passed_over
+    def __init__(self, passed_over: tuple[str, ...], temp_folder: str) -> None:
+        """Paths that begin so hold no data of the user's. But a link in the last may lead to some."""
+        self._passed_over, self._temp_folder = (*passed_over, temp_folder), temp_folder
+        self._added_to: set[str] = set()
+        """Files that still have what they held before, though they were first opened to append."""
         self.changes: dict[str, str] = {}
         """By path: how it is written, or its size and times when it was first opened. For a look, `what_shows`."""
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
         if call.startswith("getdents"):
             return self._note(LISTED, path_of(thread, arguments[0]))
-        if (
-            call == "connect"
-            and (peer := peer_of(thread, call, arguments)).startswith("port")
-            and peer != _NAME_SERVICE
-        ):
-            self.changes[LOOKED_AT + SERVERS + peer.split()[1]] = ""
+        if call == "connect":
+            return self._note_a_peer(peer_of(thread, call, arguments))
         if not call.startswith((*_OPENS, *_MAKES, *_LOOKS)):
             return None
         width = width_of_a_path(call)
         path = path_in(thread, arguments[width * call.startswith("rename") :][:width])
+        if path.startswith(self._temp_folder) and not call.startswith(_MAKES):
+            path = os.path.realpath(path)
         if call.startswith(_LOOKS):
             return self._note(LOOKED_AT, path)
-        if path in self.changes or not self._counts(path):
+        if (path in self.changes and path not in self._added_to) or not self._counts(path):
             return None
         flags = flags_of_an_open(thread, call, arguments) if call.startswith(("open", "creat")) else 0
         is_new = flags & os.O_CREAT and not os.path.exists(path)
+        self._added_to.discard(path)
         if is_new or flags & (os.O_WRONLY | os.O_TRUNC) or call.startswith(_MAKES):
             self.changes[path] = REWRITTEN if flags and not flags & os.O_APPEND else WRITTEN
+            self._added_to.update([path] * bool(flags & os.O_APPEND and not (is_new or flags & os.O_TRUNC)))
             return None
         with contextlib.suppress(OSError):
             if stat.S_ISREG((status := os.stat(path)).st_mode):
                 self.changes[path] = _times_of(status)
                 return None
         return self._note(LOOKED_AT, path)
+
+    def _note_a_peer(self, peer: str) -> None:
+        if peer.startswith("port ") and peer != _NAME_SERVICE:
+            self.changes[LOOKED_AT + PORTS + peer.split()[1]] = ""
+        elif (peer.startswith("@") or self._counts(peer)) and not is_a_machines_socket(peer):
+            self.changes[LOOKED_AT + SOCKETS + peer.lstrip("/")] = ""
 
     def executed(self, thread: int) -> None: ...
 
