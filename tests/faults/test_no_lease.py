@@ -145,6 +145,32 @@ def test_an_attempt_that_is_back_adds_no_rows_to_its_repeats_file(cluster, tmp_p
     assert shot.read_text() == "header,row"
 
 
+def test_nor_to_one_that_its_repeat_has_finished(start_node, tmp_path):  # noqa: F811
+    def migrate(item):
+        if item:
+            return until((tmp_path / "over").is_symlink) or item
+        shot.write_text("header,")
+        if mark(tmp_path / "first", os.getpid()):
+            until(lambda: shot.read_text() == "header,row")
+        with open(shot, "a") as file:
+            file.write("row")
+        return item
+
+    shot = tmp_path / "shot"
+    with treefold.Cluster([start_node(tmp_path / "site").address for _ in range(3)], min_nodes=3) as three:
+        job = three.submit(migrate, operator.add, range(2), rebalance=False)
+        until((tmp_path / "first").is_symlink)
+        node = pause_its_node(worker := int(os.readlink(tmp_path / "first")))
+        try:
+            members = three._session.runs[job.id].coordinator.members.values()
+            until(lambda: any(each.heard.done for each in members) and is_at_the_fence(worker))
+        finally:
+            node.resume()
+        until(lambda: not psutil.pid_exists(worker))
+        mark(tmp_path / "over")
+        assert job.result() == 1 and shot.read_text() == "header,row"
+
+
 def test_a_repeat_that_is_cut_off_stores_nothing_more_into_its_map(start_node, tmp_path):  # noqa: F811
     def migrate(item):
         if mark(tmp_path / "first"):
@@ -316,6 +342,7 @@ def test_another_such_lock_counts_against_no_item(cluster, tmp_path):  # noqa: F
 
 def test_an_item_that_its_dead_node_had_not_reported_is_a_repeat(cluster, tmp_path):  # noqa: F811
     def convert(item):
+        time.sleep(0.6)  # Each task has one item.
         if item % 2 == 0:
             mark(tmp_path / f"first {item}", os.getpid())
             until((tmp_path / "may end").is_symlink)
@@ -326,6 +353,8 @@ def test_an_item_that_its_dead_node_had_not_reported_is_a_repeat(cluster, tmp_pa
 
     job = cluster.submit(convert, operator.add, range(4), rebalance=False)
     until(lambda: all((tmp_path / f"first {item}").is_symlink() for item in (0, 2)))
+    members = cluster._session.runs[job.id].coordinator.members.values()
+    until(lambda: all(each.heard.mapping and each.unstarted for each in members))
     (tmp_path / "shot 3").write_text("rows")  # as if it had gone on after its last report
     node_of(int(os.readlink(tmp_path / "first 2"))).kill()
     mark(tmp_path / "may end")
