@@ -172,3 +172,14 @@ def test_nor_what_it_has_read_of_a_file_that_a_rebuild_was_writing(cluster, tmp_
     until(lambda: all(each.answers for each in cluster._session.runs[job.id].coordinator.members.values()))
     mark(tmp_path / "may end")
     assert job.result() == "whole" and node.is_running()
+
+
+def test_a_value_whose_file_a_lost_rebuild_has_left_short_is_built_again(tmp_path):
+    def build(item):
+        (tmp_path / "table").write_text("whole")
+        return [str(tmp_path / "table")]
+
+    with treefold.Cluster.local(1, 1) as local:
+        values = local.persist(build, range(1), live=True)
+        (tmp_path / "table").write_text("wh")
+        assert local.map_reduce(lambda paths: Path(paths[0]).read_text(), operator.add, values) == "whole"

@@ -25,7 +25,7 @@ from treefold._guards.checks.first_uses import FirstUses, filling
 from treefold._guards.checks.live_copies import refuse_copies
 from treefold._guards.checks.live_items import LiveItem
 from treefold._guards.checks.loaded_values import LoadedValues
-from treefold._guards.checks.recipes_files import RecipesFiles
+from treefold._guards.checks.recipes_files import RecipesFiles, has_one_shrunk
 from treefold._shipping.loading.guard import NO_CHECK, Check, Task
 from treefold._shipping.loading.inputs import read_extents
 from treefold._shipping.loading.loaded import LoadedJob
@@ -55,6 +55,8 @@ class _Builder:
         """It builds no more once a job has ended or failed, since that may have written to what it has loaded."""
         self._name, self._ask, self._position = name, ask_the_recipe, new_position()
         self._new: dict[int, LiveItem] = {}
+        self._written: list[tuple[set[int], dict[str, int]]] = []
+        """Items that were built together, with the sizes of the files that they wrote."""
         self._loaded: list[tuple[LoadedJob, ValueCodec]] = []
         self._of_items: dict[int, dict[int, Any]] = {}
         """The tables of objects with tokens that the items have brought, by id."""
@@ -75,7 +77,7 @@ class _Builder:
         self._workers_position, self._shows_items, self._position[1] = task.position, shows_items, False
         try:
             done = self.runner.run(dataclasses.replace(task, order=order), TaskData([], {}), begin)
-            self._files.check((span[0], max(done)[1]))
+            sizes = self._files.check((span[0], max(done)[1]))
             if what := next(iter(self.runner.open_outputs()), self.runner.unfinished()):
                 raise ImpureFunction(f"{self._name} left {what} open for writing. A live value may only read files.")
             values = [each.value for each in self._new.values()]
@@ -94,9 +96,16 @@ class _Builder:
             for index, each in self._new.items():
                 self.first_uses.add([index], each.value)
             self.values |= self._new
+            self._written += [({*self._new}, sizes)] * bool(sizes)
         finally:
             self._new, self._of_items = {}, {}
         return checking
+
+    def drop_those_with_short_files(self, items: range) -> None:
+        for built, sizes in self._written:
+            if (asked := built.intersection(items)) and has_one_shrunk(sizes):
+                built.difference_update(asked)
+                self.values = {index: each for index, each in self.values.items() if index not in asked}
 
     def _parts_of(self, value: Any) -> list[Any]:
         return ValueCodec(self._loaded[0][0]).note_code_in([value])
@@ -146,6 +155,8 @@ class LiveValues:
         for series, (count, buffer_count) in [*columns.live.items()][::-1]:
             its_own, first = buffers[first - buffer_count : first], first - buffer_count
             index = start * block
+            for each in self._builders[series]:
+                each.drop_those_with_short_files(range(index, stop * block))
             while index < (end := min(stop * block, count)):
                 if self.find(series, index):
                     index += 1

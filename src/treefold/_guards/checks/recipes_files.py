@@ -81,10 +81,11 @@ class RecipesFiles(Guard):
             if is_watched:
                 self.begin()
 
-    def check(self, span: Span) -> None:
-        """Once these items have been built."""
+    def check(self, span: Span) -> dict[str, int]:
+        """Once these items have been built. Gives the sizes of the files that they have written in place."""
         with unnoticed():
-            path = self._compare(span, self._inputs(self.take()))
+            path = self._compare(span, opened := self._inputs(self.take()))
+            sizes = {it: os.path.getsize(it) for it, how in opened.items() if how == REWRITTEN and os.path.isfile(it)}
         if path.startswith(SERVERS):
             raise InputChanged(
                 f"values of {self._name} have to be built again, and their build asks a server, whose answers nothing "
@@ -96,6 +97,7 @@ class RecipesFiles(Guard):
                 "built. Keep the files that they are built from until you release them. If this one does not "
                 "affect them, list it in ignore_files=."
             )
+        return sizes
 
     def take(self) -> dict[str, str]:
         opened, self._opened = self._opened, {}
@@ -197,6 +199,12 @@ def _meaning_of(path: str, times: str) -> str:
             tree = ast.dump(ast.parse(Path(path).read_bytes()))
             return blake3(tree.encode()).hexdigest(16) if times_at(path) == times else ""
     return ""
+
+
+def has_one_shrunk(sizes: dict[str, int]) -> bool:
+    """As when a node has died in another build of the same value."""
+    with unnoticed():
+        return any(os.path.isfile(path) and os.path.getsize(path) < size for path, size in sizes.items())
 
 
 def _is_in_memory(path: str) -> bool:
