@@ -1,12 +1,18 @@
 """A cache's entry lasts one call, so each call gives what a fresh loop would."""
 
+import contextlib
 import csv
 import functools
 import operator
+import secrets
 import socket
+import subprocess
+import sys
 import textwrap
+import time
 
 import numpy as np
+import psutil
 import pytest
 from program_tables import Program, loaded
 
@@ -283,6 +289,35 @@ def test_warm_and_new_workers_agree_with_a_fresh_loop_while_some_are_killed(tmp_
                 assert cluster.map_reduce(fn, operator.add, range(8)) == names["fresh_loop"]()
                 change() if dies is None else None
         assert len([*tmp_path.glob("died *")]) == len(names["CHANGES"])
+
+
+def test_a_large_entry_costs_no_later_job_its_memory(tmp_path):
+    with (
+        loaded(program(value="np.ones(250_000_000, 'u1')", use="0"), tmp_path, "script", 1) as names,
+        treefold.Cluster.local(1, 1, memory="600MB") as cluster,
+    ):
+        for _ in range(3):
+            cluster.map_reduce(names["fn"], operator.add, [0], scratch=[names["table"]])
+        assert cluster.map_reduce(lambda size: np.ones(size, "u1").sum(dtype=int), max, [350_000_000]) == 350_000_000
+
+
+def test_a_worker_serves_no_other_caller_and_goes_with_its_own(tmp_path, monkeypatch):
+    monkeypatch.setenv("TREEFOLD_KEY", secrets.token_hex(32))
+    command = [sys.executable, "-m", "treefold", "node", "--listen", "127.0.0.1:0", "--workers", "1"]
+    with (
+        subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as node,
+        contextlib.ExitStack() as stack,
+        loaded(program(), tmp_path, "script", 2) as names,
+    ):
+        stack.callback(node.terminate)
+        address = node.stdout.readline().split()[-1]
+        with treefold.Cluster(address) as own, treefold.Cluster(address) as other:
+            call, others_call = Calls(own, names), Calls(other, names)
+            kept = call()
+            pid, serial = others_call()
+            assert pid != kept[0] and serial != kept[1]
+        while psutil.pid_exists(pid):
+            time.sleep(0.01)
 
 
 READS_LATER = """
