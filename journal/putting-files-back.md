@@ -37,7 +37,7 @@ It was sound for the script's own successful system calls, on one disk, with nob
 | [Threads' calls can share a number](bugs/threads-call-got-later-calls-files.md) | A digest stands for it, or the order in which unsaved ones begin |
 | [Unwatched items leave the script's files alone](bugs/restarts-items-repeated-rows.md) | Children's items, and those under `same_inputs=True`, are watched |
 
-With those the code is about 160 lines longer than the release's, so the saving is gone.
+With those the code is about 180 lines longer than the release's, so the saving is gone.
 
 ## Decisions
 
@@ -48,6 +48,21 @@ With those the code is about 160 lines longer than the release's, so the saving 
 - **A `logging` handler's file still counts as listed in `ignore_files=`,** as the manual has always said. Otherwise a burst of records before a kill would stop the run.
 - **Writes to a server stay a condition.** The tracer sees a `connect`, and then bytes that are mostly encrypted. A query and an insert, or a `GET` and a `POST`, are the same system calls on the same socket, so a stop would also end each script that only reads or reports. Every restart's log says that they are sent again.
 - **Workers still tell of a change only afterwards.** To note it first would send the caller a message for each file and wait for the answer, from 9,600 workers. Cut-short items' files are found by their signatures, or stay, and then stop a script that looks at them.
+
+## Measured
+
+A script looks at 100,800 inputs, and makes 300 calls whose 16 items write 100,800 small files. After each it lists their folder, saves a model and appends a row. It is killed at its end.
+One node had two workers on four cores, at the lowest priority, while the whole test suite ran on the same machine and disk. So these are single, slow figures, and the release was not timed.
+
+| | First attempt | Restart |
+|---|---|---|
+| From the kill to the script's first line, with 100,800 renames and their syncs | | 24 s |
+| A `glob` and a `stat` of each input | 30.7 s | 30.6 s |
+| The 300 calls | 351 s | 189 s |
+| From the script's end to the run's | | Up to 15 s |
+| Notes in the store | 16.6 MB | |
+
+Both attempts gave one total, and all files were there. The first try [was stopped](bugs/items-files-held-up-a-rows-note.md), which no smaller test had shown.
 
 ## Left
 
