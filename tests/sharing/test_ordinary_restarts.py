@@ -146,6 +146,6 @@ def test_an_ordinary_script_restarts_unaided(site, tmp_path, script):
                 os.system(f"cp -a {tmp_path}/False-0/. {folder.parent}; rm -rf {folder.parent}/saved")
             np.save(folder.parent / "start.npy", 2.0 + has_old_results)
             row, *ended = run(site, folder.parent, script, kills)
-            assert (row["state"], row["attempt"] > 1) == ("finished", bool(kills)), row
+            assert (row["state"], row["attempt"]) == ("finished", 1 + len(kills.split())), row
             ends.append(ended)
         assert ends[0] == ends[1]

@@ -153,6 +153,7 @@ def test_a_cancel_gives_back_what_items_had_written_over_older_files(site, tmp_p
     text = """
         for turn in range(2):
             open(f"part-{ATTEMPT}", "w").close()
+            open("state", "w").write(f"{turn}")
             list(treefold.imap(lambda name: open(name, "w").write(f"{turn}"), ["image"]))
             time.sleep(900 * (ATTEMPT > 1))
         die_in(1)
@@ -160,9 +161,11 @@ def test_a_cancel_gives_back_what_items_had_written_over_older_files(site, tmp_p
     (image := tmp_path / "image").write_text("old")
     run = site.submit(tmp_path, text)
     wait_until(lambda: "attempt 2 begins" in site.run("logs", run).stdout and image.read_text() == "0")
+    [copy] = site.folder.glob(f"*/treefold/runs/{run}/aside/1/left{tmp_path}/state")
+    assert (copy.read_text(), (tmp_path / "state").read_text()) == ("1", "0")
     site.run("cancel", run)
     row, log = site.outcome(run)
-    assert (row["state"], image.read_text()) == ("cancelled", "1"), log
+    assert (row["state"], image.read_text(), (tmp_path / "state").read_text()) == ("cancelled", "1", "1"), log
     assert [each.name for each in tmp_path.glob("part-*")] == ["part-1"]
 
 

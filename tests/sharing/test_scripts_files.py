@@ -20,6 +20,8 @@ def test_a_listing_takes_no_more_steps_for_files_that_were_written_elsewhere(tmp
     record = types.SimpleNamespace(id="run", store=store, attempts=store / "attempts", submission=submission)
     files = ScriptsFiles(record, 1, f"{tmp_path}/attempt", pytest.fail)
 
+    (tmp_path / "results").mkdir()
+
     def tell(call, path):
         text = ctypes.create_string_buffer(os.fsencode(path))
         files.called(os.getpid(), call, [ctypes.addressof(text), 0, 0])
