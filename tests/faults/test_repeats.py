@@ -134,6 +134,7 @@ def test_two_that_write_nothing_do_not_both_go_on_after_a_pause(cluster, tmp_pat
     node_of(tmp_path, 0, 0).resume()
     (tmp_path / "resumed").touch()
     assert (job.result(), len([*tmp_path.glob("ended [01]")])) == (1, 1)
+    assert not (tmp_path / "attempt 0 3").is_symlink()  # The one that was stopped costs at most one more.
 
 
 def test_nor_do_two_that_overwrite_one_file(cluster, tmp_path):

@@ -64,7 +64,7 @@ def fn(_, caller=os.getpid()):
     for line in range(10_000):
         print("line", line, "." * 1000)
         if line == 3000:
-            pathlib.Path("printed").touch()
+            pathlib.Path("__pycache__").mkdir()  # Only a cache takes a mark while the caller is paused.
 
 with treefold.Cluster.local(1, 1) as cluster:
     cluster.map_reduce(fn, max, range(1))
@@ -75,7 +75,7 @@ def test_a_silent_caller_loses_no_line(tmp_path):
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     with subprocess.Popen([sys.executable, "-c", PAUSED], cwd=tmp_path, text=True, **pipes) as caller:
         try:
-            while not (tmp_path / "printed").exists() and caller.poll() is None:
+            while not (tmp_path / "__pycache__").exists() and caller.poll() is None:
                 time.sleep(0.05)
             time.sleep(2)  # Time to drop the rest, which nothing would announce.
         finally:
