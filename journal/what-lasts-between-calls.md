@@ -26,6 +26,19 @@ Longer lists could stop the last three. The first two come from keeping scratch 
 
 Keeping had hidden a hang. Under Open MPI, a repeated cached call made MPI's shared maps private, so a collective in it never ended. The group's folder is now exempt.
 
+### The inversions again, as the manual now advises
+
+Each has 8 shots on four workers, on four cores of a machine whose load was 23 to 53. These are seconds an iteration, as medians of three with their ranges, so small differences mean nothing.
+
+| `python -m benchmarks.` | The math | Dask | treefold |
+|---|---|---|---|
+| `devito_iterations`, live | 3.01 (2.43-3.11) | 4.24 (3.28-4.51) | 3.55 (3.44-3.60) |
+| The same, captured | | | 4.13 (3.99-5.00) |
+| `lsqr superlu`, live | 0.15 (0.12-0.19) | 0.28 (0.27-0.29) | 0.35 (0.34-0.35) |
+| `lsqr kirchhoff`, live | 0.013 | 0.117 (0.113-0.122) | 0.260 (0.259-0.272) |
+
+Both LSQRs are still behind Dask, as [before](live-values.md#figures). The old code was not timed beside the new.
+
 ## Kernels, traces and `setup`
 
 No job can undo what `setup` did, or empty every compiler's cache. So a change to such code, or to a value that it reaches, counts as an edit to a module, and gets new workers. The testers' 7 programs went from none passing to all, and 12 new ones from 3 to 12.

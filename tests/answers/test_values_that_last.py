@@ -77,6 +77,7 @@ UNSEEN = """
         with socket.socket(socket.AF_UNIX) as client:
             return client.connect("model.socket") or 1
     def with_a_log(_):
+        socket.getaddrinfo(None, 80)
         with open("log", "a") as log:
             return print("built", pathlib.Path.home().owner(), file=log) or 1
     values, sound = (cluster.persist(each, range(2), live=True) for each in ({}, with_a_log))

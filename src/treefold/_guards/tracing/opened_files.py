@@ -41,6 +41,13 @@ def path_of_key(key: str) -> str:
     return key[key.index("/") :]
 
 
+def _is_for_datagrams(thread: int, descriptor: int) -> bool:
+    """glibc connects such a socket to each address that it has looked up, only to sort them."""
+    with contextlib.suppress(OSError):
+        return os.getxattr(f"/proc/{thread}/fd/{descriptor}", "system.sockprotoname").startswith(b"UDP")
+    return False
+
+
 class OpenedFiles:
     def __init__(self, passed_over: tuple[str, ...], temp_folder: str) -> None:
         """Paths that begin so hold no data of the user's. But a link in the last may lead to some."""
@@ -53,7 +60,7 @@ class OpenedFiles:
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
         if call.startswith("getdents"):
             return self._note(LISTED, path_of(thread, arguments[0]))
-        if call == "connect":
+        if call == "connect" and not _is_for_datagrams(thread, arguments[0]):
             return self._note_a_peer(peer_of(thread, call, arguments))
         if not call.startswith((*_OPENS, *_MAKES, *_LOOKS)):
             return None
