@@ -27,7 +27,7 @@ It also took a name that was too long to open for a lost file, and stopped a run
 
 ## Progress
 
-It is the pair of calls begun and items saved, compared with the best of all earlier attempts. A count of new saves would let a checkpoint that never resumes keep a crashing script alive for ever. A sum of the two would fall when a call is given up as unsaved.
+It is a rise in calls begun, in the main threads' saved items or in other threads', above the best of all earlier attempts. At first calls counted before items, and a thread that made a call twice a second then hid the main call's saves. A count of new saves would let a checkpoint that never resumes keep a crashing script alive for ever. A sum of the counts would fall when a call is given up as unsaved.
 Attempts that lost their nodes or their store count among the three, since a script may be the cause of either.
 
 ## A cancel on a full disk

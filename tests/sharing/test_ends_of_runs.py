@@ -1,6 +1,7 @@
 """What ends a submitted run and what does not, and what is left of it then."""
 
 import json
+import os
 import signal
 import subprocess
 
@@ -45,16 +46,22 @@ def test_a_failed_run_keeps_its_saves(site, tmp_path):
 
 PROGRESS = {
     "unsaved calls": """
-        for turn in (1, 2, 3):
+        for turn in (1, 2, 3, 4):
             list(treefold.imap(abs, [turn]))
             die_in(turn)
     """,
     "items in the script's own checkpoint": """
         def fn(item):
-            if item in (10, 20, 30) and item == 10 * int(open("attempt").read().split()[0]):
+            if item in (8, 16, 24, 32) and item == 8 * int(open("attempt").read().split()[0]):
                 os.kill(int(open("attempt").read().split()[1]), signal.SIGUSR1)  # It saves, and then ends.
                 time.sleep(0.5)
             return 0
+        def check_health():  # How often it does so depends on how long the attempt lasts.
+            for _ in range(3 if ATTEMPT == 1 else 1):
+                treefold.map_reduce(abs, operator.add, range(40), checkpoint="health")
+        import threading
+        (thread := threading.Thread(target=check_health)).start()
+        thread.join()
         pathlib.Path("attempt").write_text(f"{ATTEMPT} {os.getpid()}")
         treefold.map_reduce(fn, operator.add, range(40), checkpoint="saved", ignore_files=["attempt"])
     """,
@@ -62,9 +69,9 @@ PROGRESS = {
 
 
 @pytest.mark.parametrize("case", PROGRESS)
-def test_three_kills_with_progress_do_not_stop_a_run(site, tmp_path, case):
+def test_four_kills_with_progress_do_not_stop_a_run(site, tmp_path, case):
     row, log = site.outcome(site.submit(tmp_path, PROGRESS[case]))
-    assert (row["state"], row["attempt"]) == ("finished", 4), (row, log)
+    assert (row["state"], row["attempt"]) == ("finished", 5), (row, log)
 
 
 @pytest.mark.parametrize(("is_its_own", "attempts", "answer"), [(True, 2, "10"), (False, 1, "none")])
@@ -167,8 +174,8 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
     assert (row["state"], row["attempt"], printed(log, "answer")) == ("finished", 1, ["[6] 10"]), (row, log)
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_run_that_its_store_refuses_says_so_and_can_be_cancelled(site, tmp_path, monkeypatch, is_restarted):
+@pytest.mark.parametrize("fault", ["none", "killed", "restarted"])
+def test_a_run_that_its_store_refuses_says_so_and_can_be_cancelled(site, tmp_path, monkeypatch, fault):
     pytest.importorskip("obstore")
     with mock_s3(monkeypatch) as server, mock_s3(monkeypatch) as renewed:
         renewed.objects = server.objects  # It stands for the same store with new credentials.
@@ -178,7 +185,9 @@ def test_a_run_that_its_store_refuses_says_so_and_can_be_cancelled(site, tmp_pat
         (pid,) = wait_until(lambda: [int(path.name[4:]) for path in tmp_path.glob("pid-*")])
         server.fate = lambda method, key: "403"
         wait_until(lambda: "waiting: its store fails" in site.run("status").stdout)
-        if is_restarted:
+        if fault == "killed":
+            os.kill(pid, signal.SIGKILL)
+        elif fault == "restarted":
             site.stop_node(signal.SIGINT)
             site.start_node()
             wait_until(lambda: "waiting: a node cannot drive it" in site.run("status").stdout)

@@ -22,8 +22,8 @@ from treefold._system.accounts import account_name
 MOST_LOG_BYTES = 4 << 20
 Position = tuple[int, int]
 """In the logs: an attempt, and one of its pieces."""
-Reach = tuple[int, int]
-"""How far an attempt has got: the calls that it has begun, and the items that their checkpoints hold."""
+Reach = tuple[int, ...]
+"""How far an attempt has got, by each of a few counts."""
 _FULL, _STILL_S = "beats/full", 30.0
 _NO_ROOM = errno.ENOSPC, errno.EDQUOT
 
@@ -41,8 +41,8 @@ class Submission(Struct):
 class Started(Struct, tag=True):
     host: str
     processor: str
-    reach: Reach = (0, 0)
-    """The furthest of the earlier attempts'."""
+    reach: Reach = (0, 0, 0)
+    """For each count, the furthest of the earlier attempts'."""
 
 
 class Ended(Struct, tag=True):
@@ -137,15 +137,15 @@ class Record:
 
     def beat(self, attempt: int, reach: Reach) -> None:
         try:
-            self.store.put(f"beats/{attempt}", "{} {} {}".format(*reach, os.urandom(8).hex()).encode())
+            self.store.put(f"beats/{attempt}", "{} {} {} {}".format(*reach, os.urandom(8).hex()).encode())
         except OSError as error:
             if error.errno in _NO_ROOM:
                 self.store.put(_FULL, b"")
             raise
 
     def reach_of(self, attempt: int) -> Reach:
-        found = re.match(rb"(\d+) (\d+) ", self.last_beat(attempt))
-        return (int(found[1]), int(found[2])) if found else (0, 0)
+        found = re.match(rb"(\d+) (\d+) (\d+) ", self.last_beat(attempt))
+        return tuple(map(int, found.groups())) if found else (0, 0, 0)
 
     def why_it_waits(self, attempt: int) -> str:
         """As far as the store shows. It only words a message, so clocks may differ."""

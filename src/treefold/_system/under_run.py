@@ -11,7 +11,7 @@ ATTEMPT = "TREEFOLD_ATTEMPT"
 LEDGER = "TREEFOLD_LEDGER"
 """A file of the attempt's driver. Each line adds a number to one of these counts."""
 LAUNCHED, BEGUN, LOST_NODES = "launched", "begun", "lost"
-CALLS, CHECKPOINTED_CALLS, SAVED_ITEMS = "calls", "checkpointed", "items"
+CALLS, CHECKPOINTED_CALLS, SAVED_ITEMS, THREADS_ITEMS = "calls", "checkpointed", "items", "threads"
 RUNS_CLUSTER = "TREEFOLD_RUNS_CLUSTER"
 """What `TREEFOLD_CLUSTER` was as the attempt began."""
 
