@@ -15,6 +15,8 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
+import msgspec
+
 from treefold._engine.supervision.orphans import UNMARKED, worker_of
 from treefold._guards.evidence.signatures import signing_job
 from treefold._guards.evidence.syncing import Syncer
@@ -186,6 +188,11 @@ class Earlier:
         for attempt, trails in self.trails.items():
             if attempt >= self.undone_below:
                 tops = [path for path, trail in trails.items() if trail.before == MISSING or trail.is_replaced]
+                for path, trail in trails.items():  # They may also have the names of files that the script has removed.
+                    if trail.size == GONE and kind_in(state_of(path)) == FILE:
+                        is_remade = (folder := trails.get(os.path.dirname(path))) and folder.stamp
+                        if is_remade or signing_job(path) in self.jobs:
+                            yield attempt, path, msgspec.structs.replace(trail, size=OPEN)
                 for path in {each for top in {*tops, *missed} for each in (top, *paths_below(top))} - trails.keys():
                     if kind_in(state_of(path)) == FILE and (call := self.jobs.get(signing_job(path))) is not None:
                         yield attempt, path, Trail(MISSING, call, is_replaced=True, calls={call: 0})
