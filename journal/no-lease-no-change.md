@@ -16,6 +16,8 @@ It let through whatever was empty, missing, appended, renamed or mapped. Eight s
 
 The lease now covers the whole task, since buffers are flushed and live values are built outside any item. Without a tracer, an audit hook holds Python's own calls. A wrapper around the functions of `os` that change files adds it, so a pure `fn` still has none.
 
+Afterwards six minutes on four nodes and a new seed had 119 faults, and all 50 programs whose items write files were right. The simulator has no leases, and no call there waits for a repair.
+
 ## What it costs
 
 - Items that write stop at their next change while the caller is paused, also in a job with a checkpoint. They give up their cores to other jobs.
