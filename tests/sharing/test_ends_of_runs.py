@@ -51,19 +51,21 @@ PROGRESS = {
             die_in(turn)
     """,
     "items in the script's own checkpoint": """
-        def fn(item):
-            if item in (8, 16, 24, 32) and item == 8 * int(open("attempt").read().split()[0]):
-                os.kill(int(open("attempt").read().split()[1]), signal.SIGUSR1)  # It saves, and then ends.
-                time.sleep(0.5)
-            return 0
-        def check_health():  # How often it does so depends on how long the attempt lasts.
-            for _ in range(3 if ATTEMPT == 1 else 1):
-                treefold.map_reduce(abs, operator.add, range(40), checkpoint="health")
         import threading
+        def check_health():  # How often it does so depends on how long the attempt lasts.
+            for turn in range(3 if ATTEMPT == 1 else 1):
+                treefold.map_reduce(abs, operator.add, range(500 + turn), checkpoint="health")
         (thread := threading.Thread(target=check_health)).start()
         thread.join()
-        pathlib.Path("attempt").write_text(f"{ATTEMPT} {os.getpid()}")
-        treefold.map_reduce(fn, operator.add, range(40), checkpoint="saved", ignore_files=["attempt"])
+        def warn_after_a_new_item():
+            while not any(job["name"] == f"long{ATTEMPT}" and job["running"] for job in cluster.status()[0]["jobs"]):
+                time.sleep(0.05)
+            os.kill(os.getpid(), signal.SIGUSR1)  # It saves what it has begun, and then ends.
+        fn = lambda _: time.sleep(0.2) or 0
+        if ATTEMPT < 5:
+            cluster = treefold.Cluster(os.environ["TREEFOLD_CLUSTER"])
+            threading.Thread(target=warn_after_a_new_item).start()
+            cluster.map_reduce(fn, max, range(9999), checkpoint="saved", name=f"long{ATTEMPT}")
     """,
 }
 
