@@ -25,3 +25,4 @@ A second tester showed the same with accounts that had only run `treefold status
 
 That tester also found a small call that waits beside free memory, while a third account's large item waits for a long job. The large item's claim kept all later jobs out. To drop it would let a stream of calls starve that item, so it lapses only for third accounts, and only while it could not fit beside the first anyway.
 A longer run with nodes of 1.3 GB ended after three minutes and six faults, at a bug in its own gauge. Its 133 calls until then were right, and the peak was 948 MB.
+With the gauge mended it ran for ten minutes, through 21 faults. All 616 calls were right, the slowest took 14.8 s, and the peak was 1,197 MB of 1,300, by a gauge that gives a lower bound.
