@@ -177,6 +177,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [The last check](last-check.md)
 - [Older faults that had no script](older-faults.md)
 - [Open bugs: causes and leads](open-bugs.md)
+- [The tests that changed with leases, restarts and kept entries](third-reading-of-tests.md)
 
 ## Measurements
 

@@ -109,7 +109,8 @@ SCRIPTS = {
             np.save(f"model_{turn:03}.npy", model)
     """,
 }
-KILLS = {False: "in-2 after-3", True: "after-2"}
+MORE_KILLS = ["after-2", "in-2", "in-3 after-1"] * bool(os.getenv("CI_FULL"))
+KILLS = {False: ["in-2 after-3", *MORE_KILLS], True: MORE_KILLS or ["after-2"]}
 """By whether the folder has old results."""
 
 
@@ -136,9 +137,9 @@ def test_an_ordinary_script_restarts_unaided(site, tmp_path, script):
     """In a new folder, and over the results of an earlier submission that began with another model."""
     pytest.importorskip("h5py")
     pytest.importorskip("matplotlib")
-    for has_old_results, kill in KILLS.items():
+    for has_old_results, plans in KILLS.items():
         ends = []
-        for number, kills in enumerate(["", kill]):
+        for number, kills in enumerate(["", *plans]):
             (folder := tmp_path / f"{has_old_results}-{number}" / "data").mkdir(parents=True)
             for shot in range(8):
                 np.save(folder / f"{shot}.npy", shot + 1.0)
@@ -148,4 +149,4 @@ def test_an_ordinary_script_restarts_unaided(site, tmp_path, script):
             row, *ended = run(site, folder.parent, script, kills)
             assert (row["state"], row["attempt"]) == ("finished", 1 + len(kills.split())), row
             ends.append(ended)
-        assert ends[0] == ends[1]
+        assert ends == ends[:1] * len(ends)
