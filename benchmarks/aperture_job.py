@@ -1,4 +1,4 @@
-"""The full-size job with wide apertures, plain and with a stream, as a driver for a running cluster.
+"""The full-size job with wide apertures, plain, with a stream or with a checkpoint, as a driver for a running cluster.
 
 Shots sleep, so a small machine can run `treefold node --workers 32`. The key is $TREEFOLD_KEY.
 The image's cells are small whole numbers, and are checked exactly. The misfit must have the tree's bits.
@@ -10,6 +10,7 @@ import argparse
 import functools
 import json
 import math
+import tempfile
 import time
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
@@ -22,11 +23,13 @@ from benchmarks.figures import floor_seconds, overhead_line, positive, report_li
 from benchmarks.job import MB
 from benchmarks.models import DEPTH, KINDS, make_model
 from benchmarks.scale_driver import sleep_of
+from benchmarks.stalls import stalls
 from benchmarks.target_job import PhasePrinter
 
 LAYERS = 5  # a shot images one of them, so the image is a fifth of the model
 THICKNESS = DEPTH // LAYERS
 COSTLY_FACTOR = 10
+WAYS = ("plain", "stream", "checkpoint")
 
 
 @dataclass(frozen=True)
@@ -96,10 +99,12 @@ def run(cluster: treefold.Cluster, args: argparse.Namespace, way: str, seed: int
     fn = functools.partial(survey.migrate, treefold.stream(model) if way == "stream" else model)
     workers = sum(node.get("workers", 0) for node in cluster.status())
     print(f"{time.time():.2f} call: {way}, {workers} workers", flush=True)
-    called_at, began, used_s = time.time(), time.monotonic(), time.process_time()
-    misfit, image = cluster.map_reduce(fn, treefold.add, range(args.shots), progress=PhasePrinter())
-    wall_s, report = time.monotonic() - began, cluster.last_report
-    used_s = time.process_time() - used_s
+    with tempfile.TemporaryDirectory() as folder, stalls(cluster) as stalls_s:
+        options = {"progress": PhasePrinter(), "checkpoint": folder if way == "checkpoint" else None}
+        called_at, began, used_s = time.time(), time.monotonic(), time.process_time()
+        misfit, image = cluster.map_reduce(fn, treefold.add, range(args.shots), **options)
+        wall_s, report = time.monotonic() - began, cluster.last_report
+        used_s = time.process_time() - used_s
     if misfit != right_misfit(args.shots) or not np.array_equal(image, survey.right_image(model)):
         raise AssertionError(f"the answer of {way} is wrong")
 
@@ -108,7 +113,7 @@ def run(cluster: treefold.Cluster, args: argparse.Namespace, way: str, seed: int
     floors = (wall_s - ideal_s) / floor_seconds(model.nbytes, image.nbytes, args.mbit)
     row = {"way": way, "workers": workers, "wall_s": wall_s, "ideal_s": ideal_s, "floors": floors}
     row |= summarise_report(report) | {"received_mb": report.driver_partial_bytes_received / MB}
-    row |= {"called_at": called_at, "driver_cores": used_s / wall_s}
+    row |= {"called_at": called_at, "driver_cores": used_s / wall_s, "longest_stall_s": max(stalls_s)}
     if args.reports:
         requests_s = {
             "A shot": report.item_costs,
@@ -121,6 +126,7 @@ def run(cluster: treefold.Cluster, args: argparse.Namespace, way: str, seed: int
     print(
         *report_lines(row),
         f"the answer is right; ideal {ideal_s:.1f} s, received {row['received_mb']:.0f} MB",
+        f"the call took {wall_s:.1f} s; the caller used {used_s / wall_s:.2f} cores, and stalled {max(stalls_s):.2f} s",
         sep="\n",
     )
     print(overhead_line(wall_s - ideal_s, floors), flush=True)
@@ -132,7 +138,7 @@ def main() -> None:
     option = parser.add_argument
     option("cluster", metavar="HOST:PORT")
     option("nodes", type=positive, help="wait for this many")
-    option("--ways", nargs="+", choices=("plain", "stream"), default=["plain", "stream"], help="a call for each")
+    option("--ways", nargs="+", choices=WAYS, default=["plain", "stream"], help="a call for each")
     option("--mbit", type=positive, default=500, help="the links' rate, for the wire floor (500)")
     option("--model", choices=KINDS, default="smooth", help="(smooth)")
     option("--model-mb", type=positive, default=2000, help="(2000)")

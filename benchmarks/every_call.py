@@ -3,11 +3,13 @@
     python -m benchmarks.every_call HOST:PORT LOG_FOLDER SECONDS KIND...
 
 Items sleep, and a call is sized to about ten seconds of the cluster's workers. The key is $TREEFOLD_KEY.
-It waits for $NODES nodes, and also ends once LOG_FOLDER/stop exists.
+It waits for $NODES nodes, makes each kind's call at least once, and also ends once LOG_FOLDER/stop exists.
+For a submitted run, give this file and those arguments to `treefold submit`, with the kind `inversion`.
 """
 
 import faulthandler
 import functools
+import itertools
 import json
 import logging
 import os
@@ -68,6 +70,17 @@ def plain(c, model, n, o):
 
 def stream(c, model, n, o):
     return is_right(c.map_reduce(shot_of(treefold.stream(model)), treefold.add, range(n), **o), model, n)
+
+
+def inversion(c, _, n, o):
+    """Three plain calls, each with a model that the last image has changed. A restart makes the same calls."""
+    model = np.random.default_rng(n).integers(0, 8, MODEL_CELLS, np.int8).astype(np.float32)
+    for _ in range(3):
+        result = c.map_reduce(shot_of(model), treefold.add, range(n), **o)
+        if not is_right(result, model, n):
+            return False
+        model = (model + np.resize(result[1], MODEL_CELLS) + 1) % 8
+    return True
 
 
 def checkpoint(c, model, n, o):
@@ -205,9 +218,9 @@ def main(seeds, folder, seconds, *kinds):
     with treefold.Cluster(seeds, min_nodes=int(os.environ.get("NODES", 1)), connect_timeout=200) as cluster:
         workers = sum(node.get("workers", 0) for node in cluster.status())
         note(connected_s=time.monotonic() - began, workers=workers)
-        while True:
+        for turn in itertools.count():
             for kind in kinds:
-                if time.monotonic() > stop or os.path.exists(f"{folder}/stop"):
+                if (turn and time.monotonic() > stop) or os.path.exists(f"{folder}/stop"):
                     return
                 model = rng.integers(0, 8, 1 if kind == "small" else MODEL_CELLS, np.int8).astype(np.float32)
                 began, used, shown = time.monotonic(), time.process_time(), [time.monotonic()]

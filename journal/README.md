@@ -194,5 +194,6 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [The control work on 100 machines of 32 workers](hundred-machines.md)
 - [The user's job at full size, with wide apertures](full-size.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Checkpoints, losses and 1,000 nodes at full size](losses-at-full-size.md)
 - [persist: figures beside their aims](persist-figures.md)
 - [What `out=` costs, and an independent test of it](out-figures.md)

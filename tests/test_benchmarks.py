@@ -132,9 +132,9 @@ def test_target_job():
 
 
 def test_aperture_job():
-    size, key = "--model-mb 4 --shots 201 --seconds 0", secrets.token_hex(32)
+    size, key = "--model-mb 4 --shots 201 --seconds 0 --ways plain stream checkpoint", secrets.token_hex(32)
     with contextlib.closing(LocalNodes(2, 1, None, key)) as nodes:
-        assert run(f"-m benchmarks.aperture_job {nodes.address} 2 {size}", TREEFOLD_KEY=key).count("is right") == 2
+        assert run(f"-m benchmarks.aperture_job {nodes.address} 2 {size}", TREEFOLD_KEY=key).count("is right") == 3
 
 
 def test_breakdown(tmp_path):
