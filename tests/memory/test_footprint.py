@@ -1,14 +1,16 @@
 """The quick reading of a worker's memory agrees with the full one."""
 
+import re
 import subprocess
 import sys
-from types import SimpleNamespace
+from pathlib import Path
 
 import pytest
 
+import treefold
 from treefold._engine.node import footprint
 from treefold._engine.node.footprint import Gauge, family_bytes
-from treefold._engine.supervision.orphans import UNMARKED
+from treefold._engine.supervision.orphans import FORKED_TRACER
 
 OBEY = "import sys\nfor line in sys.stdin: exec(line); print(flush=True)"
 GROW = "kept = b'x' * (50 << 20)"
@@ -31,21 +33,31 @@ def test_a_gauge_follows_a_process_until_it_ends(line, grows):
 
 
 @pytest.mark.parametrize(
-    ("worker", "growth", "share"), [(UNMARKED, 0, 0.02), (UNMARKED, 1 << 30, 16 * 0.02), (7, 0, 16 * 0.02)]
+    ("becoming", "is_walked"),
+    [
+        ("orphans.unmark(0)", False),
+        ("open('/proc/self/comm', 'wb', 0).write(orphans.FORKED_TRACER)", False),
+        ("", True),
+    ],
 )
-def test_only_steady_tracers_share_the_time_for_walking_their_pages(monkeypatch, worker, growth, share):
-    clock = SimpleNamespace(now=0.0, used_s=0.0)
+def test_a_tracers_growth_is_seen_without_a_walk_of_its_pages(monkeypatch, becoming, is_walked):
+    walked, pages = [], footprint._pages
+    monkeypatch.setattr(footprint, "_pages", lambda pid: walked.append(pid) or pages(pid))
+    program = f"import os\nfrom treefold._engine.supervision import orphans\nif os.fork(): os._exit(0)\n{becoming}\n"
+    with subprocess.Popen([sys.executable, "-c", program + OBEY], stdin=-1, stdout=-1, text=True) as process:
+        print("print(os.getpid(), end='')", file=process.stdin, flush=True)
+        inherited = footprint.own_bytes(pid := int(process.stdout.readline()))
+        before = footprint.orphan_bytes(pid, inherited)
+        print(GROW, file=process.stdin, flush=True)
+        process.stdout.readline()
+        footprint._walks.clear()
+        assert footprint.orphan_bytes(pid, inherited) - before == pytest.approx(50 << 20, abs=4 << 20)
+    assert bool(walked) == is_walked
 
-    def pages(_):
-        clock.used_s += 0.005
-        return int(growth * clock.now), 0
 
-    fake_time = SimpleNamespace(monotonic=lambda: clock.now, thread_time=lambda: clock.used_s)
-    for name, fake in {"time": fake_time, "_walks": {}, "_pages": pages, "worker_of": lambda _: worker}.items():
-        monkeypatch.setattr(footprint, name, fake)
-    monkeypatch.setattr(footprint, "_is_fork", bool)
-    monkeypatch.setattr(footprint, "own_bytes", bool)
-    while clock.now < 60:
-        footprint.orphans_bytes(range(1, 17))
-        clock.now += 0.01
-    assert clock.used_s / clock.now == pytest.approx(2 * share, rel=0.25)  # its missing parent has a share too
+def test_the_tracer_of_a_job_with_a_checkpoint_is_known_by_its_name(tmp_path):
+    def name_of_the_tracer(_):
+        tracer = re.search(r"TracerPid:\s+(\d+)", Path("/proc/self/status").read_text())[1]
+        return Path(f"/proc/{tracer}/comm").read_bytes().strip()
+
+    assert treefold.map_reduce(name_of_the_tracer, max, [0], checkpoint=tmp_path) == FORKED_TRACER

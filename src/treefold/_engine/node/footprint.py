@@ -7,9 +7,9 @@ import os
 import re
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
-from treefold._engine.supervision.orphans import UNMARKED, worker_of
+from treefold._engine.supervision.orphans import FORKED_TRACER, UNMARKED, worker_of
 
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _TABLES = re.compile(rb"\nVmPTE:\s+(\d+) kB")
@@ -20,11 +20,11 @@ _COPIED = re.compile(rb"^(?:Private_Dirty|Anonymous):\s+(\d+) kB", re.MULTILINE)
 _NO_FILE = re.compile(r"[^/]|/(proc|sys|dev(?!/shm/))/|.* \(deleted\)$")
 _PF_FORKNOEXEC = 0x40
 WALK_SHARE = 0.02  # of the node's time, for each process
-_STEADY_BYTES = 1 << 20
+FORKED_TRACER_BYTES = 8 << 20  # of the pages that it has inherited, those that it copies
 _TABLES_S, _TABLES_PAGES = 2.0, 256
 """A worker's page tables are read again after so long, or once it has gained or lost so many pages."""
-_walks: dict[tuple[int | None, ...], tuple[float, int, float]] = {}
-"""By a parent and its forks: when their pages are next to be counted, the last count, and the pause between."""
+_walks: dict[tuple[int | None, ...], tuple[float, int]] = {}
+"""By a parent and its forks: when their pages are next to be counted, and the last count."""
 _counts_shared_pages = False
 
 
@@ -105,9 +105,16 @@ class Gauge:
         return max((resident - shared) * mmap.PAGESIZE + self._tables_bytes - self._inherited_bytes, 0)
 
 
-def orphans_bytes(pids: Iterable[int]) -> int:
-    """For programs whose parents have ended, as a shell does that starts one in the background."""
-    return sum(_copied_bytes(None, [pid]) if _is_fork(pid) else family_bytes(pid, 0) for pid in pids)
+def orphan_bytes(pid: int, inherited_bytes: int) -> int:
+    """For a program whose parent has ended, as a shell does that starts one in the background, or for a tracer.
+
+    Every worker may have a tracer, and walks of their pages would fill the node's loop.
+    """
+    if worker_of(pid) == UNMARKED:  # That tracer is a new Python.
+        return own_bytes(pid)
+    if _read(f"/proc/{pid}/comm").strip() == FORKED_TRACER:
+        return max(own_bytes(pid) - inherited_bytes, 0) + FORKED_TRACER_BYTES
+    return _copied_bytes(None, [pid]) if _is_fork(pid) else family_bytes(pid, 0)
 
 
 def children_of(pid: int) -> list[int]:
@@ -119,9 +126,9 @@ def _copied_bytes(parent: int | None, forks: list[int]) -> int:
     if not forks:
         return 0
     now = time.monotonic()
-    due_at, last_bytes, last_pause_s = _walks.get(family := (parent, *forks), (now, 0, 0.0))
+    due_at, last_bytes = _walks.get(family := (parent, *forks), (now, 0))
     if now >= due_at:
-        for old in [each for each, (due, *_) in _walks.items() if due < now - 1]:
+        for old in [each for each, (due, _) in _walks.items() if due < now - 1]:
             del _walks[old]
         began, parents_shared = time.thread_time(), _pages(parent)[1] if parent else sys.maxsize
         private, shared = zip(*map(_pages, forks), strict=True)
@@ -129,10 +136,7 @@ def _copied_bytes(parent: int | None, forks: list[int]) -> int:
         nbytes = sum(private) + max(max(shared) - parents_shared, 0)
         is_whole = all(_is_fork(fork) and own_bytes(fork) for fork in forks)  # One that ends leaves others its pages.
         pause_s = (time.thread_time() - began) / WALK_SHARE / len(family)
-        # Every worker may have a tracer, whose walks would fill the node's loop. So steady ones have one share in all.
-        if abs(nbytes - last_bytes) < _STEADY_BYTES and worker_of(forks[0]) == UNMARKED:
-            pause_s = min(max(pause_s, 2 * last_pause_s), pause_s * max(len(_walks), 1))
-        _walks[family] = now + pause_s, nbytes if is_whole else last_bytes, pause_s
+        _walks[family] = now + pause_s, nbytes if is_whole else last_bytes
     return _walks[family][1]
 
 

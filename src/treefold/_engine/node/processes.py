@@ -24,7 +24,7 @@ from treefold._engine.core.position import IS_A_REPEAT, POSITION_BYTES, TRACER, 
 from treefold._engine.core.tree import Span
 from treefold._engine.node.arena import Segment
 from treefold._engine.node.client import Client
-from treefold._engine.node.footprint import Gauge, activity, orphans_bytes
+from treefold._engine.node.footprint import Gauge, activity, orphan_bytes
 from treefold._engine.node.pulse import GroupsPulse
 from treefold._engine.supervision.protocol import (
     INLINE_BYTES,
@@ -170,7 +170,7 @@ class WorkerProcess:
         if self.pid and (self.task or self.preparing or now >= self._measure_at):
             self._gauge = self._gauge or Gauge(self.pid, self.inherited_bytes)
             if searches := searches or not self.task:
-                self._orphans_bytes = orphans_bytes(self.orphans)
+                self._orphans_bytes = sum(orphan_bytes(each, self.inherited_bytes) for each in self.orphans)
             self._private_bytes = WORKER_BYTES + self._gauge.family_bytes(now, searches) + self._orphans_bytes
             if not self.task:  # there may be eight idle ones for each core
                 self._gauge.close()

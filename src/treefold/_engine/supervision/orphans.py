@@ -17,6 +17,8 @@ _RLIMIT_LOCKS = 10
 _FIRST_MARK = 1 << 30
 UNMARKED = -_FIRST_MARK
 """What `worker_of` gives after `unmark`."""
+FORKED_TRACER = b"treefold-tracer"
+"""The name of a tracer that is a fork of its worker, and so has that one's mark."""
 _A_RANK = 1 << 40
 """A mark has the worker below this, and the rank above."""
 

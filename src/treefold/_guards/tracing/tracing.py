@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from treefold._engine.core.position import HAS_PROGRAMS, TRACE_FROM, TRACED_UNTIL, TRACER, new_position
-from treefold._engine.supervision.orphans import unmark
+from treefold._engine.supervision.orphans import FORKED_TRACER, unmark
 from treefold._guards.tracing.fence import Fence
 from treefold._guards.tracing.system_calls import MACHINES, install_filter, names_of_calls, stop_at_closes
 from treefold._guards.tracing.tracer import ANSWERED, MESSAGE_BYTES, REQUEST, Observer, become_the_tracer
@@ -23,7 +23,8 @@ from treefold._system.descriptors import is_open_as
 from treefold._system.environment import VARIABLES_AT_START
 from treefold._system.lifetimes import Lifetime, State
 
-_PR_SET_PTRACER, _LEAKS, _NO_LEAK_CHECK = 0x59616D61, "LSAN_OPTIONS", "detect_leaks=0"
+_PR_SET_NAME, _PR_SET_PTRACER = 15, 0x59616D61
+_LEAKS, _NO_LEAK_CHECK = "LSAN_OPTIONS", "detect_leaks=0"
 _PROGRAM = """
 import posix, sys
 _, path, dormant, worker, folder = sys.argv
@@ -203,7 +204,11 @@ def watch_from_birth(make_observer: Callable[[], Observer], kept: int) -> None:
     def make_fence() -> Fence | None:
         return fence and Fence(worker, kept, fence[2], is_for_good=True)
 
-    _link.start(lambda ins, outs: os.fork() or become_the_tracer(ins, outs, make_fence, [kept], make_observer))
+    def become_it(arrivals: int, replies: int) -> int:
+        _libc.prctl(_PR_SET_NAME, FORKED_TRACER)
+        become_the_tracer(arrivals, replies, make_fence, [kept], make_observer)
+
+    _link.start(lambda arrivals, replies: os.fork() or become_it(arrivals, replies))
     watch()
     stop_at_closes()
 
