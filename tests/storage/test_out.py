@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 
 import treefold
+from treefold._driver import storer
+from treefold._engine.core.job import storing
 from treefold._values.add import ADD, combine
 
 SHAPE, SHOTS = (3, 96, 1500), range(24)
@@ -61,6 +63,21 @@ def test_nodes_write_a_zarr_array_and_nothing_passes_through_the_caller(cluster,
     assert not [*tmp_path.glob(".treefold*")]
     assert cluster.last_report.driver_partial_bytes_received == 0
     assert cluster.last_report.result_bytes >= target.nbytes
+
+
+@pytest.mark.parametrize(
+    ("bytes_a_node", "callers_memory", "is_striped"),
+    [(4 << 20, 1 << 30, True), (1000, 1 << 30, False), (4 << 20, 4 << 20, False)],
+)
+def test_on_many_nodes_a_small_result_is_striped_if_the_caller_has_room(
+    cluster, zarr, tmp_path, monkeypatch, bytes_a_node, callers_memory, is_striped
+):
+    monkeypatch.setattr(storing, "MANY_NODES", 1)
+    monkeypatch.setattr(storing, "BYTES_A_NODE", bytes_a_node)
+    monkeypatch.setattr(storer, "memory_bytes", lambda: callers_memory)
+    cluster.map_reduce(window, operator.add, SHOTS, out=new_array(zarr, tmp_path))
+    assert_holds(zarr.open_array(tmp_path), expected())
+    assert (cluster.last_report.driver_partial_bytes_received > 0) == is_striped
 
 
 def test_chunks_of_zeros_are_left_out_and_those_of_negative_zeros_are_not(cluster, zarr, tmp_path):

@@ -10,11 +10,11 @@ from typing import Any, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from treefold._driver.collector import check_room_for, new_root, share_out
+from treefold._driver.collector import check_room_for, memory_bytes, new_root, share_out
 from treefold._driver.source import Recipient
 from treefold._engine.core.grid import Box, Grid, Stage
 from treefold._engine.core.job.reduction import CollectRoot, Reduction
-from treefold._engine.core.job.storing import BoxId, Storing, StoringPlan, Writers, lane_bytes
+from treefold._engine.core.job.storing import BoxId, Storing, StoringPlan, Writers, is_sooner_striped, lane_bytes
 from treefold._engine.core.messages import DRIVER, JobId, NodeId
 from treefold._engine.core.tree import Span, children
 from treefold._engine.partials.layout import Layout, add_flags, combine_headers
@@ -35,9 +35,9 @@ IN_FLIGHT_BYTES = 64 << 20  # of the boxes that the caller stages itself
 _Result = TypeVar("_Result")
 
 
-def box_bytes_for(out: Out | None, node_memory: int) -> int:
+def box_bytes_for(out: Out | None, nodes: int, node_memory: int) -> int:
     """0 if the result goes to the caller."""
-    if not (out and out.may_bypass_the_caller):
+    if not (out and out.may_bypass_the_caller) or is_sooner_striped(out.nbytes, nodes, memory_bytes()):
         return 0
     if lane_bytes(out.unit_bytes) > node_memory:
         raise OutOfMemory(

@@ -26,6 +26,9 @@ NEARLY_MOST = 0.9  # of the bytes; among nodes that have so many, the least busy
 MOST_REFUSALS = 3  # in a row
 SLOWEST_DISK_RATE = 2e6  # bytes a second, for one box among many
 OVERDUE_TIMES = 4  # the longest that a box has taken
+MANY_NODES, BYTES_A_NODE = 32, 4 << 20
+"""The caller gets and writes so much in the time that a writer takes to dial one node and ask it for each piece."""
+CALLERS_SHARE = 1 / 4  # of its memory
 
 
 class StoringPlan(NamedTuple):
@@ -41,6 +44,11 @@ class StoringPlan(NamedTuple):
 class Sources(NamedTuple):
     pieces: list[tuple[Span, NodeId]]
     absent: list[Span]
+
+
+def is_sooner_striped(result_bytes: int, nodes: int, callers_memory: int) -> bool:
+    """Each writer of a box may have to ask every node in turn, while a stripe passes through a few."""
+    return nodes >= MANY_NODES and result_bytes <= min(nodes * BYTES_A_NODE, CALLERS_SHARE * callers_memory)
 
 
 def lane_bytes(box_bytes: int) -> int:
