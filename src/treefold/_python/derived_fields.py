@@ -6,26 +6,29 @@ import inspect
 import itertools
 import types
 
-from treefold._python.mentions import mentions, names_in
+from treefold._python.mentions import all_code, mentions, names_in
+
+_STORE_ATTR = dis.opmap["STORE_ATTR"]
 
 
 @functools.lru_cache(maxsize=1024)
 def derived_fields(kind: type) -> frozenset[str]:
     """Those that a method which returns an answer assigns, and that no method which needs an argument does."""
-    return frozenset().union(*(_derived_by(each.__code__) for each in _methods(kind))) - given_fields(kind)
+    derived = frozenset[str]().union(*(_derived_by(each.__code__) for each in _methods(kind)))
+    return derived.difference(*(mentions(code).assigned for code in _givers(kind) if _names_any(code, derived)))
 
 
 @functools.lru_cache(maxsize=16384)
 def _derived_by(code: types.CodeType) -> frozenset[str]:
     """Hundreds of classes may inherit a method, and to read it takes milliseconds."""
-    return frozenset(_assigned_to_self(code) if mentions(code).assigned and _returns_an_answer(code) else ())
+    steps = [*dis.get_instructions(code)] if _STORE_ATTR in code.co_code[::2] else []
+    return frozenset(_assigned_to_self(code, steps) if _returns_an_answer(code, steps) else ())
 
 
 @functools.lru_cache(maxsize=1024)
 def given_fields(kind: type) -> frozenset[str]:
     """Those that a method which needs an argument assigns."""
-    givers = (each for each in _methods(kind) if _needs_an_argument(each) or each.__name__ == "__next__")
-    return frozenset().union(*(mentions(each.__code__).assigned for each in givers))
+    return frozenset().union(*(mentions(code).assigned for code in _givers(kind)))
 
 
 @functools.lru_cache(maxsize=1024)
@@ -53,10 +56,19 @@ def _methods(kind: type, but: str = "__init__") -> list[types.FunctionType]:
     return [each for each in unwrapped if type(each) is types.FunctionType]
 
 
-def _assigned_to_self(code: types.CodeType) -> set[str]:
+def _givers(kind: type) -> list[types.CodeType]:
+    return [each.__code__ for each in _methods(kind) if _needs_an_argument(each) or each.__name__ == "__next__"]
+
+
+def _names_any(code: types.CodeType, names: frozenset[str]) -> bool:
+    """It spares `dis`, which takes a tenth of a second for a DataFrame's methods."""
+    return any(names.intersection(each.co_names + each.co_cellvars + each.co_freevars) for each in all_code(code))
+
+
+def _assigned_to_self(code: types.CodeType, steps: list[dis.Instruction]) -> set[str]:
     """From Python 3.13 on, one step may load two variables."""
-    steps = itertools.pairwise(each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG")
-    stores = ((step.argval, following.argval) for step, following in steps if following.opname == "STORE_ATTR")
+    pairs = itertools.pairwise(each for each in steps if each.opname != "EXTENDED_ARG")
+    stores = ((step.argval, following.argval) for step, following in pairs if following.opname == "STORE_ATTR")
     return {
         name for owner, name in stores if (owner[-1:] if type(owner) is tuple else (owner,)) == code.co_varnames[:1]
     }
@@ -67,8 +79,7 @@ def _needs_an_argument(function: types.FunctionType) -> bool:
     return code.co_argcount + code.co_kwonlyargcount > 1 + len(defaults)
 
 
-def _returns_an_answer(code: types.CodeType) -> bool:
+def _returns_an_answer(code: types.CodeType, steps: list[dis.Instruction]) -> bool:
     """A method that is called for its effect returns nothing, or its object."""
-    steps = itertools.pairwise(dis.get_instructions(code))
-    returned = [step.argval for step, following in steps if following.opname == "RETURN_VALUE"]
+    returned = [step.argval for step, following in itertools.pairwise(steps) if following.opname == "RETURN_VALUE"]
     return any(each not in (None, *code.co_varnames[:1]) for each in returned)
