@@ -180,6 +180,16 @@ def test_a_set_keeps_its_order_and_goes_on_alike(send):
         assert [*copy] == [*members]
 
 
+def test_a_rebuilt_set_holds_each_member_once():
+    members = {*range(10**6, 10**6 + 600, 3)}
+    members -= {*range(10**6, 10**6 + 500)}
+    before = [*map(sys.getrefcount, members)]
+    copy = set_order.with_slots(set, [*members], set_order.slots_to_keep(members))
+    assert [*map(sys.getrefcount, members)] == [count + 1 for count in before]
+    del copy
+    assert [*map(sys.getrefcount, members)] == before
+
+
 def pointing(wcs, form):
     cards = {"CRPIX1": 32, "CRPIX2": 32, "CD1_1": -1e-4, "CD2_2": 1e-4, "CTYPE1": "RA---TAN", "CTYPE2": "DEC--TAN"}
     if form == "tpv":

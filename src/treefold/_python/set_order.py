@@ -52,16 +52,17 @@ def slots_to_keep(members: Any) -> bytes | None:
 def with_slots(kind: type, members: list[Any], slots: bytes) -> Any:
     """`members` are in their set's order."""
     made, kinds = kind(members[:1]), np.frombuffer(slots, np.uint8)  # An empty frozenset may be shared.
-    hashes, head = [*map(hash, members)], _Set.from_address(id(made))
+    hashes, head = np.fromiter(map(hash, members), np.intp), _Set.from_address(id(made))
+    held = np.fromiter(members, object)
+    addresses = _words_at(held.ctypes.data, len(held))
     if len(slots) > _SMALL_TABLE:
         if not (table := _api("PyMem_Calloc", ctypes.c_ssize_t, ctypes.c_size_t, ctypes.c_size_t)(len(slots), 16)):
             raise MemoryError
         head.table, head.mask = table, len(slots) - 1
-    for _ in map(_api("Py_IncRef", None, ctypes.py_object), members[1:]):  # It holds the first already.
-        pass
-    table = _table(made)
+    rows, table = np.stack([addresses, hashes], axis=1), _table(made)
+    addresses[1:] = 0  # The array's references pass to the set, which holds the first already.
     table[:] = 0
-    table[kinds == _MEMBER] = np.array([[*map(id, members)], hashes], np.intp).T
+    table[kinds == _MEMBER] = rows
     table[kinds == _REMOVED] = _dummy(), -1
     head.fill, head.used = np.count_nonzero(kinds), len(members)
     return made
@@ -89,7 +90,11 @@ def _are_numbers(members: Any) -> bool:
 def _table(members: Any) -> NDArray[np.intp]:
     """Each row has a key's address and its hash."""
     head = _Set.from_address(id(members))
-    return np.frombuffer((ctypes.c_ssize_t * (2 * (head.mask + 1))).from_address(head.table), np.intp).reshape(-1, 2)
+    return _words_at(head.table, 2 * (head.mask + 1)).reshape(-1, 2)
+
+
+def _words_at(address: int, count: int) -> NDArray[np.intp]:
+    return np.frombuffer((ctypes.c_ssize_t * count).from_address(address), np.intp)
 
 
 def _slots(members: Any) -> bytes:
