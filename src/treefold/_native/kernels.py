@@ -32,3 +32,7 @@ def is_a_tree(*arguments):
 
 def have_values(*arguments):
     return False  # The caller then searches them again.
+
+
+def find_sets_and_nans(frames, /):
+    return True, True  # The caller then looks at each object.

@@ -14,7 +14,6 @@ import math
 import operator
 import pickle
 import random
-import re
 import struct
 import sys
 import threading
@@ -28,6 +27,7 @@ import numpy as np
 
 from treefold._libraries import table as libraries
 from treefold._libraries.c_libraries import recipe_of_c_type
+from treefold._native.kernels import find_sets_and_nans
 from treefold._python.collector import no_collections
 from treefold._python.mentions import mentions
 from treefold._python.objects import HEAP_TYPE, compares_by_identity
@@ -47,9 +47,6 @@ NEXT_BUFFER = pickle.PickleBuffer(bytearray())
 NAMED_NANS = {-1: np.nan, -2: math.nan}
 """A NaN is equal only to itself, so it keeps its identity as other such objects do."""
 
-# The pattern starts at a byte that no text has, because each false start is slow.
-NAN = re.compile(rb"\xf8(?<=G[\x7f\xff]\xf8)\0{6}")
-_SET_ENDS = tuple(re.compile(re.escape(each + pickle.MEMOIZE)) for each in (pickle.EMPTY_SET, pickle.FROZENSET))
 _FUNCTION_FIELDS = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__")
 _VIEWS = (np.void, ctypes.Array, ctypes.Structure, ctypes.Union)
 _GLOBAL_GENERATORS = {id(np.random.mtrand._rand): ("numpy.random.mtrand", "_rand")}  # scipy's distributions hold it.
@@ -202,8 +199,8 @@ def dump(make: Callable[[], _P], value: Any) -> _P:
     """A pickler that has written `value`."""
     with no_collections():
         (pickler := make()).dump(value)
-        sets = _sets_to_keep(pickler, make)
-        if sets or any(map(NAN.search, pickler.frames)):
+        has_a_set, has_a_nan = find_sets_and_nans(pickler.frames)
+        if (has_a_set and _sets_to_keep(pickler, make)) or has_a_nan:
             # Only `persistent_id` sees those. It costs a call for every object, so it is not the first attempt.
             known, pickler = pickler.sets, make()
             pickler.sets = known
@@ -214,8 +211,6 @@ def dump(make: Callable[[], _P], value: Any) -> _P:
 
 def _sets_to_keep(pickler: Pickler, make: Callable[[], Pickler]) -> bool:
     """Whether it has written a set that would load in another order. It then knows of all its sets."""
-    if not any(end.search(frame) for frame in pickler.frames for end in _SET_ENDS):
-        return False
     if not (sets := sets_of_numbers(written_by(pickler))):
         return False
     pickler.sets = {id(each): (each, None) for each in sets_of_numbers(written_by(make()))}  # It was primed with those.

@@ -11,6 +11,7 @@ import numpy as np
 from blake3 import blake3
 
 from treefold._libraries.table import gpu_mark
+from treefold._native.kernels import find_sets_and_nans
 from treefold._python.collector import no_collections
 from treefold._python.objects import CONSTANTS
 from treefold._shipping.pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
@@ -19,7 +20,6 @@ from treefold._shipping.pack.identity import module_space
 from treefold._shipping.pack.lazy_fields import LazyFields, held_for_the_user, is_a_librarys_decorator, positions_in
 from treefold._shipping.pack.packages import is_library_module
 from treefold._shipping.pack.pickling import (
-    NAN,
     NEXT_BUFFER,
     Loader,
     Pickler,
@@ -104,7 +104,7 @@ class Snapshot(Pickler):
         return [each for each, order in self.arrays if order is not _ITSELF]
 
     def may_hold_a_nan(self) -> bool:
-        return any(map(NAN.search, self.frames))
+        return find_sets_and_nans(self.frames)[1]
 
     def save(self, store: Callable[[Any], Callable[[], Any]], nans: dict[int, float] | None = None) -> Any:
         """A function that rebuilds the value. `store` keeps an array, and gives the function that fetches it."""
