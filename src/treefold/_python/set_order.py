@@ -94,7 +94,7 @@ def _table(members: Any) -> NDArray[np.intp]:
 
 
 def _words_at(address: int, count: int) -> NDArray[np.intp]:
-    return np.frombuffer((ctypes.c_ssize_t * count).from_address(address), np.intp)
+    return np.frombuffer(memoryview((ctypes.c_ssize_t * count).from_address(address)), np.intp)
 
 
 def _slots(members: Any) -> bytes:
