@@ -46,7 +46,8 @@ def test_a_script_that_ends_leaves_the_calls_that_a_later_one_has_resumed(run):
     ("command", "calls", "days_later", "is_needed"),
     [
         ("invert.py 12", "abcdefgh", 0, False),
-        ("invert.py 14", "abcdefghi", 0, False),
+        ("invert.py 12", "abcdefghi", 0, False),
+        ("invert.py 14", "abcdefghi", 0, True),
         ("invert.py 8", "abcdefgh", 0, True),
         ("invert.py 12", "abcdefgx", 0, True),
         ("other.py", "abcdefghi", 0, True),

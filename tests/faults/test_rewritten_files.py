@@ -1,11 +1,14 @@
 """A repair, or another build of a live value, spoils no file that a call is using."""
 
+import contextlib
+import importlib
 import operator
 import os
 import signal
 from pathlib import Path
 
 import psutil
+import pytest
 
 import treefold
 from tests.faults.test_leases import cluster, mark, node_of, until, word_of  # noqa: F401
@@ -51,6 +54,29 @@ def test_a_rebuild_that_is_cancelled_leaves_its_file_whole_and_empties_no_map(cl
         assert in_use.read() == "whole"
     job.cancel()
     until(lambda: (tmp_path / "table").read_text() == "whole")
+
+
+@pytest.mark.parametrize(("library", "reads"), [("h5py", False), ("netCDF4", False), ("h5py", True)])
+def test_an_older_hdf5_file_that_a_build_overwrites_is_an_input_only_if_it_is_read(cluster, tmp_path, library, reads):  # noqa: F811
+    def opened(mode):
+        module = importlib.import_module(library)
+        return (module.File if library == "h5py" else module.Dataset)(tmp_path / "table", mode)
+
+    def build(item):
+        if reads:
+            opened("r").close()
+        with opened("w") as table:
+            if reads:
+                table["pid"] = os.getpid()
+        return [os.getpid()]
+
+    pytest.importorskip(library)
+    opened("w").close()
+    os.truncate(tmp_path / "table", 1 << 16)
+    values = cluster.persist(build, range(1), live=True)
+    node_of(first := cluster.map_reduce(sum, operator.add, values)).kill()
+    with pytest.raises(treefold.InputChanged, match="table") if reads else contextlib.nullcontext():
+        assert cluster.map_reduce(sum, operator.add, values) != first
 
 
 def test_a_build_may_use_output(cluster, tmp_path):  # noqa: F811

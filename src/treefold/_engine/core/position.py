@@ -5,7 +5,7 @@ Times are in nanoseconds.
 """
 
 WORD_BYTES = 8
-POSITION_BYTES = 15 * WORD_BYTES
+POSITION_BYTES = 16 * WORD_BYTES
 WAITED, WAITED_UNTIL = 3, 4
 """For how long in all it has waited for streams, and until when."""
 IS_A_REPEAT, LEASE = 5, 6
@@ -17,6 +17,8 @@ TRACER, TRACE_FROM, TRACED_UNTIL, HAS_PROGRAMS = 10, 11, 12, 13
 whether a program has been started."""
 IS_A_REBUILD = 14
 """Whether the worker is building a live value again, which makes it a repeat. A tracer then keeps the copies."""
+IS_UNTOUCHED = 15
+"""Whether the task waits for a lease before its first change of any file, so that it could be ended without harm."""
 END_SOON = 62
 """The signal that tells it to finish its files, here since a tracer imports little."""
 ONLY_TO_FINISH = -1

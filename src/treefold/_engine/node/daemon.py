@@ -181,6 +181,7 @@ class Node(Presence):
     def _sweep(self) -> None:
         self._loop.call_later(SWEEP_S, self._sweep)
         self._peers.sweep(PEER_UNUSED_S if self._runtime.clients else 0.0)
+        self._runtime.free_locks(self._membership.heard_at)
         for client in self._runtime.clients.values():
             client.pool.sweep(DRIVER_UNUSED_S)
         if self._on_demand:

@@ -161,15 +161,19 @@ def activity(pid: int, *, is_coarse: bool = False) -> int:
     return sum(map(int, ticks + characters)) + sum(map(activity, _all_threads_children(pid)))
 
 
-def files_being_written(pid: int) -> Iterator[str]:
-    """By it or any process that it has started, other than by appending. It touches none, since their disk may hang."""
+def files_being_written(pid: int, is_locked: bool) -> Iterator[str]:
+    """By it or any process that it has started, other than by appending. Or else those that it has locked to write.
+
+    It touches none, since their disk may hang.
+    """
     for link in glob.glob(f"/proc/{pid}/fd/*"):
         with contextlib.suppress(OSError, IndexError):  # It has been closed.
-            path, flags = os.readlink(link), int(_read(link.replace("/fd/", "/fdinfo/")).split()[3], 8)
-            if flags & os.O_ACCMODE and not flags & os.O_APPEND and not _NO_FILE.match(path):
+            path, facts = os.readlink(link), _read(link.replace("/fd/", "/fdinfo/")).split()
+            overwrites = (flags := int(facts[3], 8)) & os.O_ACCMODE and not flags & os.O_APPEND
+            if (b"WRITE" in facts if is_locked else overwrites) and not _NO_FILE.match(path):
                 yield path
     for child in _all_threads_children(pid):
-        yield from files_being_written(child)
+        yield from files_being_written(child, is_locked)
 
 
 def _all_threads_children(pid: int) -> list[int]:

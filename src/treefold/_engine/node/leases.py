@@ -5,7 +5,15 @@ from collections.abc import Iterable
 
 from treefold._engine.core.node.fencing import is_running_out, terms_of
 from treefold._engine.core.node.scheduler import Scheduler
-from treefold._engine.core.position import AT_THE_FENCE, HAS_COPIES, IS_A_REPEAT, ONLY_TO_FINISH, TRACED_UNTIL, item_at
+from treefold._engine.core.position import (
+    AT_THE_FENCE,
+    HAS_COPIES,
+    IS_A_REPEAT,
+    IS_UNTOUCHED,
+    ONLY_TO_FINISH,
+    TRACED_UNTIL,
+    item_at,
+)
 from treefold._engine.core.timings import PATIENCE_S
 from treefold._engine.node.processes import WorkerProcess
 from treefold._engine.supervision.lease import now_ns
@@ -44,7 +52,7 @@ class Leases:
             process.lease(self._until_ns(terms.granted_at), terms.is_a_repeat)
         elif is_at_the_fence:
             self._scheduler.retire(process.id)
-        worker.note_the_fence(is_at_the_fence)
+        worker.note_the_fence(is_at_the_fence, bool(words[IS_UNTOUCHED]))
         self._waited_at = now if is_at_the_fence else self._waited_at
         if worker.job and (is_at_the_fence or words[TRACED_UNTIL] or words[HAS_COPIES] or worker.has_unfinished_output):
             may_have_to_undo = bool(words[HAS_COPIES] and words[IS_A_REPEAT])

@@ -30,6 +30,8 @@ class Membership:
         """`locate` keeps the address up to date, as far as the way to the given seed shows it."""
         self.address = ""
         """Empty while a node that listens on every interface does not yet know how others reach it."""
+        self.heard_at = float("-inf")
+        """When another node last registered, or answered."""
         self._pool, self._locate, self._size, self._scope = pool, locate, size, Scope()
         self._lock = threading.Lock()
         self._registered: OrderedDict[str, float] = OrderedDict()
@@ -90,6 +92,8 @@ class Membership:
         with self._lock:
             if self._registered.pop(request.address, None) is None or request.has_stopped:
                 self._listings.clear()
+            if request.address != self.address:
+                self.heard_at = time.monotonic()
             if not request.has_stopped:
                 self._registered[request.address] = time.monotonic()
             return self._listing(request.known, with_hearsay=not request.known)
@@ -168,6 +172,8 @@ class Membership:
             if not isinstance(members := channel.receive(), Members):
                 raise BadFrame(f"{type(members).__name__} came in place of the members")
         latest = last if members.addresses is None else members
+        if seed != self.address:
+            self.heard_at = time.monotonic()
         with self._lock:
             if seed in self._lists and (seed in self._failing or latest is members):
                 self._lists[seed] = latest

@@ -98,6 +98,7 @@ class Runtime:
             inspector,
             Overhead(memory, self.scheduler.budget, self._owners, self.chores),
         )
+        self.free_locks = self._tasks.free_locks
         # A log that nobody reads must not block the loop.
         self._logger = Threads(1, "treefold-log") if _log.isEnabledFor(logging.INFO) else None
         self._trim_at, self._decide_at, self._on_left = 0.0, 0.0, on_left

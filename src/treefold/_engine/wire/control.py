@@ -17,6 +17,7 @@ from treefold._engine.wire.protocol import Undeliverable
 
 BACKLOG_BYTES = 1 << 20
 READ_BYTES = 64 << 10
+_UNANSWERED_TRIES = 3
 
 
 class _Opening(msgspec.Struct, array_like=True):
@@ -59,6 +60,14 @@ class Control(asyncio.BufferedProtocol):
     def backed_up(self) -> bool:
         """The peer is not reading, so whatever can be dropped should be."""
         return self._transport.get_write_buffer_size() > BACKLOG_BYTES
+
+    @property
+    def is_unanswered(self) -> bool:
+        """Even by the peer's kernel, which answers for a process that is paused."""
+        with contextlib.suppress(OSError):
+            _, _, retransmits, probes = self._connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+            return retransmits + probes >= _UNANSWERED_TRIES
+        return True
 
     def send(self, message: Message) -> None:
         if self._transport.is_closing():

@@ -31,7 +31,8 @@ class Writes(Guard):
 
     def __init__(self) -> None:
         self._descriptor, self._sent_bytes = -1, 0
-        self._has_connected = False
+        self._has_connected, self._faults = False, 0
+        self._before: _Counts | None = None
         self.effects = Effects(0)
         """Of the last task."""
         self.shows_none = False
@@ -63,16 +64,21 @@ class Writes(Guard):
 
     @around_users_code
     def computing(self, task: Task) -> Iterator[None]:
-        before, faults, self._has_connected = self._counts(), _programs_faults(), False
+        before = self._before = self._counts()
+        self._faults, self._has_connected = _programs_faults(), False
         yield
-        after, has_run = self._counts(), _programs_faults() != faults
-        self.shows_none = (
-            before is not None and before == after and not (has_run or self._has_connected or has_a_child())
-        )
+        after, has_run = self._counts(), _programs_faults() != self._faults
+        self.shows_none, self._before = self._shows_none(after, has_run), None
         self.effects = Effects.RAN_A_PROGRAM if has_run else Effects(0)
         # A program's bytes may have gone only into a pipe.
         if before and after and (before.dirtied_bytes != after.dirtied_bytes if has_run else before != after):
             self.effects |= Effects.WROTE
+
+    def shows_none_so_far(self) -> bool:
+        return self._shows_none(self._counts(), _programs_faults() != self._faults)
+
+    def _shows_none(self, now: _Counts | None, has_run: bool) -> bool:
+        return now is not None and self._before == now and not (has_run or self._has_connected or has_a_child())
 
     def _print(self, raw: io.FileIO, data: Any) -> int:
         self.note_sent((nbytes := io.FileIO.write(raw, data)) or 0)

@@ -2,10 +2,12 @@
 
 import contextlib
 import hashlib
+import mmap
 import os
 import stat
 from collections.abc import Sequence
 
+from treefold._guards.tracing.opened_to_write import HDF5_SIGNATURE
 from treefold._guards.tracing.services import is_a_machines_socket
 from treefold._guards.tracing.system_calls import flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
 
@@ -48,16 +50,27 @@ def _is_for_datagrams(thread: int, descriptor: int) -> bool:
     return False
 
 
+def _bytes_read_by(thread: int) -> int:
+    """And by the rest of its process. 0 if the kernel does not tell."""
+    with contextlib.suppress(OSError, LookupError), open(f"/proc/{thread}/io", "rb", buffering=0) as counts:
+        return int(counts.read(64).split()[1])
+    return 0
+
+
 class OpenedFiles:
     def __init__(self, passed_over: tuple[str, ...], temp_folder: str) -> None:
         """Paths that begin so hold no data of the user's. But a link in the last may lead to some."""
         self._passed_over, self._temp_folder = (*passed_over, temp_folder), temp_folder
         self._added_to: set[str] = set()
         """Files that still have what they held before, though they were first opened to append."""
+        self._last_opened = "", 0, 0
+        """The last input, unless anything has been mapped since. With its thread, and what that had read by then."""
         self.changes: dict[str, str] = {}
         """By path: how it is written, or its size and times when it was first opened. For a look, `what_shows`."""
 
     def called(self, thread: int, call: str, arguments: Sequence[int]) -> None:
+        if call == "mmap" and not arguments[3] & mmap.MAP_ANONYMOUS:
+            self._last_opened = "", 0, 0
         if call.startswith("getdents"):
             return self._note(LISTED, path_of(thread, arguments[0]))
         if call == "connect" and not _is_for_datagrams(thread, arguments[0]):
@@ -70,9 +83,10 @@ class OpenedFiles:
             path = os.path.realpath(path)
         if call.startswith(_LOOKS):
             return self._note(LOOKED_AT, path)
-        if (path in self.changes and path not in self._added_to) or not self._counts(path):
-            return None
         flags = flags_of_an_open(thread, call, arguments) if call.startswith(("open", "creat")) else 0
+        may_be_output = path in self._added_to or (flags & os.O_TRUNC and self._was_only_recognised(thread, path))
+        if (path in self.changes and not may_be_output) or not self._counts(path):
+            return None
         is_new = flags & os.O_CREAT and not os.path.exists(path)
         self._added_to.discard(path)
         if is_new or flags & (os.O_WRONLY | os.O_TRUNC) or call.startswith(_MAKES):
@@ -81,9 +95,17 @@ class OpenedFiles:
             return None
         with contextlib.suppress(OSError):
             if stat.S_ISREG((status := os.stat(path)).st_mode):
-                self.changes[path] = _times_of(status)
+                self.changes[path], self._last_opened = _times_of(status), (path, thread, _bytes_read_by(thread))
                 return None
         return self._note(LOOKED_AT, path)
+
+    def _was_only_recognised(self, thread: int, path: str) -> bool:
+        """HDF5 opens a file before it empties it, and netCDF reads its signature. Neither learns of its data."""
+        last, its_thread, before = self._last_opened
+        if (last, its_thread) == (path, thread) and 0 < before >= _bytes_read_by(thread) - len(HDF5_SIGNATURE):
+            with contextlib.suppress(OSError), open(path, "rb") as file:
+                return file.read(len(HDF5_SIGNATURE)) == HDF5_SIGNATURE
+        return False
 
     def _note_a_peer(self, peer: str) -> None:
         if peer.startswith("port ") and peer != _NAME_SERVICE:

@@ -112,14 +112,12 @@ class _Script:
                     entry_at(path).clear_flags(NEEDED_BY + run)
 
     def _succeeds(self, run: str, claims: dict[Place, float]) -> bool:
-        """Whether that was given up, or this is its restart. With other arguments, a restart must also get further."""
+        """Whether that was given up, or this is its restart. A run with other arguments may be its neighbour."""
         if max(claims.values()) > self._began or is_running_here(run.split("-", 2)[-1]):
             return False
         if self._began - max(claims.values()) > GIVEN_UP_S:
             return True
-        is_further = bool(self.finished - claims.keys())
-        same = self._name.partition("-")[0] if is_further else self._name
-        return run.startswith(f"{same}-") and claims.keys() <= self.finished | self.passed
+        return run.startswith(f"{self._name}-") and claims.keys() <= self.finished | self.passed
 
     def _mark(self, entry: Entry, how: str) -> None:
         if entry.claim(is_idle=True):

@@ -205,8 +205,9 @@ class Dispatch:
             is_waiting = worker.is_asking or worker.awaits_a_stream(now) or worker.hangs or worker.is_held_up
             if worker.job and worker.job in silent and (is_waiting or worker.is_at_the_fence):
                 worker.job.awaits_driver, worker.lends_its_cores = True, worker.is_at_the_fence
-                # One at the fence is in the middle of its files, so it is ended only for its memory.
-                if not worker.is_at_the_fence or any(job.is_queued and job not in silent for job in jobs):
+                # One at the fence is ended only for its memory, and never in the middle of its files.
+                is_in_the_way = worker.is_untouched and any(job.is_queued and job not in silent for job in jobs)
+                if is_in_the_way or not worker.is_at_the_fence:
                     self._workers.end(worker)
 
     def _kept_cores(self, job: NodeJob, paused: list[WorkerState], held: Counter[NodeJob], now: float) -> int:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from treefold._engine.core import ranges
 from treefold._engine.core.node.job import NodeJob
 from treefold._engine.core.node.workers import WorkerState
-from treefold._engine.core.timings import PATIENCE_S
+from treefold._engine.core.timings import ABSENCE_S, PATIENCE_S
 
 _AHEAD_S, _AHEAD_OF_UNDOING_S = 0.2, 1.2
 """To undo a repeat takes what is left of its lease as the job ends."""
@@ -21,6 +21,13 @@ class Terms(NamedTuple):
 def is_running_out(job: NodeJob, now: float, *, may_have_to_undo: bool) -> bool:
     """Pings renew a lease. If a worker depends on it, the node also asks for orders, which do so too."""
     return job.leased_until < now + (_AHEAD_OF_UNDOING_S if may_have_to_undo else _AHEAD_S)
+
+
+def may_be_cut_off(worker: WorkerState, heard_a_node_at: float, now: float) -> bool:
+    """And others go on without its item. If the node hears any of them, it is likelier that the caller is away."""
+    if not (worker.is_at_the_fence and (job := worker.job)) or worker.ending:
+        return False
+    return job.cluster_nodes > 1 and now > max(job.leased_until, heard_a_node_at) + ABSENCE_S
 
 
 def terms_of(worker: WorkerState, item: int | None, now: float) -> Terms | None:

@@ -81,6 +81,8 @@ class WorkerState:
     """Its driver had no room for output at the last sample."""
     is_at_the_fence: bool = False
     """Its item waits for a lease."""
+    is_untouched: bool = False
+    """And is known to have changed no file yet."""
     lends_its_cores: bool = False
     """Meanwhile, to other jobs."""
     waited_s: float = 0.0
@@ -106,11 +108,11 @@ class WorkerState:
         self.stopping_s += seconds * self.ending
         self.item, self.activity, self.sampled_at = item, activity, now
 
-    def note_the_fence(self, is_there: bool) -> None:
+    def note_the_fence(self, is_there: bool, is_untouched: bool) -> None:
         """That wait is no stall. But it makes way for other jobs as a stall does, while its driver is silent."""
         if self.is_at_the_fence and not is_there:
             self.item_s, self.idle_s, self.lends_its_cores = 0.0, 0.0, False
-        self.is_at_the_fence = is_there
+        self.is_at_the_fence, self.is_untouched = is_there, is_untouched
 
     def note_wait(self, total_s: float, now: float) -> None:
         """A wait for a stream is no cost of the task. Nor is it a stall, unless the driver has called it off."""
