@@ -287,6 +287,26 @@ def test_a_cached_handle_must_be_to_the_callers_file(one_worker, tmp_path):
             one_worker.map_reduce(lambda _: archive()["gain"], operator.add, [0])
 
 
+@pytest.mark.parametrize("call", ["map_reduce", "imap", "persist"])
+@pytest.mark.parametrize("again", ["w", "a"])
+def test_a_result_may_not_empty_its_file_as_it_is_unpickled(one_worker, tmp_path, call, again):
+    class Table:
+        def __init__(self, path, mode):
+            open(path, mode).close()
+            self.path = path
+
+        def __reduce__(self):
+            return type(self), (self.path, again)
+
+    def pick(shot):
+        (table := Table(tmp_path / str(shot), "w")).path.write_text("pick")
+        return [table]
+
+    with pytest.raises(treefold.ImpureFunction, match="a result would") if again == "w" else contextlib.nullcontext():
+        assert len([*getattr(one_worker, call)(pick, *[operator.add] * (call == "map_reduce"), range(2))]) == 2
+    assert {each.read_text() for each in tmp_path.iterdir()} == {"pick"}
+
+
 @pytest.mark.parametrize("is_an_item", [False, True])
 def test_an_object_may_not_empty_its_file_as_it_is_unpickled(cluster, tmp_path, is_an_item):
     class Volume:

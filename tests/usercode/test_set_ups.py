@@ -52,6 +52,25 @@ def add_a_row(out, shot):
 WIPES = [write_a_header, replace_the_table, empty_it_in_a_program, renew_the_folder]
 
 
+@pytest.mark.parametrize("wipe", WIPES)
+def test_a_call_after_many_that_touch_no_file_may_not_wipe_an_earlier_calls_rows(one_worker, out, wipe):
+    @functools.cache
+    def prepare(step):
+        if step == 100:
+            wipe(out)
+
+    def fn(shot):
+        for step in range(101):
+            prepare(step)
+        add_a_row(out, shot)
+        return shot
+
+    one_worker.map_reduce(fn, max, range(2))
+    with pytest.raises(treefold.ImpureFunction, match="output of an earlier call"):
+        one_worker.map_reduce(fn, max, range(2, 4))
+    assert (out / "table").read_text().endswith("0\n1\n")
+
+
 @pytest.fixture
 def out(tmp_path):
     (tmp_path / "out").mkdir()

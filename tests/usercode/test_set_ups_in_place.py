@@ -6,8 +6,10 @@ import os
 import sqlite3
 import subprocess
 import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -78,6 +80,13 @@ def test_it_may_blank_old_data_but_not_an_earlier_calls(one_worker, volume, wipe
     start = functools.cache(lambda: WIPES[wipe](volume))
     assert is_refused_the_second_time(one_worker, filling(volume, start, 1), volume, scratch=[start])
     assert (mapped(volume)[:4] == 1).all()
+
+
+def test_nor_those_in_shared_memory(one_worker):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        np.full((8, 10_000), 9.0).tofile(volume := Path(folder, "volume"))
+        start = functools.cache(lambda: mapped(volume).fill(0))
+        assert is_refused_the_second_time(one_worker, filling(volume, start, 1), volume)
 
 
 @pytest.mark.parametrize("wipe", ["zeros", "a write"])

@@ -18,6 +18,11 @@ WRITES |= dict.fromkeys(("pwrite", "pwritev", "pwritev2"), (0, 3))
 """Which arguments are the descriptor and the offset."""
 _NO_REPLACING, _KEEP_SIZE = 1, 1
 HOLDS_NO_DATA = re.compile(r"/__pycache__/|([./_-]lock|/lock\.mdb|-shm)$|^/dev/shm/sem\.", re.IGNORECASE)
+CHANNEL = re.compile(
+    r"/dev/shm/(sem\.|__KMP_REGISTERED_LIB_|mpich_sh|(sm|vader)_segment\.|osc_|open_mpi\.|ompi\.|pmix|Intel_MPI_|ib_shmem"
+    r"|ucx_shm|psm[23]?_shm|fi_shm|(nccl|rccl)-|cuda\.shm\.|torch_\d)"
+)
+"""Libraries' processes talk through maps of these. Any other file in that folder may hold output."""
 
 
 def is_precious(path: str, free_starts: tuple[str, ...]) -> bool:
@@ -107,8 +112,8 @@ class Damage:
             return database  # What is added to SQLite's log changes the database.
         if not (size := self._sizes.get(path)) or path in self.own:
             return ""
-        if call == "mmap":  # Processes share memory by /dev/shm.
-            is_harmful = arguments[2] & mmap.PROT_WRITE and arguments[3] & mmap.MAP_SHARED and "/dev/shm/" not in path
+        if call == "mmap":
+            is_harmful = arguments[2] & mmap.PROT_WRITE and arguments[3] & mmap.MAP_SHARED and not CHANNEL.match(path)
         elif call == "ftruncate":
             is_harmful = arguments[1] < size
         elif call == "fallocate":

@@ -12,7 +12,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
-from treefold._guards.tracing.damage import WRITES, descriptor_in, place_of_a_write
+from treefold._guards.tracing.damage import CHANNEL, WRITES, descriptor_in, place_of_a_write
 from treefold._guards.tracing.opened_to_write import HDF5_SIGNATURE
 from treefold._guards.tracing.system_calls import Architecture, bytes_at, ptrace
 from treefold._system.memory_maps import MemoryMap, memory_maps
@@ -24,8 +24,6 @@ _FIXED, _NO_RESERVE = 0x10, 0x4000
 _LSEEK = (8, 62)
 """By `Architecture.column`."""
 _SET_REGISTERS, _ARM_SYSTEM_CALL = 0x4205, 0x404
-_SHARED_MEMORY = "/dev/shm/"
-"""Processes talk through maps there, and would wait for ever at a private one."""
 
 
 class InPlace:
@@ -138,7 +136,7 @@ class InPlace:
         return maps if self._is_a_repeat else []
 
     def _has_data(self, path: str, *, is_mapped: bool = False) -> bool:
-        if not path.startswith("/") or (is_mapped and path.startswith(_SHARED_MEMORY)):
+        if not path.startswith("/") or (is_mapped and CHANNEL.match(path)):  # A private one would hang.
             return False
         return os.path.isfile(path) and self._is_output(path) and os.path.getsize(path) > 0
 

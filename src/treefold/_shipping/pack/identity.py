@@ -4,6 +4,7 @@ Each has a token: its id in the caller, which keeps it alive. A result names the
 process that has the object uses its own, if that state proves to be the same.
 """
 
+import contextlib
 import enum
 import itertools
 import pickle
@@ -24,7 +25,7 @@ from treefold._python.objects import needs_a_token
 from treefold._python.reductions import Reduced, fill, name_of_its_dict
 from treefold._shipping.pack.filled_fields import FilledFields, Place
 from treefold._shipping.pack.only_read import OnlyRead
-from treefold._shipping.pack.packages import SCRIPT, is_importable, is_library_module, is_user_module
+from treefold._shipping.pack.packages import SCRIPT, is_importable, is_library_module, is_user_module, top_of
 from treefold._shipping.pack.pickling import (
     NEXT_BUFFER,
     DeferredCall,
@@ -46,6 +47,7 @@ Space = str | int
 
 _NUMBER_BYTES = 21
 """A float's pickle. It has no room to name a function of ours, or a NaN."""
+_OWN_PICKLING = frozenset({"__reduce__", "__reduce_ex__", "__setstate__", "__getnewargs__", "__getnewargs_ex__"})
 _MANY_ARRAYS = 16
 """After this many, a result's tiny arrays go inside the pickle, which is several times quicker for each."""
 
@@ -63,6 +65,12 @@ def globals_of(module: Any) -> dict[str, Any]:
     """Unlike `vars`, this does not make a worker fetch those that have not come."""
     getter = vars(types.ModuleType)["__dict__"].__get__
     return getter(module) if issubclass(type(module), types.ModuleType) else vars(module)  # type: ignore[no-any-return]
+
+
+def _loads_itself(kind: type) -> bool:
+    """By other code than Python's, numpy's, pandas' or ours, none of which opens a file."""
+    homes = (top_of(str(each.__module__)) for each in kind.__mro__ if not _OWN_PICKLING.isdisjoint(vars(each)))
+    return any(each not in sys.stdlib_module_names and each not in ("numpy", "pandas", "treefold") for each in homes)
 
 
 class _Role(enum.IntEnum):
@@ -89,6 +97,8 @@ class Originals:
         """Whether an object had that state at the call, in a caller that has gone on since."""
         self.before_copying: Callable[[Any, Reduced], None] = lambda obj, state: None
         """It is told of an object that is to arrive as a copy with that state, and may raise."""
+        self.tries_results: Callable[[], bool] = lambda: False
+        """Whether a result that runs code of its own as it is loaded has to be loaded here first, under the guards."""
         self.filled: set[Place] | None = set()
         """The cached values that these objects have gained since the call. None if they may have gained any."""
         self.pinned: Mapping[Any, Any] = {}
@@ -118,6 +128,9 @@ class Originals:
         views, leaves = Views(pickler.met_arrays), pickler.met_leaves * pickler.has_met_a_graph
         if views or leaves:
             pickler = dump(lambda: self.pickler(views).with_leaves(leaves), value)
+        if self.tries_results() and any(map(_loads_itself, pickler.met_kinds)):
+            with contextlib.suppress(Exception):  # A guard keeps its refusal. To dump the copy disarms its finalizers.
+                dump(self.pickler, self._arrival(pickler.frames, pickler.arrays))
         return pickler.frames, pickler.arrays
 
     def pickler(self, views: Views | None = None) -> "ResultPickler":
@@ -137,7 +150,9 @@ class Originals:
 
     def send(self, value: Any) -> Any:
         """What would arrive for it."""
-        frames, arrays = self.dump(value)
+        return self._arrival(*self.dump(value))
+
+    def _arrival(self, frames: list[Any], arrays: list[tuple[Array, Index | None]]) -> Any:
         return self.load(b"".join(frames), [bytearray(each.tobytes("A")) for each, _ in arrays])
 
     def is_lent(self, obj: Any) -> bool:
@@ -294,7 +309,7 @@ class ResultPickler(Pickler):
         self._numbers, self._views = itertools.count(), views
         self.met_arrays: list[Array] = []
         self.met_leaves: list[Any] = []
-        self.has_met_a_graph = False
+        self.has_met_a_graph, self.met_kinds = False, set[type]()
         self._junctions: list[DeferredCall] = []
 
     def with_leaves(self, leaves: list[Any]) -> "ResultPickler":
@@ -307,6 +322,7 @@ class ResultPickler(Pickler):
             return reduction
         if type(obj) is np.ndarray and obj.dtype.kind in "fiuc" and obj.size:  # These are common, so they come first.
             return self.reduce_array(obj)
+        self.met_kinds.add(type(obj))
         if self._originals.ownership and has_users_finalizer(type(obj)):  # It lives on where it goes.
             never_finalize(obj)
         if is_tensor(obj) and obj.requires_grad:

@@ -126,7 +126,7 @@ class ValueCodec(Originals):
         self._named: set[Name] = set()
         self._code: set[tuple[Space, types.CodeType]] = set()
         self.objects, self.spaces, self.local = job.objects, job.spaces, dict(job.local)
-        self.pinned = job.pinned
+        self.pinned, self.tries_results = job.pinned, job.tries_results
 
     @property
     def origins(self) -> Origins | None:
