@@ -274,8 +274,9 @@ for iteration in range(12):
 @pytest.mark.parametrize("end", ["os._exit(1)", "1 / 0", "sys.exit(99)"])
 def test_an_inversion_keeps_its_calls_until_it_ends_and_then_its_folder_is_bounded(tmp_path, start_script, end):
     (tmp_path / "job.py").write_text(INVERSION)
-    assert start_script(end).communicate()[0].split() == ["0"] * 9
-    assert start_script("None").communicate()[0].split() == ["20"] * 9 + ["0"] * 3
+    argument = "eval(os.environ['END'])"
+    assert start_script(argument, END=end).communicate()[0].split() == ["0"] * 9
+    assert start_script(argument, END="None").communicate()[0].split() == ["20"] * 9 + ["0"] * 3
     assert len(list(tmp_path.glob("saved/job-*"))) == MOST_FINISHED
 
 
