@@ -68,9 +68,9 @@ def globals_of(module: Any) -> dict[str, Any]:
 
 
 def _loads_itself(kind: type) -> bool:
-    """By other code than Python's, numpy's, pandas' or ours, none of which opens a file."""
+    """By other code than Python's, numpy's or ours, none of which opens a file."""
     homes = (top_of(str(each.__module__)) for each in kind.__mro__ if not _OWN_PICKLING.isdisjoint(vars(each)))
-    return any(each not in sys.stdlib_module_names and each not in ("numpy", "pandas", "treefold") for each in homes)
+    return any(each not in sys.stdlib_module_names and each not in ("treefold", np.__name__) for each in homes)
 
 
 class _Role(enum.IntEnum):
