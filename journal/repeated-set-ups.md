@@ -62,4 +62,4 @@ By reasoning, so is a set-up that updates an old file on each node's own disk, i
 
 ## Left
 
-Maps in `/dev/shm` stay shared, since MPI and NCCL would wait for ever at a private one. A transaction that a repeat leaves open in SQLite's log mode is committed unseen. Without `ptrace`, only Python's `sqlite3` and `open` are checked.
+Maps in `/dev/shm`, and calls that are not followed, were [mended later](bugs/a-guess-let-a-set-up-wipe-rows.md). A transaction that a repeat leaves open in SQLite's log mode is committed unseen. Without `ptrace`, only Python's `sqlite3` and `open` are checked.

@@ -199,20 +199,27 @@ def test_a_repeat_that_is_cut_off_stores_nothing_more_into_its_map(start_node, t
             node.resume()
 
 
-@pytest.mark.parametrize("by_a_map", [False, True])
-def test_a_worker_that_is_ending_finishes_its_log_and_changes_no_other_file(cluster, tmp_path, by_a_map):  # noqa: F811
+KERNEL = "void store(volatile char *record) { while (*record != 's'); record[0] = 'r'; }"
+
+
+@pytest.mark.parametrize("by", ["a write", "a map", "a kernel"])
+def test_a_worker_that_is_ending_finishes_its_log_and_changes_no_other_file(cluster, tmp_path, by):  # noqa: F811
     def migrate(item):
         (path := tmp_path / f"shot {item}").write_text("------")
         with open(path, "r+b") as file:
-            record = mmap.mmap(file.fileno(), 0) if by_a_map else None
+            record = mmap.mmap(file.fileno(), 0) if by != "a write" else None
         if log.cache_info().currsize and mark(tmp_path / "first", f"{os.getpid()} {item}"):
+            until(is_traced)
             node_of(os.getpid()).suspend()
+            if by == "a kernel":  # It stores as soon as it sees what the loop has written.
+                ctypes.PyDLL(tmp_path / "kernel.so").store(ctypes.byref(ctypes.c_char.from_buffer(record)))
             until((tmp_path / "yielded").is_symlink)
         record.write(b"raw") if record else path.write_text("raw")
         print(item, file=log())
         time.sleep(0.2)  # Each task has one item.
         return item
 
+    subprocess.run(["cc", "-shared", "-xc", "-", "-o", tmp_path / "kernel.so"], input=KERNEL, text=True, check=True)
     log = functools.cache(lambda: gzip.open(tmp_path / f"{os.getpid()}.gz", "at"))  # noqa: SIM115
     for item in cluster.imap(migrate, range(8), scratch=[log]):
         (tmp_path / f"shot {item}").write_text("scaled")

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import itertools
 import os
 import shutil
 import signal
@@ -167,6 +168,7 @@ KILLED_AT_EACH_WRITE = r"""
 int left;
 static void look(const void *data, size_t size) {
     int has_a_sign = memmem(data, size, "TREE", 4) || memmem(data, size, "OHDR", 4) || memmem(data, size, "HDF\r", 4);
+    has_a_sign |= memmem(data, size, "OCHK", 4) || memmem(data, size, "FHDB", 4) || memmem(data, size, "BTLF", 4);
     if (left && has_a_sign && !--left) raise(SIGKILL);
 }
 """
@@ -183,30 +185,39 @@ def store():
         call.finish(value)
         call.close()
 
-for kill in itertools.count(int(sys.argv[3])):
-    os.chdir(tempfile.mkdtemp(dir=sys.argv[4]))
-    with h5py.File("a.h5", "w", track_order=True) as file:
-        file.create_dataset("a", value.shape, "f4", chunks=(2, 50), compression=1, track_order=True)[:filled] = 1
+for kill in itertools.count(1):
+    os.chdir(tempfile.mkdtemp(dir=sys.argv[3]))
+    notes = {f"note {each}": "metres" for each in range(int(sys.argv[4]))}
+    if library.__name__ == "netCDF4" and "foreign" not in sys.argv:
+        with library.Dataset("a.h5", "w") as file:
+            file.createDimension("x", 400), file.createDimension("y", 50)
+            file.createVariable("a", "f4", ("x", "y"), "zlib", chunksizes=(2, 50))[:filled] = 1
+            file["a"].setncatts(notes)
+    else:
+        with h5py.File("a.h5", "w", track_order=True) as file:
+            file.create_dataset("a", value.shape, "f4", chunks=(2, 50), compression=1, track_order=True)[:filled] = 1
+            file["a"].attrs.update(notes)
     if not (child := os.fork()):
         ctypes.c_int.in_dll(ctypes.CDLL(None), "left").value = kill
         store()
         os._exit(0)
     if not os.WIFSIGNALED(os.waitpid(child, 0)[1]):
-        sys.exit(kill < 10)
+        sys.exit(kill < (6 if notes else 10))
     store()
     with h5py.File("a.h5") as file:
         assert numpy.array_equal(file["a"], value), kill
 """
 
 
-@pytest.mark.parametrize("filled", [0, 100], ids=["a new index", "one that grows"])
-@pytest.mark.parametrize(("kind", "first_kill"), [("h5py", 1), ("tables", 1), ("netCDF4", 5)])
-def test_a_rerun_mends_a_dataset_after_a_kill_at_any_write(tmp_path, kind, first_kill, filled):
-    """netCDF writes the mark in an order of its own, which is a known issue."""
+@pytest.mark.parametrize(
+    ("kind", "filled", "notes"),
+    [*itertools.product(["h5py", "tables", "netCDF4"], [0, 100], [0]), ("h5py", 100, 8), ("netCDF4", 100, 6)],
+)
+def test_a_rerun_mends_a_dataset_after_a_kill_at_any_write(tmp_path, kind, filled, notes):
     pytest.importorskip(kind), pytest.importorskip("h5py")
     command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "kill.so"]
     subprocess.run(command, input=LOOKS_AT_WRITES + KILLED_AT_EACH_WRITE, text=True, check=True)
-    command = [sys.executable, "-c", KILLS_AND_RERUNS, kind, str(filled), str(first_kill), tmp_path]
+    command = [sys.executable, "-c", KILLS_AND_RERUNS, kind, str(filled), tmp_path, str(notes)]
     subprocess.run(command, env=os.environ | {"LD_PRELOAD": str(tmp_path / "kill.so")}, check=True)
 
 

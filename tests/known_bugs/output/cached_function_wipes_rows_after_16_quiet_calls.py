@@ -1,8 +1,9 @@
-"""A cached function that empties a table spares finished items' rows when a new worker repeats it, or is refused.
+"""A cached function that empties a table in C spares finished items' rows when it is repeated, or is refused.
 
 It has had 100 calls that touched no file. With --control it has had none.
 """
 
+import ctypes
 import functools
 import operator
 import os
@@ -18,7 +19,7 @@ QUIET = 0 if "--control" in sys.argv else 100
 @functools.cache
 def prepare(step):
     if step == QUIET:
-        open("rows.txt", "w").close()
+        os.close(ctypes.CDLL(None).creat(b"rows.txt", 0o666))
 
 
 def pick(shot):

@@ -1,8 +1,9 @@
 """The files that items have written and closed outlive the return of their writers, or the job is refused.
 
-The class reopens its file when it is unpickled, in the mode that it was made with. With --control it only reads it.
+The class reopens its file in C when it is unpickled, in the mode that it was made with. With --control it reads it.
 """
 
+import ctypes
 import operator
 import sys
 from pathlib import Path
@@ -12,15 +13,17 @@ import treefold
 
 class Table:
     def __init__(self, path, mode):
-        self.path, self.mode, self.file = path, mode, open(path, mode)  # noqa: SIM115
+        self.path, self.mode = path, mode
+        c = ctypes.CDLL(None)
+        c.fopen.restype = ctypes.c_void_p
+        c.fclose(ctypes.c_void_p(c.fopen(path.encode(), mode.encode())))
 
     def __reduce__(self):
         return Table, (self.path, "r" if "--control" in sys.argv else self.mode)
 
 
 def pick(shot):
-    with (table := Table(f"{shot}.txt", "w")).file as file:
-        file.write("pick")
+    Path((table := Table(f"{shot}.txt", "w")).path).write_text("pick")
     return [table]
 
 

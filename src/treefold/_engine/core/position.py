@@ -5,7 +5,7 @@ Times are in nanoseconds.
 """
 
 WORD_BYTES = 8
-POSITION_BYTES = 16 * WORD_BYTES
+POSITION_BYTES = 17 * WORD_BYTES
 WAITED, WAITED_UNTIL = 3, 4
 """For how long in all it has waited for streams, and until when."""
 IS_A_REPEAT, LEASE = 5, 6
@@ -19,8 +19,8 @@ IS_A_REBUILD = 14
 """Whether the worker is building a live value again, which makes it a repeat. A tracer then keeps the copies."""
 IS_UNTOUCHED = 15
 """Whether the task waits for a lease before its first change of any file, so that it could be ended without harm."""
-END_SOON = 62
-"""The signal that tells it to finish its files, here since a tracer imports little."""
+LOST_ITS_MAPS = 16
+"""As the first word, of an item whose maps have been made private."""
 ONLY_TO_FINISH = -1
 """In place of a lease: the worker is ending, and its item may change only the files that earlier tasks left open."""
 NO_ITEM = 0

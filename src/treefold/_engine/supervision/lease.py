@@ -20,6 +20,7 @@ from treefold._engine.core.position import (
     IS_A_REBUILD,
     IS_A_REPEAT,
     LEASE,
+    LOST_ITS_MAPS,
     NO_ITEM,
     ONLY_TO_FINISH,
     TASK,
@@ -27,6 +28,7 @@ from treefold._engine.core.position import (
 from treefold._libraries.cache_folders import VARIABLES, cache_starts, is_in_a_cache
 from treefold._system.durable_files import STAGING
 from treefold._system.environment import VARIABLES_AT_START
+from treefold._system.memory_maps import MemoryMap, memory_maps
 
 POLL_S, _RENEWAL_S = 0.01, 3.0
 UNDO = ".undo"
@@ -105,6 +107,17 @@ class Lease:
                 raise NotAllowed(errno.EACCES, "this attempt has been stopped, and may not change", real_path)
             return True
         return not self.is_lacking or self._waits()
+
+    def shared_maps(self, process: int) -> list[MemoryMap]:
+        return [
+            it for it in memory_maps(only_shared=True, process=process) if it.is_writable and self.is_shared(it.path)
+        ]
+
+    def take_lost_maps(self, process: int) -> list[MemoryMap]:
+        """Those of a stopped item, which are to be made private. No store can be made to fail."""
+        if maps := [each for each in self.shared_maps(process) if not self.is_unfinished(each.path)]:
+            self.position[LOST_ITS_MAPS] = self.position[0]
+        return maps
 
     def _waits(self) -> bool:
         self.position[AT_THE_FENCE] = now_ns() + _STILL_WAITING_NS

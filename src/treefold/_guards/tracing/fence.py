@@ -7,12 +7,10 @@ filter is needed, which could never be taken off and would keep setuid programs 
 import fcntl
 import mmap
 import os
-import re
 import sys
 from collections.abc import Callable, Sequence
 
 from treefold._engine.core.position import (
-    END_SOON,
     HAS_PROGRAMS,
     IS_A_REBUILD,
     IS_A_REPEAT,
@@ -22,7 +20,7 @@ from treefold._engine.core.position import (
     TRACE_FROM,
     TRACED_UNTIL,
 )
-from treefold._engine.supervision.lease import POLL_S, Lease, NotAllowed, now_ns
+from treefold._engine.supervision.lease import POLL_S, Lease, now_ns
 from treefold._guards.tracing.any_write import targets_of
 from treefold._guards.tracing.dormant import FIRST_LOOK_S
 from treefold._guards.tracing.program_files import plainly_opened
@@ -36,8 +34,7 @@ from treefold._guards.tracing.system_calls import (
     width_of_a_path,
 )
 from treefold._system.environment import LOCAL_NODE, VARIABLES_AT_START
-
-_WRITABLE_MAP = re.compile(r"^\S+ .w.s \S+ \S+ \S+ +(/.*)$", re.MULTILINE)
+from treefold._system.memory_maps import MemoryMap
 
 
 class Fence:
@@ -51,7 +48,6 @@ class Fence:
         """With the status of each one's stop."""
         self.follows_the_worker = self.sees_every_call = self._has_lapsed = False
         self._leased_until = self._tried_from = 0
-        self._told: set[tuple[int, int]] = set()
         self._without_maps: set[tuple[int, int]] = set()
         """The threads that have been seen to have no shared map since the lease lapsed, each with its task."""
 
@@ -114,18 +110,15 @@ class Fence:
         return False
 
     def holds_for_its_maps(self, thread: int) -> bool:
-        """A store into a memory map is no call, so the thread waits wherever it stops."""
+        """A store into a memory map is no call, so the thread waits wherever it stops. It may raise `NotAllowed`."""
         if self._has_lapsed and (key := (thread, self._position[TASK])) not in self._without_maps:
-            with open(f"/proc/{thread}/maps", errors="surrogateescape") as maps:
-                paths = [*filter(self._lease.is_shared, _WRITABLE_MAP.findall(maps.read()))]
+            paths = [each.path for each in self._lease.shared_maps(thread)]
             self._without_maps.update([key] * (not paths))
-            try:
-                return not all(map(self._lease.allows, paths))
-            except NotAllowed:  # The worker makes its maps private as soon as it runs its handler of the node's signal.
-                if key not in self._told and thread == self.worker:
-                    self._told.add(key)
-                    os.kill(self.worker, END_SOON)
+            return not all(map(self._lease.allows, paths))
         return False
+
+    def take_lost_maps(self, thread: int) -> list[MemoryMap]:
+        return self._lease.take_lost_maps(thread)
 
 
 def _locks_others_out(thread: int, call: str, arguments: Sequence[int]) -> bool:

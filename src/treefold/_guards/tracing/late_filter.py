@@ -22,44 +22,57 @@ from treefold._guards.tracing.system_calls import (
     put_bytes,
 )
 
-Installing = Generator[None, None, bool]
-"""It goes a step further each time that the thread stops at a call, and gives whether the filter is in force."""
+Installing = Generator[None, None, bool | None]
+"""It goes a step further each time that the thread stops at a call, and gives whether a filter, if any, is in force."""
 
-_PRCTL, _INSTRUCTION = (157, 167), (b"\x0f\x05", b"\x01\x00\x00\xd4")
-_PROGRAM_COUNTER = (16, 32)
-"""These three are by `Architecture.column`."""
-
-
-def can_install(thread: int, machine: Architecture, registers: Any) -> bool:
-    """For a thread that is leaving a call. One that has failed may be about to start again."""
-    instruction = _INSTRUCTION[machine.column]
-    address = registers[_PROGRAM_COUNTER[machine.column]] - len(instruction)
-    has_succeeded = ctypes.c_long(registers[machine.result]).value >= 0
-    return has_succeeded and bytes_at(thread, address, len(instruction)) == instruction
+_PRCTL, INSTRUCTION = (157, 167), (b"\x0f\x05", b"\x01\x00\x00\xd4")
+_PROGRAM_COUNTER, STACK_POINTER = (16, 32), (19, 31)
+"""These four are by `Architecture.column`."""
 
 
-def install(thread: int, machine: Architecture, registers: Any) -> Installing:
-    """The thread runs the instruction of its last call again for each of ours, and then goes on as it would have."""
-    saved, mask = [*registers], block(thread, (1 << 64) - 1)
-    numbers = {name: number for number, name in names_of_calls(machine).items()}
+class Borrowed:
+    """A thread that runs the system call at that address for each of ours, and then goes on as it would have."""
 
-    def call(*values: int) -> Generator[None, None, int]:
-        registers[:] = saved
-        registers[_PROGRAM_COUNTER[machine.column]] -= len(_INSTRUCTION[machine.column])
-        registers[machine.result] = values[0]  # x86 takes the number from there.
-        for each, value in zip(machine.registers, values + (0,) * 6, strict=False):
+    def __init__(self, thread: int, machine: Architecture, registers: Any, instruction: int) -> None:
+        self._thread, self._machine, self._registers, self._instruction = thread, machine, registers, instruction
+        self._saved, self._mask = [*registers], block(thread, (1 << 64) - 1)
+        self._numbers = {name: number for number, name in names_of_calls(machine).items()}
+        self._numbers |= {"prctl": _PRCTL[machine.column], "seccomp": machine.seccomp}
+
+    def call(self, name: str, *arguments: int) -> Generator[None, None, int]:
+        machine, registers, counter = self._machine, self._registers, _PROGRAM_COUNTER[self._machine.column]
+        registers[:] = self._saved
+        registers[counter] = self._instruction
+        registers[machine.result] = number = self._numbers[name]  # x86 takes it from there.
+        for each, value in zip(machine.registers, (number, *arguments) + (0,) * 6, strict=False):
             registers[each] = value
         yield
         yield
         return ctypes.c_long(registers[machine.result]).value
 
+    def give_back(self) -> None:
+        set_mask(self._thread, self._mask)
+        self._registers[:] = self._saved
+
+
+def _last_instruction(machine: Architecture, registers: Any) -> int:
+    return int(registers[_PROGRAM_COUNTER[machine.column]]) - len(INSTRUCTION[machine.column])
+
+
+def can_install(thread: int, machine: Architecture, registers: Any) -> bool:
+    """For a thread that is leaving a call. One that has failed may be about to start again."""
+    instruction, has_succeeded = INSTRUCTION[machine.column], ctypes.c_long(registers[machine.result]).value >= 0
+    return has_succeeded and bytes_at(thread, _last_instruction(machine, registers), len(instruction)) == instruction
+
+
+def install(thread: int, machine: Architecture, registers: Any) -> Installing:
+    borrowed = Borrowed(thread, machine, registers, _last_instruction(machine, registers))
     flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-    page = failure = yield from call(numbers["mmap"], 0, mmap.PAGESIZE, *flags, -1)
+    page = failure = yield from borrowed.call("mmap", 0, mmap.PAGESIZE, *flags, -1)
     if page > 0:
         code = narrow_filter(machine, FOLLOWED_CALLS)
         put_bytes(thread, page, code + struct.pack("HP", len(code) // 8, page))
-        yield from call(_PRCTL[machine.column], PR_SET_NO_NEW_PRIVS, 1)
-        failure = yield from call(machine.seccomp, *FILTER_ALL_THREADS, page + len(code))
-    set_mask(thread, mask)
-    registers[:] = saved
+        yield from borrowed.call("prctl", PR_SET_NO_NEW_PRIVS, 1)
+        failure = yield from borrowed.call("seccomp", *FILTER_ALL_THREADS, page + len(code))
+    borrowed.give_back()
     return not failure

@@ -20,7 +20,7 @@ from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple, NoReturn, Protocol, cast
 
 from treefold._engine.supervision.lease import NotAllowed
-from treefold._guards.tracing import late_filter
+from treefold._guards.tracing import late_filter, private_maps
 from treefold._guards.tracing.any_write import AnyWrite
 from treefold._guards.tracing.damage import Damage
 from treefold._guards.tracing.dry_run import DryRun
@@ -360,15 +360,28 @@ class SystemCallTracer:
         code, *arguments = (self._registers[each] for each in self._machine.registers)
         with contextlib.suppress(OSError):  # The thread has been killed, or hides its memory.
             is_brief = number in (signal.SIGCONT, _AT_A_CALL) or (event, number) == (_STOPPED, signal.SIGTRAP)
-            if is_brief and fence.holds_for_its_maps(thread):
-                return True
             is_entering = event == _FILTERED or (number == _AT_A_CALL and self._registers[register] == value)
+            try:
+                if is_brief and fence.holds_for_its_maps(thread):
+                    return True
+            except NotAllowed:
+                if not is_entering:
+                    self._take_its_maps(thread, fence, is_at_a_call=number == _AT_A_CALL)
             if is_entering and thread not in self._refused:
                 try:
                     return fence.holds(thread, self._names.get(code, ""), arguments)
                 except NotAllowed as error:
                     self._fail_the_call(thread, error.errno or errno.EACCES)
         return False
+
+    def _take_its_maps(self, thread: int, fence: Fence, *, is_at_a_call: bool) -> None:
+        if thread in self._refused or thread in self._interruptions.going_on:  # Its registers are not yet its own.
+            ptrace(_INTERRUPT, thread, 0)
+        elif not private_maps.is_to_restart(self._machine, self._registers):
+            maps = fence.take_lost_maps(thread)
+            self._installing[thread] = private_maps.make_private(thread, self._machine, self._registers, maps)
+            if not is_at_a_call:
+                self._go_on_installing(thread)
 
     def _against_any_write(self) -> list[AnyWrite]:
         return [each for each in self._guards.values() if isinstance(each, AnyWrite)]
@@ -426,7 +439,7 @@ class SystemCallTracer:
             next(self._installing[thread])
         except StopIteration as end:
             del self._installing[thread]
-            for each in _threads_beside(thread) & self._filtered.keys():
+            for each in _threads_beside(thread) & self._filtered.keys() if end.value is not None else ():
                 if end.value:
                     self._filtered[each] = True
                 else:
@@ -620,7 +633,7 @@ class SystemCallTracer:
         """The new names go below the thread's stack."""
         if paths is None:
             self._fail_the_call(thread)
-        registers, address = self._registers, self._registers[(19, 31)[self._machine.column]] - 256
+        registers, address = self._registers, self._registers[late_filter.STACK_POINTER[self._machine.column]] - 256
         for argument, path in (paths or {}).items():
             put_bytes(thread, address := address - len(name := os.fsencode(path) + b"\0"), name)
             before, registers[at] = registers[at := self._machine.registers[1 + argument]], address

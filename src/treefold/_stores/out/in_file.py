@@ -161,7 +161,7 @@ class InDataset(InFile):
     def __init__(self, array: Any, name: str, retry_on: RetryOn, dataset: Dataset) -> None:
         self._dataset, self.is_safe_in_threads, self.name = dataset, dataset.is_safe_in_threads, name
         super().__init__(array, name, retry_on, self._find_path(), dataset.name())
-        self.has_its_own_mark = dataset.takes_attributes()
+        self.has_its_own_mark = dataset.takes_attribute(MARK)
 
     def open(self) -> None:
         super().open()
@@ -170,7 +170,7 @@ class InDataset(InFile):
             self.retrying(Turn(self._path, self.name).check_has_a_place, self._path)
 
     def prepare(self) -> None:
-        self._path, self.has_its_own_mark = self._find_path(), self._dataset.takes_attributes()
+        self._path, self.has_its_own_mark = self._find_path(), self._dataset.takes_attribute(MARK)
         super().prepare()
 
     def mark(self) -> None:
