@@ -47,31 +47,35 @@ class LightNode(Presence):
         return msgspec.structs.replace(self._facts, secret=secret, address=self._reached_at(host))
 
     def _dialled(self, connection: Connection, _: Hello) -> None:
-        def heard(message: DriverSays) -> None:
-            if isinstance(message, AskMembers):
-                control.send(self._membership.everyone(message.known))
-
         control = Control(
             connection,
             _DECODER,
             on_open=lambda: self.controls.add(control),
-            on_message=heard,
+            on_message=lambda message: self.heard(control, message),
             on_close=lambda _: self.controls.discard(control),
         )
         asyncio.run_coroutine_threadsafe(control.start(), self._loop)
+
+    def heard(self, control: Control, message: DriverSays) -> None:
+        if isinstance(message, AskMembers):
+            control.send(self._membership.everyone(message.known))
 
     def warn_drivers(self) -> None: ...
     def leave(self) -> None: ...
     def close(self) -> None: ...
 
 
+def these_facts() -> Welcome:
+    return Welcome(
+        b"", "", "", SIZE.workers, SIZE.memory, processor(), installation=installation(), machine=this_machine()
+    )
+
+
 async def serve(head: str, here: int, in_all: int) -> None:
     """From SIGUSR1 on, each node reports to each caller as on one admitted job."""
     loop, key, has_jobs = asyncio.get_running_loop(), find_key(), asyncio.Event()
     loop.add_signal_handler(signal.SIGUSR1, has_jobs.set)
-    facts = Welcome(
-        b"", "", "", SIZE.workers, SIZE.memory, processor(), installation=installation(), machine=this_machine()
-    )
+    facts = these_facts()
     nodes = [LightNode(key, facts) for _ in range(here)]
     for node in nodes:
         node.announce([head], None)

@@ -17,12 +17,14 @@ from treefold._engine.core.timings import beat_s, status_s
 from treefold._engine.core.tree import children, cover, length, parent
 
 JOB = "0" * 12
-MODEL_BYTES, IMAGE_BYTES = 2_000_000_000, 400_000_000
+MODEL_BYTES = 2_000_000_000
 BROADCAST_S, LATE_BROADCAST_S, ADD_S = 0.8, 10.0, 0.05
 BEAT, READY, MAIL = -1, -2, -3  # the events other than an item's end
 
 
 class Cluster:
+    image_bytes = 400_000_000
+
     def __init__(self, nodes, workers, seconds, window_bytes, link_rate):
         self.workers, self.seconds, self.count = workers, seconds.data, len(seconds)
         self.link_rate, self.beat_s, self._window_bytes = link_rate, beat_s(nodes), window_bytes
@@ -35,13 +37,14 @@ class Cluster:
 
     def form(self, span):
         """A Window lies as far into the image as its items lie among all."""
+        image_bytes = self.image_bytes
         if not self._window_bytes:
-            return Form(IMAGE_BYTES, bytes(16), IMAGE_BYTES)
-        start, stop = (each * IMAGE_BYTES // self.count for each in span)
-        nbytes = min(stop - start + self._window_bytes, IMAGE_BYTES)
-        start = min(start, IMAGE_BYTES - nbytes)
-        blank = tuple(ranges.subtract([(0, IMAGE_BYTES)], [(start, start + nbytes)]))
-        return Form(nbytes, bytes(16), IMAGE_BYTES, sparse=True, blank=blank)
+            return Form(image_bytes, bytes(16), image_bytes)
+        start, stop = (each * image_bytes // self.count for each in span)
+        nbytes = min(stop - start + self._window_bytes, image_bytes)
+        start = min(start, image_bytes - nbytes)
+        blank = tuple(ranges.subtract([(0, image_bytes)], [(start, start + nbytes)]))
+        return Form(nbytes, bytes(16), image_bytes, sparse=True, blank=blank)
 
     def note_sources(self, now):
         """The broadcast takes a fixed time from when the last node knows its sources."""
@@ -98,7 +101,7 @@ class Node:
             self._reported, self._last_status = news, (self._orders, now)
             self._report(now)
         elif now >= self._beat_at:
-            self._send(Beat(JOB, now), now)
+            self._send(Beat(self._cluster.admit.job, now), now)
 
     def _merge_siblings(self):
         """As a node does once its job guards its work."""
@@ -177,16 +180,19 @@ class Node:
         self._start(now)
         return not (self._items_left[at] and self._queue)
 
+    def _traffic(self, now):
+        return Traffic()
+
     def _report(self, now):
         cluster, work, self._begun = self._cluster, self._work, ranges.union(self._begun)
         running = [Running((it, it + 1), now - at, True, 1000, it, now - at) for it, at in self._running.items()]
         mapping = self._mapping()
         done = ranges.union(ranges.subtract(self._begun, mapping), self._pieces)
         if work.items:
-            work.returned, work.sound, work.dense_bytes = work.items, done[:8], IMAGE_BYTES
+            work.returned, work.sound, work.dense_bytes = work.items, done[:8], cluster.image_bytes
             work.partial_bytes = cluster.form((0, work.items // 2 + 1)).nbytes
         status = Status(
-            job=JOB,
+            job=cluster.admit.job,
             serial=self._orders.serial if self._orders else 0,
             clock=now,
             state="admitted",
@@ -202,7 +208,7 @@ class Node:
             failed=[],
             broken=[],
             failure=None,
-            traffic=Traffic(),
+            traffic=self._traffic(now),
             work=work,
             timings=self._timings,
             padding=self._padding,
