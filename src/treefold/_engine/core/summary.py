@@ -10,6 +10,9 @@ from treefold._engine.core.messages import Admit, Orders, Running, Status
 from treefold._engine.core.timings import BUSY_STALL_S, IDLE_STALL_S
 from treefold._engine.core.tree import length
 
+WATCHED_SHARE = 1 / 3
+"""Of the usual gap between statuses, while a node moves bytes, runs out or is idle. Up to 450 nodes it is one beat."""
+
 
 def summarize(status: Status, admit: Admit, orders: Orders) -> None:
     """Changes it in place, unless verdicts or a handover hang on single items."""
@@ -37,8 +40,11 @@ def summarize(status: Status, admit: Admit, orders: Orders) -> None:
 
 def may_only_beat(admit: Admit, orders: Orders, waves: float, item_s: float, since_s: float) -> bool:
     """For a node that has had no news and no orders in the `since_s` since its status, and so many `waves` to begin."""
-    has_plenty = (waves - 1) * item_s > admit.status_s + 4 * admit.beat_s
-    return since_s < admit.status_s and has_plenty and not (orders.round or orders.copies or _is_on_trial(orders))
+    if orders.block_order or _is_on_trial(orders):
+        return False
+    if (waves - 1) * item_s > admit.status_s + 4 * admit.beat_s and not (orders.round or orders.copies):
+        return since_s < admit.status_s
+    return since_s < WATCHED_SHARE * admit.status_s and orders.goals is None  # or it is dealt items as it reports
 
 
 def _is_on_trial(orders: Orders) -> bool:

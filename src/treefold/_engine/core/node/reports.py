@@ -90,10 +90,10 @@ class Reports:
 
 def _is_steady(job: NodeJob, now: float) -> bool:
     (serial, at), folding = job.last_status, job.folding
-    if not (job.orders and job.orders.serial == serial and folding.running and job.news() == job.reported):
+    if not (job.orders and job.orders.serial == serial and job.admitted and job.news() == job.reported):
         return False
-    waves = ranges.size(folding.backlog.queue) / folding.slots
-    return job.has_inputs and may_only_beat(job.admit, job.orders, waves, folding.sizing.item_s, now - at)
+    waves = ranges.size(folding.backlog.queue) / folding.slots if folding.running and job.has_inputs else 0.0
+    return may_only_beat(job.admit, job.orders, waves, folding.sizing.item_s, now - at)
 
 
 def _is_due(job: NodeJob, now: float) -> bool:
