@@ -8,7 +8,7 @@ if IS_SUPPORTED:
     raise ImportError("treefold's C module has not been built for this Python: install treefold with pip")
 
 TILE_ELEMENTS = 4096
-fold = find_nonzero = refuse
+fold = find_nonzero = untrack = refuse
 
 
 def describe(arrays, /):

@@ -27,7 +27,7 @@ class Message(Struct, array_like=True, tag=True):
     pass
 
 
-class Peer(Struct, frozen=True, array_like=True):
+class Peer(Struct, frozen=True, array_like=True, gc=False):
     """The other end of a transfer."""
 
     id: NodeId
@@ -139,7 +139,7 @@ class Names(Message):
     digests: bytes
 
 
-class Flow(Struct, frozen=True, array_like=True):
+class Flow(Struct, frozen=True, array_like=True, gc=False):
     """The chunks of a span's value whose number modulo the round's period is a set bit of `phases`."""
 
     span: Span
@@ -179,7 +179,7 @@ class Round(Struct, array_like=True):
         return self.goal is None or self.goal[0] <= span[0] < self.goal[1]
 
 
-class Copy(Struct, frozen=True, array_like=True):
+class Copy(Struct, frozen=True, array_like=True, gc=False):
     """Another node's piece. This node maps none of its items meanwhile, and merges it as its own if they are wanted."""
 
     span: Span
