@@ -55,7 +55,7 @@ class Balancer:
         doubt_s = min(lead_s, beat_s)  # a large cluster's reports are older, and its moves slower
         slack_s, moves = max(doubt_s, SLACK_SHARE * (mapped_s + left_s)), []
         if ahead:
-            self._look_ahead_at = now + max(left_s / LOOKS_AHEAD, beat_s, lead_s)
+            self._look_ahead_at = now + max(left_s / LOOKS_AHEAD, beat_s, lead_s, self._admit.status_s)
             yield from steal(costs, loads, piece_s, lead_s=inf, slack_s=slack_s, move_s=self.move_s)
             self.long = find_long(costs, loads, outlook.usual_unit_s(live), piece_s)
             moves = hurry(costs, loads, self.long, piece_s, slack_s)

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from math import inf
 from typing import NamedTuple
 
 from treefold._engine.core.job.goals import Agenda
@@ -11,6 +12,7 @@ from treefold._engine.core.job.standing import Cause
 from treefold._engine.core.messages import NodeId
 from treefold._engine.core.timings import ABSENCE_S, NO_NODES_S, QUESTION_S, patience_under
 
+FEW_NODES, LOOK_S_PER_NODE = 20, 1e-3
 _FOR_GOOD = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEAVING}
 
 
@@ -39,6 +41,8 @@ class Kinds:
         self._of: dict[NodeId, Kind | None] = {}
         self._chosen: Kind | None = None
         self._is_mixed = False
+        self._look_at = -inf
+        """While it is mixed and nothing changes. A look costs time for each node."""
         self._fixed, self._repeated = agenda.processor or None, agenda.first_processor
         self._offers: dict[tuple[NodeId, str], tuple[str, str]] = {}
         """By node and processor: the Python in which it computes so, or else why it cannot."""
@@ -56,14 +60,14 @@ class Kinds:
         """None means that the node has been asked, and has not said yet."""
         if kind and (imitated := self._imitated.get(node)):
             kind = imitated._replace(has_folder=kind.has_folder)
-        self._of[node] = kind or self._of.get(node)
+        self._of[node], self._look_at = kind or self._of.get(node), -inf
         self._is_mixed |= self._chosen is None or self._of[node] != self._chosen
         self._asked = {each for each in self._asked if each[0] != node}  # The question may have gone with a connection.
         if self._of[node] == self._chosen is not None:
             self._served.add(node)
 
     def can_imitate(self, node: NodeId, processor: str, python: str, why_not: str = "") -> None:
-        self._offers[node, processor] = python, why_not
+        self._offers[node, processor], self._look_at = (python, why_not), -inf
 
     def heard(self, member: Member) -> None:
         kind = self._chosen
@@ -85,7 +89,7 @@ class Kinds:
 
     def decide(self, now: float, drivers_lag_s: float) -> bool:
         """Sets aside the nodes of other kinds. False if the job should not start yet."""
-        if not self._is_mixed:
+        if not self._is_mixed or (now < self._look_at and not self._roster.changed):
             return True
         members = [member for member in self._roster.members.values() if _FOR_GOOD.isdisjoint(member.causes)]
         answering = [member for member in members if member.answers]
@@ -116,6 +120,7 @@ class Kinds:
                     else "it had yet to say whether it has the caller's working folder"
                 )
         self._is_mixed = any(kind != self._chosen for kind in self._of.values())
+        self._look_at = now + LOOK_S_PER_NODE * (len(self._of) - FEW_NODES)
         return True
 
     def _choose_unless_asking(self, answering: list[Member], now: float) -> None:
@@ -166,7 +171,7 @@ class Kinds:
         """For when `fn` only fails on the nodes of the chosen kind. False if that is to end the job."""
         self._failed.add(self._chosen)
         self._choose(others := self._could_take_over(), now)
-        self._is_mixed |= bool(others)
+        self._is_mixed, self._look_at = self._is_mixed or bool(others), -inf
         return bool(others)
 
     def _could_take_over(self) -> list[Member]:

@@ -27,7 +27,7 @@ def count_pieces(items: Ranges, count: int) -> int:
     return sum(len(spans_of(each, count)) for each in items)
 
 
-@dataclass
+@dataclass(slots=True)
 class Load:
     """A node's outlook."""
 

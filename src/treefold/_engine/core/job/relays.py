@@ -12,7 +12,7 @@ from treefold._engine.core.job.stragglers import Stragglers
 from treefold._engine.core.messages import DRIVER, Admit, NodeId, Peer, Status
 from treefold._engine.core.timings import MOST_PATIENCE_S
 
-FEW_NODES, LOOK_S_PER_NODE = 100, 300e-6  # a look costs time for each node, and one newcomer is reason for it
+FEW_NODES, LOOK_S_PER_NODE = 100, 600e-6  # a look costs time for each node, and one newcomer is reason for it
 
 
 class Relays:

@@ -134,9 +134,7 @@ class Sections:
     def cut(self, goal: Span) -> None:
         self._goals.cut(goal)
         self._pieces.regroup(goal)
-        for member in self._roster.members.values():
-            if ranges.touching(member.ordered.wanted, goal) or ranges.touching(member.heard.done, goal):
-                self._roster.touched.add(member.id)
+        self._roster.touched.update(member.id for member in self._roster.with_a_part_in(goal))
 
     def _has_a_short_tail(self) -> bool:
         """If that went last, the job would end with two rounds in a row."""

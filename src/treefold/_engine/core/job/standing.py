@@ -26,6 +26,8 @@ class Cause(Enum):
     LEAVING = auto()
     WAITING = auto()
 
+    __hash__ = object.__hash__  # that of `Enum` is Python code, and every status looks several up
+
 
 Outcome = Literal["ok", "lost", "left", "sat out"]
 
