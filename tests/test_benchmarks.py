@@ -23,6 +23,7 @@ from treefold._launch.local import LocalNodes
 ROOT = Path(__file__).parent.parent
 LOCAL = [
     "busy_cores even heavy-dense --toy --costs",
+    "callers_load 4 100 --seconds 0.01 --broadcast-s 0.1 --model-mb 1 --calls 1",
     "calls 2000x0 4x1e6 --layout 2x1 --runs 1",
     "fake_nodes 24 4 4000 --item-s 0.3 --lose 1 --evict-s 4",
     "full_node --workers 2 --megabytes 2 --items 20 --runs 1",

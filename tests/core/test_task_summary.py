@@ -88,3 +88,24 @@ def test_beats_keep_a_node_live_and_hide_neither_its_times_nor_its_pause():
     assert member.heard.pause[0] == pytest.approx(2.0, abs=0.4)
     assert member.pace.mapped_s == pytest.approx(160, abs=2)
     assert [doing for _, doing in member.timeline].count("silent") == 1
+
+
+def test_a_node_that_is_running_out_or_idle_mostly_beats_but_tells_of_its_end_at_once():
+    heard = Counter()
+
+    def wall_s(status_s):
+        class Counting(Coordinator):
+            def __init__(self, admit, *args, **options):
+                admit.status_s = status_s
+                super().__init__(admit, *args, **options)
+
+            def heard(self, *args):
+                heard[status_s] += 1
+                super().heard(*args)
+
+        (world := World(healthy_job(3, 2, 4, 20.0, "even"), coordinator_type=Counting)).run_jobs()
+        assert not any(member.past_causes for member in world.ended["job0"].coordinator.members.values())
+        return world.clock.now
+
+    assert wall_s(3.0) == pytest.approx(wall_s(0.0), abs=0.05)
+    assert 3 * heard[3.0] < heard[0.0]
