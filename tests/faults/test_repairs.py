@@ -226,6 +226,41 @@ def test_a_loss_in_mid_round_voids_only_the_cells_that_either_attempt_has_touche
     assert report.driver_partial_bytes_received < (0.5 + 0.18) * BULK
 
 
+@pytest.mark.parametrize(("loss", "moves"), [("killed", 0), ("paused", 3)], ids=["in_place", "elsewhere"])
+def test_a_round_goes_on_while_a_lost_window_is_mapped_again(stage, loss, moves):
+    """Only that Window's zeros turn the others' -0.0 into 0.0. Its second attempt has other values, and `moves`."""
+    trace, victim, cells = stage.trace, stage.hosts[-1], BULK // 4
+
+    def value(item, is_again):
+        noise = np.random.default_rng([item, is_again]).standard_normal(cells, np.float32)
+        noise[::2] = -0.0
+        return noise if item < 3 else treefold.Window(noise[: cells // 8], (cells // 8 * moves * is_again,), (cells,))
+
+    def is_right(cluster):
+        def fn(item):
+            trace.note_work("started", item)
+            time.sleep(1.0)  # or it would not be worth a round
+            is_again = item == 3 and this_host() != victim
+            wait_until(lambda: not is_again or trace.has("gate"))
+            return value(item, is_again)
+
+        total = cluster.map_reduce(fn, treefold.add, range(4), rebalance=False, timeout=60)
+        right = treefold.serial_map_reduce(lambda item: value(item, item == 3), treefold.add, range(4))
+        return total.tobytes() == right.tobytes(), cluster.last_report.driver_partial_bytes_received
+
+    def has_most_of_it(cluster):
+        return all(run.coordinator.reduction.root_bytes > 0.75 * BULK for run in cluster._session.runs.values())
+
+    with in_mid_round(stage, 0.2, lambda: stage.cluster.submit(is_right)) as outcome:
+        assert trace.items("started", victim) == [3]
+        LOSSES[loss](stage, victim)
+    wait_until(lambda: outcome.done() or stage.cluster.run(has_most_of_it))
+    trace.note("gate")
+    has_the_bits, received = outcome.result()
+    assert has_the_bits
+    assert received < 1.4 * BULK
+
+
 @pytest.mark.parametrize("speculate", [False, True], ids=["stopped", "raced"])
 @pytest.mark.parametrize("rebalance", [True, False])
 @pytest.mark.parametrize("after", [0, 3], ids=["its_first_item", "a_later_item"])

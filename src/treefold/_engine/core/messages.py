@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
 
+from treefold._engine.core import ranges
 from treefold._engine.core.blocks import UNIT_BYTES
 from treefold._engine.core.form import Form
 from treefold._engine.core.stand_ins import StandIns
@@ -174,6 +175,15 @@ class Round(Struct, array_like=True):
     """None if that is the whole job."""
     stores: bool = False
     """The driver asks for the sum box by box, and no flow travels as such. See `job/storing`."""
+
+    zeros: list[Span] = field(default_factory=list)
+    """Lost pieces. They are operands all the same, and are zero in every chunk that travels."""
+    awaited: list[tuple[int, int]] = field(default_factory=list)
+    """The result's bytes in which any lost piece had a part. If there are any, the round ends without a value."""
+
+    def brings(self, chunk: tuple[int, int]) -> bool:
+        """The header comes again with every value, since each piece has a part in it."""
+        return not (ranges.touching(self.awaited, chunk) or (chunk[0] and ranges.contains(self.kept, chunk)))
 
     def concerns(self, span: Span) -> bool:
         return self.goal is None or self.goal[0] <= span[0] < self.goal[1]

@@ -89,13 +89,9 @@ class StripedRound:
         self.plan, self._stripes_of, self._pool, self._scope = plan, stripes_of, pool, scope
         self._traffic, self._on_broken = traffic, on_broken
         self._pieces, self._bounds = set(plan.pieces), stripes_of(plan.pieces[0]).bounds
-        self._chunks = [
-            chunk
-            for chunk in _spread_out(len(self._bounds))
-            if not (chunk and plan.kept and ranges.contains(plan.kept, self._bounds[chunk]))
-        ]
-        """Which of the result's chunks travels under each number. The header always does, so no round is empty."""
-        self._absent, self._flags = set(plan.absent), 0
+        self._chunks = [chunk for chunk in _spread_out(len(self._bounds)) if plan.brings(self._bounds[chunk])]
+        """Which of the result's chunks travels under each number."""
+        self._absent, self._zeros, self._flags = set(plan.absent), set(plan.zeros), 0
         self._number_of = {chunk: number for number, chunk in enumerate(self._chunks)}
         blanks = {flow.span: flow.blank for flow in (*plan.inbound, *plan.outbound)}
         self._check_blanks()
@@ -178,7 +174,7 @@ class StripedRound:
     def _operands_of(self, span: Span, phases: int) -> Iterator[tuple[Span, int]]:
         if inbound := phases & self._inbound.get(span, 0):
             yield span, inbound
-        if phases != inbound and span not in self._pieces and span not in self._absent:
+        if phases != inbound and not (span in self._pieces or span in self._absent or span in self._zeros):
             for child in children(span):
                 yield from self._operands_of(child, phases & ~inbound)
 
@@ -298,6 +294,8 @@ class StripedRound:
         """A merge's result is in `out`, if that is given."""
         if span in self._pieces:
             return self._stripes_of(span).read(self._chunks[number])
+        if span in self._zeros:
+            return None
         if self._inbound.get(span, 0) >> number % self.plan.period & 1:
             if number not in self._travelling[span]:
                 return None

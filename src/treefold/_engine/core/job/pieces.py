@@ -105,6 +105,11 @@ class Pieces:
         """Those whose copies count."""
         return [member for member in self._of[self._goals.around(span)].holders.get(span, ()) if member.holds]
 
+    def held(self, goal: Span, without: Collection[Member] = ()) -> list[Span]:
+        """Its pieces that count."""
+        holders = self._of[goal].holders.items()
+        return [span for span, members in holders if any(each.holds and each not in without for each in members)]
+
     def withhold(self, goals: set[Span]) -> None:
         self._changed |= (goals ^ self.withheld) & self._of.keys()
         self.withheld = goals
@@ -114,10 +119,9 @@ class Pieces:
         changed, self._changed = {*self._of} if have_nodes_changed else self._changed, set()
         for goal in changed:
             of = self._of[goal]
-            held = (span for span, members in of.holders.items() if any(member.holds for member in members))
             self._tilings.pop(goal, None)
             if of.items >= length(goal) and goal not in self.withheld and not _finds_a_gap(of, goal):
-                if tiling := tile(held, goal[1], goal[0]):
+                if tiling := tile(self.held(goal), goal[1], goal[0]):
                     self._tilings[goal] = tiling
                 else:
                     of.reached = 0
@@ -143,12 +147,13 @@ class Pieces:
                 sizes[span], reached = holders[span][0].heard.pieces[span].nbytes, span[1]
         return sizes
 
-    def best_holders(self, spans: list[Span]) -> dict[Span, Member]:
-        """A node that is slow or leaving is the last resort."""
+    def best_holders(self, spans: list[Span], quiet: Collection[Member] = ()) -> dict[Span, Member]:
+        """A node that is quiet, slow or leaving is the last resort."""
         ranks = {member: (member.role != "slow", at) for at, member in enumerate(self._roster.holding)}
 
         def best(span: Span) -> Member:
-            return max(self.holders(span), key=lambda m: (m.live and m is self.preferred.get(span), ranks[m]))
+            preferred = self.preferred.get(span)
+            return max(self.holders(span), key=lambda m: (m not in quiet, m.live and m is preferred, ranks[m]))
 
         return {span: best(span) for span in spans}
 

@@ -1,11 +1,14 @@
 """When a round starts, and when it has to be planned again.
 
 A job has one round at a time, since each fills the driver's link. It is for the oldest goal whose pieces are all there.
+A striped round keeps the chunks that earlier ones have brought. While lost items are mapped again, a round goes on with
+the chunks that they have no part in.
 """
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from treefold._engine.core import ranges
 from treefold._engine.core.form import Form, remade
@@ -20,6 +23,7 @@ from treefold._engine.core.job.rounds import (
     buffer_bytes,
     plan_gathering,
     plan_round,
+    plan_without,
     scale,
     stripe_bytes,
     stripe_period,
@@ -31,11 +35,19 @@ from treefold._engine.core.joining import join_pieces
 from treefold._engine.core.messages import DRIVER, Admit, Arrivals, Flow, NodeId, Peer, Round
 from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.stand_ins import Makers, in_a_row
-from treefold._engine.core.timings import BLIND_OVERDUE_S, MOST_PATIENCE_S, PATIENCE_S, PROOF_OF_CUTS_S, STILL_S
-from treefold._engine.core.tree import Span
+from treefold._engine.core.timings import (
+    BLIND_OVERDUE_S,
+    LAPSE_S,
+    MOST_PATIENCE_S,
+    PATIENCE_S,
+    PROOF_OF_CUTS_S,
+    STILL_S,
+)
+from treefold._engine.core.tree import Span, tile
 
 GATHER_S = 0.1  # for other ends of a broken round to speak, before it is planned again
 MOST_RELAYED_ON_TRUST = 96  # flows
+START_S, START_S_PER_NODE = 0.25, 2e-3  # about what a round takes to bring its first chunks
 
 
 @dataclass(frozen=True)
@@ -66,8 +78,10 @@ class Reduction:
         self.goal: Span | None = None
         """That of the last round, until it is delivered."""
         self.rounds = 0
-        self.restarts = 0
-        """How often the current goal has had a further round."""
+        self.is_repeated = False
+        """The current goal has had a further round."""
+        self.setbacks = self._most_kept = 0
+        """How often a loss has left the driver with no more of it than before."""
         self.current: int | None = None
         """The last round's number, unless that has been called off."""
         self.reducing_since: float | None = None
@@ -75,12 +89,13 @@ class Reduction:
         self.holders: dict[Span, NodeId] = {}
         """The pieces of the current round."""
         self.forms: dict[Span, Form] = {}
+        """Also of the lost pieces that it does without."""
         self.arrivals: Arrivals = {}
         """At the driver."""
         self.why_whole = ""
         self.is_gathering = False
         self.is_tiled = False
-        self._lacks_a_measure = False
+        self._lacks_a_measure = self._have_nodes_changed = False
         self._passed_over: set[NodeId] = set()
         self._merge_patience_s = BLIND_OVERDUE_S
         self._round_broken_at: float | None = None
@@ -116,6 +131,7 @@ class Reduction:
 
     def has_news(self, *, have_nodes_changed: bool) -> bool:
         """Other goals' pieces are none while a round runs."""
+        self._have_nodes_changed = have_nodes_changed
         goals = self._pieces.retile(have_nodes_changed=have_nodes_changed)
         return have_nodes_changed or (self.goal in goals if self.is_tiled else bool(goals) or not self.goal)
 
@@ -160,7 +176,7 @@ class Reduction:
         collect = None
         if changed or broken or merges_move:
             collect = self._reduce_if_tiled(live, now, broken=broken, merges_move=merges_move)
-        if self.current and not self.is_tiled and self._is_in_the_way(now, broken=broken):
+        if self.current and not (self.is_tiled or collect) and self._is_in_the_way(now, broken=broken):
             self._call_off(now)
         return collect
 
@@ -176,7 +192,8 @@ class Reduction:
 
     def _turn_to(self, goal: Span) -> None:
         """Nothing is kept of another goal's round."""
-        self.goal, self.holders, self.fruitless_rounds = goal, {}, 0
+        self.goal, self.holders, self.forms = goal, {}, {}
+        self.fruitless_rounds = self.setbacks = self._most_kept = 0
         self._collection, self._passed_over = None, set()
 
     def _call_off(self, now: float) -> None:
@@ -225,26 +242,73 @@ class Reduction:
             broken = False
         self.is_tiled = goal is not None
         if not goal:
-            return None
-        needed = set() if self.current else set(self.holders.values())
-        intact = all(
-            member.holds for member in self._members.values() if member.ordered.round or member.id in needed
-        ) and all(span in self._members[node].heard.pieces for span, node in self.holders.items())
+            is_struck = self._have_nodes_changed and not self._is_intact()
+            return self._go_on_without_the_lost(self.goal, live, now) if self.goal and is_struck else None
+        intact = len(self.holders) == len(self.forms) and self._is_intact()
         if broken and intact:
             self.fruitless_rounds += 1
             self._flow_patience_s = min(2 * self._flow_patience_s, MOST_PATIENCE_S)
-        if broken and intact and self.holders and not self.why_whole:  # other pieces would void the chunks so far
+        if intact and self.holders and not (broken or merges_move):
+            return None
+        quiet, tiling = _quiet(live), self._pieces.tiling(goal)
+        is_sound = intact and {member.id for member in quiet}.isdisjoint(self.holders.values())
+        if broken and is_sound and self.holders and not self.why_whole:  # other pieces might void the chunks so far
             return self._start_round(goal, self.holders, live, now)
-        if broken or merges_move or not intact or not self.holders:
-            holders = self._pieces.best_holders(self._pieces.tiling(goal))
-            return self._start_round(goal, {span: member.id for span, member in holders.items()}, live, now)
-        return None
+        tiling = (tile(self._pieces.held(goal, quiet), goal[1], goal[0]) if quiet else None) or tiling
+        collect = self._start_round(goal, self._holders_of(tiling, quiet), live, now)
+        self.setbacks += not intact and ranges.size(collect.part.kept) <= self._most_kept
+        self._most_kept = max(self._most_kept, ranges.size(collect.part.kept))
+        return collect
 
-    def _start_round(self, goal: Span, holders: dict[Span, NodeId], live: list[Member], now: float) -> CollectRoot:
-        self.restarts = self.restarts + 1 if self.holders else 0
+    def _is_intact(self) -> bool:
+        """Whether the last round's nodes still count, and have its pieces."""
+        needed = set() if self.current else set(self.holders.values())
+        return all(
+            member.holds for member in self._members.values() if member.ordered.round or member.id in needed
+        ) and all(span in self._members[node].heard.pieces for span, node in self.holders.items())
+
+    def _go_on_without_the_lost(self, goal: Span, live: list[Member], now: float) -> CollectRoot | None:
+        """If that gains more than a further start costs. `_still_right` later drops what the new pieces touch."""
+        if not (self._collection and self._collection[0].chunk_bytes):
+            return None
+        missing = ranges.subtract([goal], ranges.union(held := self._pieces.held(goal, quiet := _quiet(live))))
+        lost = {span: form for span, form in self.forms.items() if ranges.touching(missing, span)}
+        tiling = tile([*held, *lost], goal[1], goal[0]) or []
+        holders = self._holders_of([span for span in tiling if span not in lost], quiet)
+        present = [form for form in self._forms_of(holders, {}).values() if not form.is_absent]
+        forms = [*present, *lost.values()]
+        if not (lost and present) or why_whole(forms) or any(form.side_bytes for form in forms):
+            return None
+        to_come = ranges.subtract(_blank_in_all(lost.values()), ranges.union(self._collection[0].kept, self._collected))
+        had_them = (m for m in self._members.values() if not m.holds and ranges.intersect(m.heard.done, missing))
+        start_s = START_S + START_S_PER_NODE * len(live)
+        if ranges.size(to_come) <= start_s * self._rate or all(self._roster.redo_s(m) <= start_s for m in had_them):
+            return None
+        return self._start_round(goal, holders, live, now, lost)
+
+    @property
+    def _rate(self) -> float:
+        return max(self.link_rate or self.root_rate, self.known_rate)
+
+    def _holders_of(self, spans: list[Span], quiet: set[Member]) -> dict[Span, NodeId]:
+        return {span: member.id for span, member in self._pieces.best_holders(spans, quiet).items()}
+
+    def _forms_of(self, holders: dict[Span, NodeId], lost: dict[Span, Form]) -> dict[Span, Form]:
+        held = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}
+        return dict(sorted((held | lost).items())) if lost else held
+
+    def _start_round(
+        self,
+        goal: Span,
+        holders: dict[Span, NodeId],
+        live: list[Member],
+        now: float,
+        lost: dict[Span, Form] | None = None,
+    ) -> CollectRoot:
+        self.is_repeated, lost = bool(self.holders), lost or {}
         self.holders, self._round_broken_at, self._moved_at = holders, None, now
         self.reducing_since = now if self.reducing_since is None and self.is_final else self.reducing_since
-        pieces = made_of = {span: self._members[node].heard.pieces[span] for span, node in holders.items()}
+        pieces = made_of = self._forms_of(holders, lost)
         present = {span: form for span, form in pieces.items() if not form.is_absent}
         pieces = present if present and not why_whole(present.values()) else pieces
         joined = join_pieces(pieces, goal, however_small=self._is_in_order) if why_whole(pieces.values()) else None
@@ -252,11 +316,10 @@ class Reduction:
         form, self.why_whole, self.is_gathering = forms[0], why_whole(forms), bool(joined)
         stores = self.stores and not (self.why_whole or self._goals.has_sections)
         chunk_bytes, period, kept = 0, 1, [] if stores else self._still_right(made_of)
-        is_one_piece = len(holders) == 1 and self._goals.is_plain and not (form.sparse or form.side_bytes)
+        is_one_piece = len(made_of) == 1 and self._goals.is_plain and not (form.sparse or form.side_bytes)
         if not (self.why_whole or stores or (self._is_local and is_one_piece)):  # The driver reads that for itself.
             least_memory = min(self._members[node].memory for node in set(holders.values()))
-            nbytes, rate = int(form.dense_bytes * scale(forms)), max(self.link_rate or self.root_rate, self.known_rate)
-            chunk_bytes = stripe_bytes(nbytes, len(holders), least_memory, rate)
+            chunk_bytes = stripe_bytes(int(form.dense_bytes * scale(forms)), len(holders), least_memory, self._rate)
             period = stripe_period(len(holders), (form.dense_bytes - ranges.size(kept)) // chunk_bytes + 1)
         isolated = {
             member.id for member in self._members.values() if sum(self._members[n].live for n in member.cut_from) > 2
@@ -275,18 +338,21 @@ class Reduction:
             parts = plan_gathering({span: holders[span] for span in pieces} if stores else holders, new_part, reach)
         else:
             stand_ins = dict.fromkeys(self._passed_over, stand_in) if stand_in else {}
-            parts = plan_round(goal, holders, new_part, reach, stand_ins, pieces)
+            plan = functools.partial(plan_round, goal, new_part=new_part, peer=reach, stand_ins=stand_ins)
+            parts = plan_without(lost, holders, pieces, plan) if lost else plan(holders=holders, forms=pieces)
         relayed = sum(flow.peer.via_driver for part in parts.values() for flow in part.inbound)
         if relayed > MOST_RELAYED_ON_TRUST and self._flow_patience_s < PROOF_OF_CUTS_S:
             # So many time-outs at once are likelier a stall than cut links, and relaying them would swamp the driver.
             for member in self._members.values():
                 member.cut_from.clear()
             self._flow_patience_s *= 2
-            return self._start_round(goal, holders, live, now)
+            return self._start_round(goal, holders, live, now, lost)
         self.current = self.rounds = self.rounds + 1
         small = (node for node in holders.values() if is_too_small(self._members[node].memory, self._box_bytes))
         storing = StoringPlan(holders, made_of, {}, reach, frozenset(small)) if stores else None
+        awaited = ranges.subtract([(0, form.dense_bytes)], _blank_in_all(lost.values())) if lost else []
         for node, part in parts.items():
+            part.awaited = awaited
             part.participant, part.goal, part.stores = node, None if self._goals.is_plain else goal, stores
             if storing and node != DRIVER:
                 storing.lanes[node] = lanes_of(self._members[node].memory, self._box_bytes, len(parts))
@@ -313,9 +379,18 @@ class Reduction:
             return []
         kept = ranges.union(self._collection[0].kept, self._collected)
         old, new = remade(self.forms, made_of)
-        for form in (*map(self.forms.__getitem__, old), *map(made_of.__getitem__, new)):
-            kept = kept and ranges.intersect(kept, ranges.union(form.blank))
-        return kept
+        replaced = [*map(self.forms.__getitem__, old), *map(made_of.__getitem__, new)]
+        return ranges.intersect(kept, _blank_in_all(replaced)) if replaced else kept
+
+
+def _quiet(live: list[Member]) -> set[Member]:
+    """A machine's nodes are counted lost a moment apart, and each would have the round planned again."""
+    usual_at = median_low(member.heard.at for member in live) if live else 0.0
+    return {member for member in live if member.heard.at < usual_at - LAPSE_S}
+
+
+def _blank_in_all(forms: Iterable[Form]) -> Ranges:
+    return functools.reduce(ranges.intersect, (ranges.union(form.blank) for form in forms))
 
 
 def _root_layout(made_of: dict[Span, Form]) -> tuple[set[bytes], int]:

@@ -110,6 +110,28 @@ def plan_round(
     return dict(planner.parts)
 
 
+def plan_without(
+    lost: Collection[Span],
+    holders: dict[Span, NodeId],
+    forms: dict[Span, Form],
+    plan: Callable[..., dict[NodeId, Round]],
+) -> dict[NodeId, Round]:
+    """For chunks in which the lost pieces were blank. Their zeros are still added, since -0.0 + 0.0 is not -0.0.
+
+    So each is planned as a piece of zeros that lies with its neighbour.
+    """
+    holders, forms, node = {**holders}, {**forms}, next(holders[span] for span in forms if span in holders)
+    for span, form in forms.items():
+        node = holders.setdefault(span, node)
+        if span in lost:
+            forms[span] = Form(0, dense_bytes=form.dense_bytes, sparse=True, blank=((0, form.dense_bytes),))
+    parts = plan(holders=holders, forms=forms)
+    for span in lost:
+        parts[holders[span]].pieces.remove(span)
+        parts[holders[span]].zeros.append(span)
+    return parts
+
+
 class _Value(NamedTuple):
     span: Span
     owners: Owners

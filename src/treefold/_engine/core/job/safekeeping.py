@@ -25,8 +25,7 @@ LIFE_SHARE = 1 / 4  # however dear a transfer seems, a span or a piece has to be
 SHORT_LIFE, SHORTEST_LIFE = 200, 40
 """In transfers of a partial. Below the first, subtrees go to the driver early. Below the second, none is copied."""
 MOST_PARTS, MOST_PARTS_OF_A_SECTION = 32, 4
-SMALL_COPY, CHEAP_COPY = 1 / 4, 1 / 16
-"""Beside the last round a node copies so much of the result, or for so much of the time that its loss would cost."""
+LEAST_CHANCE = 1 / 16  # of a loss in the last round, once a job has had one
 SHOWN_S, SHOWN_RATE = 1.0, 100e6
 """A watched node makes a piece so often, and of so many bytes a second at most, since each costs it a further sum."""
 DRIVERS_SHARE = 1 / 4  # of its memory, for values that it cannot merge yet
@@ -70,6 +69,7 @@ class Safekeeping:
         if not self.is_on:  # after a lone loss, a short job has nothing to gain
             worked_s = max(member.heard.work.busy_s / member.slots for member in members)
             self.is_on = losses.recur or worked_s > 2 * max(period_s, MOST_AT_RISK_S)
+        if not self.is_on:
             return
         cores = min(member.cores for member in self._roster.live)
         most_s = LIFE_SHARE * losses.life_s if losses.recur else inf
@@ -81,18 +81,16 @@ class Safekeeping:
         is_dear = LEAST_TRANSFERS * transfer_s > MOST_AT_RISK_S
         if losses.life_s < (SHORT_LIFE if is_dear and losses.have_all_had_notice else SHORTEST_LIFE) * transfer_s:
             period_s = inf
-        most_waves = period_s / 3 / item_s
-        if not reduction.is_final:
-            in_round = in_round if not reduction.restarts else set()
-            self._spares.copy(lambda source, _: most_waves * source.cores, in_round)
-        else:  # one try at the last round has the links to itself, but for copies that cost it little
+        is_ending = reduction.current and self._goals.are_all_known and len(self._goals.open) == 1
+        work_s, gap_s = item_s / sum(m.cores for m in self._roster.live), losses.life_s / len(self._roster.live)
 
-            def most_items(source: Member, at_risk: Ranges) -> float:
-                if period_s < inf and _is_worth_a_last_copy(source, at_risk, link_rate):
-                    return 0
-                return most_waves * source.cores if reduction.restarts else inf
+        def most_items(source: Member, at_risk: Ranges) -> float:
+            has_ended = not (self._goals.undealt or source.unstarted)
+            if has_ended and period_s < inf and _is_worth_a_last_copy(source, at_risk, link_rate, work_s, gap_s):
+                return 0
+            return inf if is_ending else period_s / 3 / item_s * source.cores
 
-            self._spares.copy(most_items, set())
+        self._spares.copy(most_items, set() if is_ending or reduction.is_repeated else in_round)
 
     def _deliver_early(self, result_bytes: int, transfer_s: float) -> None:
         goals, is_short_lived = self._goals, self._losses.recur and self._losses.life_s < SHORT_LIFE * transfer_s
@@ -100,14 +98,16 @@ class Safekeeping:
         if self._sections.cadence:
             least_items = self._sections.length / MOST_PARTS_OF_A_SECTION
             self._early.plan(goals.touching(self._losses.lost_items), least_items, inf)
-        elif self._has_one_result and (is_short_lived or (self._reduction.restarts > 1 and not stores)):
+        elif self._has_one_result and (is_short_lived or (self._reduction.setbacks > 1 and not stores)):
             most_values = DRIVERS_SHARE * self.drivers_memory / max(result_bytes, 1)
             self._early.plan([*goals.open], goals.count / MOST_PARTS, most_values)
 
 
-def _is_worth_a_last_copy(source: Member, at_risk: Ranges, link_rate: float) -> bool:
-    """However many nodes share a lost piece's items, the round waits for the longest."""
+def _is_worth_a_last_copy(source: Member, at_risk: Ranges, link_rate: float, work_s: float, gap_s: float) -> bool:
+    """It takes the links from the last round. An item takes all nodes `work_s`, and one of them goes every `gap_s`."""
     work, pieces = source.heard.work, source.heard.pieces.items()
-    nbytes = sum(form.nbytes for span, form in pieces if ranges.touching(at_risk, span))
-    redo_bytes = work.longest_item_s * link_rate
-    return nbytes <= max(CHEAP_COPY * redo_bytes, min(SMALL_COPY * work.dense_bytes, redo_bytes))
+    copy_s = sum(form.nbytes for span, form in pieces if ranges.touching(at_risk, span)) / link_rate
+    round_s = max(work.dense_bytes, work.partial_bytes) / link_rate
+    # However many nodes share lost items, the round waits for the longest. Then it brings their chunks again.
+    loss_s = max(work.longest_item_s, ranges.size(at_risk) * work_s) + min(copy_s, round_s)
+    return copy_s <= loss_s * min(max(round_s / gap_s, LEAST_CHANCE), 1)

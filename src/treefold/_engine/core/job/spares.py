@@ -26,6 +26,7 @@ class Spares:
         self._roster, self._pieces = roster, pieces
         self._transfers: dict[Span, Transfer] = {}
         self._buddies: dict[Member, Member] = {}
+        self._has_machines = False
 
     def keep_in_pieces(self, period_s: float, in_round: set[Span]) -> None:
         """Has each node publish its work so often."""
@@ -37,7 +38,11 @@ class Spares:
     def copy(self, most_items: Callable[[Member, Ranges], float], leaving_soon: set[Span]) -> None:
         """`most_items` says how many a node may be left with, of those that are in pieces that no other has."""
         live = self._roster.live
-        safe = ranges.union(ranges.overlaps(member.heard.done for member in live), self._transfers, leaving_soon)
+        self._has_machines = len({_host(member) for member in live}) > 1
+        done: dict[str, Ranges] = defaultdict(list)
+        for member in live:
+            done[self._place(member)] += member.heard.done
+        safe = ranges.union(ranges.overlaps(map(ranges.union, done.values())), self._transfers, leaving_soon)
         able = [m for m in live if m.heard.has_inputs and m.role != "slow" and not m.is_doubted]
         turns = deque(sorted(able, key=lambda member: len(member.heard.pieces) + len(member.ordered.copies)))
         edges: dict[int, list[Member]] = defaultdict(list)
@@ -60,6 +65,10 @@ class Spares:
                     outbound[source] += 1
                     for edge in span:
                         edges[edge].append(target)
+
+    def _place(self, member: Member) -> str:
+        """Nodes on one machine go together, and they are neighbours in the tree."""
+        return _host(member) if self._has_machines else member.id
 
     def _order(self, member: Member, period_s: float, in_use: set[Span]) -> None:
         ordered, status = member.ordered, member.heard.status
@@ -90,7 +99,8 @@ class Spares:
 
         def can_take(member: Member) -> bool:
             is_cut = member.id in source.cut_from or self._pieces.failures[source][member] > 1
-            is_free = member is not source and member.live and len(member.ordered.copies) < MOST_INBOUND
+            is_free = member.live and len(member.ordered.copies) < MOST_INBOUND
+            is_free &= self._place(member) != self._place(source)
             is_new = not ranges.intersect([span], member.ordered.wanted)
             return is_free and is_new and not is_cut and self._pieces.has_room(member, source.heard.pieces[span].nbytes)
 
@@ -109,3 +119,7 @@ class Spares:
 
     def _ended(self, transfer: Transfer, _: Ending, __: float) -> None:
         del self._transfers[transfer.copy.span]
+
+
+def _host(member: Member) -> str:
+    return member.address.rsplit(":", 1)[0]
