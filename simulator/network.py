@@ -110,6 +110,7 @@ class Control:
         self._host, self._decoder, self._on_message, self._on_close = host, decoder, on_message, on_close
         self._unsent: list[bytes | None] = []
         self._open = True
+        self.unread = 0
         host.controls[self] = None
 
     def send(self, message: Message) -> None:
@@ -144,8 +145,13 @@ class Control:
             host.clock.after(retry_s, self._flush, min(2 * retry_s, LAST_RETRY_S))
         if not other._open:
             host.run(self._receive, None)
+        other.unread += len(unsent)
         for data in unsent:
-            other._host.run(other._receive, data)
+            other._host.run(other._read, data)
+
+    def _read(self, data: bytes | None) -> None:
+        self.unread -= 1
+        self._receive(data)
 
     def _receive(self, data: bytes | None) -> None:
         if self._open and data is None:

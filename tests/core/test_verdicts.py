@@ -7,7 +7,7 @@ import pytest
 
 from simulator.node import Node
 from simulator.scale import healthy_job
-from simulator.scenario import MB, Fault
+from simulator.scenario import MB, Fault, Site
 from simulator.values import reference
 from simulator.workers import Workers
 from simulator.world import World
@@ -100,6 +100,28 @@ def test_a_node_that_says_it_is_overloaded_is_given_longer_but_not_for_ever(monk
     lagging(monkeypatch, lag_s)
     _, coordinator = play(healthy_job(3, 1, 300, 0.1, "even"), Fault("pause", "map", 1, pause_s, (1,), 0))
     assert blamed(coordinator) == ({"host1": {Cause.SILENT}} if is_missed else {})
+
+
+def lagging_job(monkeypatch, nodes, drivers_lag_s, lag_s):
+    lagging(monkeypatch, lag_s)
+    return replace(healthy_job(nodes, 1, 100 * nodes, 0.1, "even"), site=Site(False, drivers_lag_s, 0))
+
+
+@pytest.mark.parametrize("phase", ["start", "map"])
+@pytest.mark.parametrize("kind", ["pause", "power_off"])
+@pytest.mark.parametrize(("nodes", "drivers_lag_s", "lag_s"), [(2, 2, 0), (12, 2, 0), (12, 0.1, 0.1)])
+def test_no_lag_of_the_callers_hides_a_silent_node(monkeypatch, nodes, drivers_lag_s, lag_s, kind, phase):
+    job, after_s = lagging_job(monkeypatch, nodes, drivers_lag_s, lag_s), float(phase == "map")
+    _, coordinator = play(job, Fault(kind, phase, after_s, None, (1,), 0))
+    assert blamed(coordinator) == {"host1": {Cause.SILENT}}
+    began = first_times(coordinator, 1)
+    assert PATIENCE_S - 0.2 < began["silent"] - began.get("map", 0) - after_s < 2 * PATIENCE_S
+
+
+@pytest.mark.parametrize(("kind", "hosts"), [("pause_driver", (0,)), ("cut_driver", (0,)), ("pause", (0, 1, 2, 3))])
+def test_a_silence_that_all_nodes_share_is_left_to_the_callers_lag(monkeypatch, kind, hosts):
+    _, coordinator = play(lagging_job(monkeypatch, 4, 0.5, 0), Fault(kind, "map", 1, 5, hosts, 0))
+    assert blamed(coordinator) == {}
 
 
 @pytest.mark.parametrize(("lag_s", "lasts_s", "is_cut"), [(0, 2.5, True), (0.2, 2.5, False), (0.2, None, True)])

@@ -38,6 +38,15 @@ def family(pid):
             yield from family(child)
 
 
+def _excusing(rule):
+    """`rule(member, usual_s)` replaces each of the driver's excuses for a silence."""
+
+    def by_the_rule(real):
+        return lambda health, member: rule(member, real(health, member))
+
+    return mock.patch.multiple(Health, _excused_s=by_the_rule(Health._excused_s), _mute_s=by_the_rule(Health._mute_s))
+
+
 def excuse_stalls(stage):
     """The driver waits for a node that the machine holds up, unless the trace has it as "struck".
 
@@ -46,28 +55,24 @@ def excuse_stalls(stage):
     nodes = {stage.cluster.address(host): (host, stage.cluster.processes[host].pid) for host in stage.hosts}
     trace, awake_at = stage.trace, {}
 
-    def excused_s(health, member, real=Health._excused_s):
+    def excused_s(member, usual_s):
         host, pid = nodes[member.address]
         if time.monotonic() - member.quiet_since < LAPSE_S:  # The question is about its transfers.
-            return real(health, member)
+            return usual_s
         if wants_the_processor(pid):
             awake_at[host] = time.monotonic()
         is_stalled = time.monotonic() < awake_at.get(host, 0) + LAPSE_S  # Its next report has to arrive.
-        return math.inf if is_stalled and (host,) not in trace.read("struck") else real(health, member)
+        return math.inf if is_stalled and (host,) not in trace.read("struck") else usual_s
 
-    stage.cluster.driver.run(lambda: mock.patch.object(Health, "_excused_s", excused_s).start())
+    stage.cluster.driver.run(lambda: _excusing(excused_s).start())
 
 
 def suspecting_no_node():
     """For a driver in this process, until the test is ready for its fault."""
-    return mock.patch.object(Health, "_excused_s", lambda *_: MOST_PATIENCE_S)
+    return _excusing(lambda *_: MOST_PATIENCE_S)
 
 
 def let_no_lag_excuse(nodes, host):
     """Event loops that run 25 ms late rightly excuse gaps as short as a flapping node's. They still do the others'."""
     address = nodes.address(host)
-
-    def excused_s(health, member, real=Health._excused_s):
-        return 0.0 if member.address == address else real(health, member)
-
-    nodes.driver.run(lambda: mock.patch.object(Health, "_excused_s", excused_s).start())
+    nodes.driver.run(lambda: _excusing(lambda member, usual_s: 0.0 if member.address == address else usual_s).start())

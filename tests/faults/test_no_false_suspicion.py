@@ -5,6 +5,7 @@ import ctypes
 import glob
 import os
 import time
+from unittest import mock
 
 import pytest
 from excuses import excuse_stalls
@@ -12,7 +13,8 @@ from stage import BULK, DRIVER, PHASES
 from traced_job import TracedJob, wait_until
 
 from testbed.cluster import connection
-from treefold._engine.core.timings import PATIENCE_S
+from treefold._driver.session import Session
+from treefold._engine.core.timings import MOST_PATIENCE_S, PATIENCE_S
 
 
 def assert_none_was_suspected(report):
@@ -48,6 +50,45 @@ def test_a_driver_that_stalls_blames_no_node(stage, how, phase):
     assert_none_was_suspected(report)
     assert len(stage.trace.read("started")) == stage.job.items
     assert report.driver_bytes_relayed == 0
+
+
+def hear_slowly(seconds):
+    """Each message takes so long, as if a thousand nodes' came between. No gap shows the driver that it is held up."""
+
+    def heard(*arguments, real=Session.heard):
+        time.sleep(seconds)
+        real(*arguments)
+
+    return mock.patch.object(Session, "heard", heard)
+
+
+def test_a_driver_that_is_behind_with_its_reading_blames_no_node(stage):
+    def fall_behind():
+        with hear_slowly(0.4):
+            time.sleep(3 * PATIENCE_S)
+
+    excuse_stalls(stage)
+    with PHASES["map"](stage, rebalance=False):
+        stage.cluster.driver.run(fall_behind)
+    assert_none_was_suspected(stage.finish())
+
+
+def test_a_busy_driver_soon_notices_the_silent_node_and_no_other(stage):
+    def stay_busy():
+        mock.patch("treefold._engine.wire.lag.HALF_LIFE_S", 1e9).start()  # Its lag stays, as under a lasting load.
+        for _ in range(5):
+            hold_the_gil(1)
+            time.sleep(0.02)
+
+    excuse_stalls(stage)
+    with PHASES["map"](stage, rebalance=False) as victim:
+        stage.cluster.driver.run(stay_busy)
+        stage.trace.note("struck", victim)
+        stage.pause(victim)
+    paused_at = time.monotonic()
+    report = stage.finish()
+    assert time.monotonic() - paused_at < MOST_PATIENCE_S / 2
+    assert [node.address for node in report.nodes if node.outcome != "ok"] == [stage.cluster.address(victim)]
 
 
 def test_saturated_cores_and_links(new_stage):

@@ -8,6 +8,7 @@ import itertools
 import math
 import os
 import secrets
+import select
 import socket
 import ssl
 import time
@@ -77,8 +78,12 @@ class Link:
     """The head through which it is reached, if any."""
     lag_s: float = 0.0
     control: Control | None = None
+    descriptor: int = -1
+    """That of `control`."""
     opened_at: float = 0.0
+    read_at: float = 0.0
     heard_at: float = 0.0
+    """Unlike `read_at`, this leaves out `Busy`, which a node whose loop is stuck for good keeps saying."""
     asked_at: float = 0.0
     """When it was first given a job after it was last heard."""
     silent: bool = False
@@ -211,6 +216,17 @@ class Links:
 
     def all(self) -> dict[NodeId, Link]:
         return self.by_node | self.heads
+
+    def last_read(self, nodes: list[NodeId]) -> dict[NodeId, float]:
+        """As `LastRead` says. It makes one system call, since a busy process may wait long for the GIL after each."""
+        if self.lag.is_pretended:  # So that all of that lag counts.
+            return {}
+        links = [link for link in map(self.by_node.get, nodes) if link and link.control]
+        sockets = select.poll()
+        for link in links:
+            sockets.register(link.descriptor, select.POLLIN)
+        unread = dict(sockets.poll(0))
+        return {link.facts.node: math.inf if link.descriptor in unread else link.read_at for link in links}
 
     def silent_addresses(self) -> set[str]:
         """Those that neither accept nor refuse, and those of heads, through which nodes may yet come."""
@@ -513,8 +529,8 @@ class Links:
         has_told = False
 
         def opened() -> None:
-            earlier, link.control = link.control, control
-            link.opened_at = link.heard_at = self._loop.time()
+            earlier, link.control, link.descriptor = link.control, control, connection.socket.fileno()
+            link.opened_at = link.read_at = link.heard_at = self._loop.time()
             link.wants_redial.clear()
             if earlier:
                 earlier.abort()
@@ -525,8 +541,9 @@ class Links:
 
         def heard(message: NodeSays) -> None:
             nonlocal has_told
-            if not isinstance(message, Busy):  # which a node whose loop is stuck for good keeps saying
-                link.heard_at, link.silent = self._loop.time(), False
+            link.read_at = self._loop.time()
+            if not isinstance(message, Busy):
+                link.heard_at, link.silent = link.read_at, False
             if isinstance(message, Status | Beat | Busy):
                 link.lag_s = message.lag_s
             if isinstance(message, Status) and message.padding:

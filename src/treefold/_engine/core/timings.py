@@ -55,6 +55,8 @@ DRIVER_PATIENCE_S = MOST_PATIENCE_S / 4
 """For a transfer from the driver, which may be serving many nodes."""
 LAG_TIMES = 50
 """An answer takes a loaded process many turns of its loop, and its worst delays are many times its usual ones."""
+MUTE_LAG_TIMES = 10
+"""The same for any sign of life, which a thread gives while the loop is held up. See journal/silence.md."""
 
 
 def patience_under(lag_s: float) -> float:

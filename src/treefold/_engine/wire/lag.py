@@ -25,6 +25,10 @@ class Lag:
         self._delays = deque([0.0] * SAMPLES, SAMPLES)
         self._timer = self._loop.call_later(SAMPLE_EVERY_S, self._tick)
 
+    @property
+    def is_pretended(self) -> bool:
+        return self._least_s > 0
+
     def close(self) -> None:
         self._timer.cancel()
 
