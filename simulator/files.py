@@ -3,6 +3,7 @@
 An attempt on a node that its driver does not hear has no lease, and so spoils nothing.
 """
 
+import sys
 from collections import defaultdict
 from collections.abc import Container, Hashable, Mapping
 from dataclasses import dataclass, replace
@@ -52,12 +53,14 @@ class Files:
         if attempt := self._latest.pop(worker, None):
             attempt.has_a_lease = False
 
-    def check(self, job: JobId, but: Container[int]) -> None:
+    def check(self, job: JobId, but: Container[int], within: Span = (0, sys.maxsize)) -> None:
         """A task is cut short at its first item. One that is still running counts as cut."""
         later: list[Span] = []
         for attempt in reversed(self._attempts[job]):
             item = attempt.span[0]
             if attempt.is_whole:
                 later.append(attempt.span)
+            elif not within[0] <= item < within[1]:
+                continue
             elif attempt.has_a_lease and item not in but and not any(start <= item < stop for start, stop in later):
                 raise Violation(f"cut short: the file of item {item} of {job}")
