@@ -3,5 +3,5 @@
 - **How it showed:** A node went silent in a round. Another began its items again and failed in mid-write. The link healed, and the old round ended before the node's next status came.
 - **Cause:** Such a cut counted only once the silent node had returned, and only a status showed that.
 - **Fix:** At the job's end it also counts if no node has reported the item as done since.
-- **Open:** `imap` keeps the old rule, since it maps nothing again that it has yielded. No seed has shown the same there. It is a known issue.
+- **`imap`** had [the same fault](imap-yielded-a-value-beside-its-repeat.md).
 - **Test:** `tests/core/test_cuts.py::test_a_cut_counts_if_the_round_ends_with_the_value_of_a_node_that_is_still_silent`

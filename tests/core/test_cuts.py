@@ -1,12 +1,14 @@
 """Which items are mapped once more for their files' sake, in the simulator."""
 
+import contextlib
 from dataclasses import replace
 
 import pytest
 
 from simulator.faults import strike
+from simulator.run import Run
 from simulator.scale import healthy_job
-from simulator.scenario import Fault
+from simulator.scenario import MB, Fault, SectionsSpec
 from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
@@ -86,3 +88,21 @@ def test_a_node_that_is_started_again_mends_what_all_others_have_died_with(again
 
 def test_a_cut_counts_if_the_round_ends_with_the_value_of_a_node_that_is_still_silent():
     assert try_seed(200000132) == ""
+
+
+@pytest.mark.parametrize("is_checked", [True, False])
+@pytest.mark.parametrize("more", [[], [Fault("crash_map", "round", 2.5, 1, (1,), 0)]], ids=["under way", "crashed"])
+def test_imap_yields_no_value_that_arrives_after_another_node_has_begun_its_item(monkeypatch, more, is_checked):
+    """Its node is paused once it has sent it, and it takes some seconds to get through the caller."""
+
+    def late(run, plan, *rest):
+        run._driver.after(2.5 * (plan.part.id == 1), collected, run, plan, *rest)
+
+    collected, scenario = Run._collected, healthy_job(2, 1, 2, 3.0, "even")
+    monkeypatch.setattr(Run, "_collected", late)
+    if not is_checked:
+        monkeypatch.setattr(Repeats, "has_whole_files", lambda *_: True)
+    job = replace(scenario.jobs[0], partial_bytes=80 * MB, writes=True, sections=SectionsSpec(body_s=[0.001] * 2))
+    faults = [Fault("pause", "round", 0.3, 20, (0,), 0), *more]
+    with contextlib.nullcontext() if is_checked else pytest.raises(Violation, match="cut short"):
+        World(replace(scenario, jobs=[job], faults=faults, heal_at=60)).play()

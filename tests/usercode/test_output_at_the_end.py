@@ -10,6 +10,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -36,6 +37,21 @@ def test_an_exit_handler_is_refused_whatever_it_writes_with(one_worker, tmp_path
     with pytest.raises(treefold.JobError, match="to run at exit"):
         one_worker.map_reduce(fn, max, range(2))
     assert os.listdir(tmp_path) == ["draft"]
+
+
+def test_and_one_that_has_nothing_to_write_until_the_last_item(one_worker, tmp_path):
+    @functools.cache
+    def failures():
+        atexit.register(lambda: found and shutil.copyfile(__file__, tmp_path / "report"))
+        return (found := [])
+
+    def fn(shot):
+        failures().extend([shot] * (shot == 3))
+        time.sleep(0.5)  # Each task has one item.
+        return shot
+
+    with pytest.raises(treefold.JobError, match="to run at exit"):
+        one_worker.map_reduce(fn, max, range(4), scratch=[failures])
 
 
 LIBRARY = """

@@ -150,14 +150,18 @@ def refuse_writers(left_open: Descriptors, ignored: IgnoredFiles) -> None:
         )
 
 
-def _those_that_write_when_tried(ignored: IgnoredFiles) -> Iterator[str]:
-    """One may have nothing to write yet. So the user's is tried at ever longer intervals, and a library's always."""
+def users_that_write(ignored: IgnoredFiles, *, is_last: bool) -> Iterator[str]:
+    """One may have nothing to write yet. So it is tried at ever longer intervals, and as the job ends."""
     for key, (handler, tasks) in [*guard.to_try.items()]:
-        if next(tasks) in _TRIED_AFTER:
+        if (count := next(tasks)) in _TRIED_AFTER or (is_last and count):
             if (path := output_of(handler, ignored.matches)) is None:
                 guard.to_try[key] = handler, itertools.repeat(0)
             elif path == A_SERVER or (path and not ignored.matches(path)):
                 yield key[0]
+
+
+def _those_that_write_when_tried(ignored: IgnoredFiles) -> Iterator[str]:
+    yield from users_that_write(ignored, is_last=False)
     for handler in {_name_of(each): each for each in guard.of_libraries}.values():
         if (path := output_of(handler, ignored.matches)) is None:
             guard.of_libraries.pop(handler, None)

@@ -70,7 +70,7 @@ class LeftOpen(Guard):
     def __bool__(self) -> bool:
         self._files = [each for each in self._files if each.is_open()]
         self._pipelines = [each for each in self._pipelines if each.is_pending()]
-        return bool(self._files or self._pipelines)
+        return bool(self._files or self._pipelines or (self._has_an_exit_handler and exit_handlers.guard.to_try))
 
     def has_a_way_out(self) -> bool:
         """Whether items can write where the kernel counts nothing for now: to a buffer, a map or a server."""
@@ -163,7 +163,9 @@ class LeftOpen(Guard):
                     self._fortrans_units.add(each)
 
     def before_unloading(self) -> None:
-        """A `__del__` needs its globals."""
+        """A `__del__` needs its globals, and so does an exit handler."""
+        for name in exit_handlers.users_that_write(self._ignored, is_last=True) if self._has_an_exit_handler else ():
+            outcome.lost = f"the output of `{name}`, which was to run at exit,"
         if outputs := [each for each in self._buffered if each.is_open()]:
             for each in writing_finalizers(outputs, holders_of(outputs, with_libraries=False)):
                 finalizers.finalize(each)

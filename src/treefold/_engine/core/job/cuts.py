@@ -34,7 +34,11 @@ class Cuts:
         for lost in () if self._is_closed else (each for each in members.values() if not each.answers):
             cut += (items for node, items in [*lost.in_common.items()] if self._has_outlasted(node, lost))
         items = ranges.union(*cut)
-        return items and ranges.subtract(ranges.intersect(items, self._writers.items()), self._stand_ins.among(items))
+        return items and self.written_among(items)
+
+    def written_among(self, items: Ranges) -> Ranges:
+        written = ranges.intersect(items, self._writers.items())
+        return written and ranges.subtract(written, self._stand_ins.among(items))
 
     def _has_outlasted(self, node: NodeId, lost: Member) -> bool:
         other = self._roster.members.get(node)

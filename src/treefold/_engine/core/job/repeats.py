@@ -16,6 +16,7 @@ from treefold._engine.core.job.standing import TERMS, Cause
 from treefold._engine.core.messages import DRIVER, Again, NodeId, Peer, RetryPlan
 from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.timings import ABSENCE_S, BLOCKED_S, NO_NODES_S, OUTAGE_S, PATIENCE_S, RETRY_S, STOP_S
+from treefold._engine.core.tree import Span
 from treefold._errors import JobError
 
 
@@ -65,6 +66,13 @@ class Repeats:
             cut = ranges.intersect(cut, self._roster.done())
             self._map_again(ranges.subtract(cut, in_hand), now)
         return ranges.union(cut, self._under_way(), *(each.to_map_again for each in self._mending))
+
+    def has_whole_files(self, run: Span) -> bool:
+        """As its value reaches the caller of `imap`. Since that was sent, its node may have lost the items."""
+        if not (written := self._cuts.written_among([run])):
+            return True
+        unsafe = ranges.union(self.unmended(), self._under_way(), ranges.subtract(written, self._roster.done()))
+        return not ranges.intersect(written, unsafe)
 
     def _under_way(self) -> Ranges:
         """The finished, undelivered items that a node that answers may be mapping again, other than as a probe."""
