@@ -22,5 +22,4 @@ One pass now hashes the inputs twice. Seconds a step, as medians of nine, for fo
 
 **A wrong guess.** Nested sums seemed to need only the removal of a condition. With a captured tensor that is no leaf, the inner sum's node also leads to leaves that it has only so as to refuse them, and the outer sum refused those.
 
-**Still open,** with no fix tried. A hook on a tensor that items share through a cache runs for each item: torch's nodes do not show their tensors' hooks, and to refuse every shared node would refuse autocast's cached weights.
-A leaf that only a package holds is still [missed by `autograd.grad`](lost-graphs.md): to find it in the caller takes a search of all its objects.
+**Later.** [A hook on a shared tensor](bugs/hook-on-a-shared-tensor-ran-for-each-item.md) and [a leaf that only a package holds](bugs/gradient-lacked-a-term-for-a-packages-leaf.md) are refused, and [only a whole pass runs every node](bugs/gradient-runs-steps-that-nobody-asked-for.md).

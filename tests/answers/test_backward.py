@@ -228,7 +228,7 @@ def test_a_sent_leaf_may_be_collected_at_any_moment():
             del cycle
             gc.set_threshold(gc.get_count()[0] + allocations)
             gc.enable()
-            assert any(each is held for each in sent._held())
+            assert any(each is held for each in sent.held_among(dict(sent._leaves.items())))
     finally:
         gc.set_threshold(*thresholds)
         gc.enable()

@@ -1,5 +1,6 @@
 """Programs that use more of torch's autograd than `backward()` of a plain sum, each compared with the plain loop."""
 
+import functools
 import gc
 import operator
 import weakref
@@ -27,7 +28,9 @@ def total(request, cluster):
 
 
 def summing(run):
-    return lambda fn: run(fn, operator.add, torch.rand(4, 5, 3, generator=torch.Generator().manual_seed(0)))
+    return lambda fn, count=4: run(
+        fn, operator.add, torch.rand(count, 5, 3, generator=torch.Generator().manual_seed(0))
+    )
 
 
 def parameter(*shape):
@@ -143,6 +146,39 @@ def only_looks_at_a_model_with_a_graph(total, step):
         return total(lambda batch: (batch * v).sum())
 
 
+def asks_about_only_some_leaves(total, step):
+    def misfit(batch):
+        features = (batch.clone().requires_grad_() + unasked).exp()
+        features += 1  # torch cannot take the step of `exp` now.
+        return (features @ w).sum()
+
+    w, unasked = parameter(3), parameter(3)
+    return torch.autograd.grad(total(misfit), w)[0]
+
+
+def asks_about_another_leaf_each_time(total, step):
+    leaves = parameter(3), parameter(5, 1)
+    return torch.autograd.grad(total(lambda batch: (batch * leaves[0] * leaves[1]).sum()), leaves[step])[0]
+
+
+def shares_a_tensor_and_leaks_a_step(total, step):
+    class Leaks(torch.autograd.Function):
+        @staticmethod
+        def forward(node, x):
+            node.output = x.exp()
+            return node.output
+
+        backward = staticmethod(lambda node, seed: seed * node.output)
+
+    def misfit(batch):
+        (hidden := batch * velocity()).register_hook(lambda gradient: gradient.clamp(-1, 1))
+        return Leaks.apply(hidden).sum()
+
+    w, velocity = parameter(3), functools.cache(lambda: w.sin())
+    total(misfit).backward()
+    return w.grad
+
+
 IN_A_LOOP = summing(loop)
 
 
@@ -162,6 +198,9 @@ IN_A_LOOP = summing(loop)
         nests_a_sum,
         has_a_step_between_its_tensors,
         only_looks_at_a_model_with_a_graph,
+        asks_about_only_some_leaves,
+        asks_about_another_leaf_each_time,
+        shares_a_tensor_and_leaks_a_step,
     ],
 )
 def test_it_is_the_loops_with_the_same_bits_anywhere(cluster, program):
@@ -211,6 +250,35 @@ def hooks_its_weights_inside(total):
     total(misfit).backward()
 
 
+def hooks_a_shared_tensor(total):
+    @functools.cache
+    def velocity():
+        (inner := w.exp()).register_hook(lambda gradient: gradient.clamp(-1, 1))
+        return 2 * inner
+
+    w = parameter(3)
+    total(lambda batch: (batch * velocity()).sum()).backward()
+
+
+def shares_a_step_between_two_items(total):
+    class Regularize(torch.autograd.Function):
+        forward = staticmethod(lambda node, x: x.clone())
+        backward = staticmethod(lambda node, seed: seed + 1)
+
+    w, velocity = parameter(3), functools.cache(lambda: Regularize.apply(w))
+    total(lambda batch: (batch * velocity()).sum(), 2).backward()
+
+
+def reenters_in_a_nested_sum(total):
+    inner = loop if total is IN_A_LOOP else treefold.map_reduce
+
+    def misfit(row):
+        return (checkpoint(lambda x: x @ block, row.clone().requires_grad_(), use_reentrant=True) * head).sum()
+
+    block, head = parameter(3, 3), parameter(3)
+    total(lambda batch: inner(misfit, operator.add, batch)).backward()
+
+
 def detaches_its_weights_after_the_call(total):
     w = parameter(3)
     loss = total(lambda batch: (batch * w).sum())
@@ -229,6 +297,9 @@ def has_a_batch_of_seeds(total):
         (reenters_for_its_model, "use_reentrant=False"),
         (has_a_step_that_calls_backward, "its weights as inputs"),
         (hooks_its_weights_inside, "has put a hook|changes `w`"),
+        (hooks_a_shared_tensor, "items share a tensor"),
+        (shares_a_step_between_two_items, "items share a tensor"),
+        (reenters_in_a_nested_sum, "use_reentrant=False"),
         (detaches_its_weights_after_the_call, "has changed since the call"),
         (has_a_batch_of_seeds, "vectorize=False"),
     ],

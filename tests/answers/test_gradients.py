@@ -6,6 +6,8 @@ import operator
 import weakref
 
 import pytest
+import whole_programs
+from program_tables import Program
 from serial_loop import loop
 
 import treefold
@@ -133,6 +135,43 @@ def of_an_earlier_result(run):
 )
 def test_nor_by_a_longer_way(program, run):
     assert_right_or_refused(program, run)
+
+
+OF_A_PACKAGE = """
+    # file: site-packages/layers.py
+    import torch
+    w = torch.ones(1, requires_grad=True)
+    def apply(x):
+        return (x * w).sum()
+    # main
+    import torch
+    sys.path.append(os.path.abspath("site-packages"))
+    os.environ["PYTHONPATH"] = sys.path[-1]
+    import layers
+    cluster.close()
+    cluster, v, scale = treefold.Cluster.local(1, 1), *(torch.ones(1, requires_grad=True) for _ in range(2))
+    for loss in (
+        cluster.map_reduce(layers.apply, operator.add, range(4)),
+        cluster.map_reduce(lambda shot: layers.apply(shot * v), operator.add, range(4)),
+        *(cluster.map_reduce(layers.apply, operator.add, range(4), checkpoint="saved") for _ in range(2)),
+        sum(cluster.imap(layers.apply, range(4))),
+        cluster.map_reduce(abs, max, cluster.persist(layers.apply, range(4))),
+    ):
+        with raises(treefold.NotSerializable, "graphs do not travel"):
+            torch.autograd.grad(loss + layers.w.sum(), layers.w)
+    # A leaf that goes with its item is nobody's, so other gradients are as before.
+    constant = cluster.map_reduce(lambda shot: (v * torch.ones(1, requires_grad=True)).sum(), max, range(4))
+    assert torch.autograd.grad(3 * constant * scale, scale) == (3,)
+    assert torch.autograd.grad(2 * v, [v, scale], allow_unused=True) == (2, None)
+    with raises(RuntimeError, "allow_unused"):
+        torch.autograd.grad(2 * v, [v, scale])
+    (2 * v * scale).backward(inputs=[v])
+    assert (v.grad, scale.grad) == (2, None)
+"""
+
+
+def test_nor_for_a_leaf_that_only_a_package_holds(tmp_path):
+    whole_programs.run(Program(OF_A_PACKAGE), tmp_path)
 
 
 def test_a_result_may_go_into_the_next_call(cluster):

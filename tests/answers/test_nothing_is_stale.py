@@ -317,6 +317,25 @@ def test_a_map_that_setup_reaches_is_not_copied(tmp_path):
     run(Program(LARGE_MAP), tmp_path)
 
 
+MAP_OF_A_METHOD = """
+    # needs: torch
+    import psutil, torch
+    writer, got = np.memmap("survey", "u1", "w+", shape=1 << 30), []
+    survey = np.memmap("survey", "u1", "r")
+    class Shots:
+        def read(self, shot):
+            return torch.tensor(survey[shot]).item(), os.getpid()
+    for writer[0] in 1, 2:
+        got += [cluster.map_reduce(Shots().read, max, [0]) for _ in range(2)]
+    assert [value for value, _ in got] == [1, 1, 2, 2] and got[0] == got[1] and got[1][1] != got[2][1], got
+    assert sum(each.rss for each in psutil.Process().memory_maps() if each.path.endswith("/survey")) < 1 << 28
+"""
+
+
+def test_a_map_that_a_method_names_is_not_read_and_a_write_to_it_gets_new_workers(tmp_path):
+    run(Program(MAP_OF_A_METHOD), tmp_path)
+
+
 SWEEP = """
     # needs: torch
     # file: survey.py

@@ -3,6 +3,7 @@
 import operator
 
 import numpy as np
+import pytest
 from program_tables import table
 
 import treefold
@@ -27,6 +28,15 @@ IN_VALUES = {
             return {"odd": flat[1::2], "flat": flat, "tiny": [np.ones(1) for _ in range(20)], "last": flat[-1:]}
         def op(total, part):
             total["flat"] += part["flat"]
+            return total
+        options = {"check_op": CHECK}
+    """,
+    "views that use little of the memory between them": """
+        def fn(shot):
+            image = np.full((300, 300), shot)
+            return {"line": image[7], "well": image[:, 9], "corner": image[-1, -2:]}
+        def op(total, part):
+            total["line"] += part["line"]
             return total
         options = {"check_op": CHECK}
     """,
@@ -111,6 +121,18 @@ def test_an_op_that_adds_to_each_view_needs_copies(check, program):
 @table(BESIDE_GAPS)
 def test_an_array_in_anothers_gaps_has_its_own_elements(check, program):
     check.same(program)
+
+
+@pytest.mark.parametrize(("op", "is_captured"), [(operator.or_, False), (lambda a, b: {**b, **a}, True)])
+def test_cuttings_that_nothing_writes_through_leave_their_array_behind(op, is_captured):
+    def fn(shot):
+        image = model if is_captured else model + shot
+        return {shot: (image[shot], image[:, shot])}
+
+    model = np.ones((1000, 1000))
+    with treefold.Cluster.local(1, 1) as cluster:
+        for run in (treefold.serial_map_reduce, cluster.map_reduce):
+            assert not any(np.shares_memory(*each) for each in run(fn, op, range(4), check_op=False).values())
 
 
 def test_only_an_arrays_own_elements_decide_its_blocks():

@@ -7,6 +7,7 @@ import decimal
 import enum
 import fractions
 import json
+import operator
 import os
 import pathlib
 import shutil
@@ -207,6 +208,23 @@ def test_views_of_one_array_come_back_as_views(tmp_path):
     got[2] += 1
     image += 1
     assert described(got) == described(expected)
+
+
+@pytest.mark.parametrize("kind", [set, frozenset])
+def test_a_set_of_numbers_keeps_its_order_and_goes_on_alike(cluster, tmp_path, kind):
+    def fn(shot):
+        return kind({shot * 7 % 8 << 10, 8 + shot * 3 % 8 << 10})
+
+    first, resumed = (cluster.map_reduce(fn, operator.or_, range(8), checkpoint=tmp_path) for _ in range(2))
+    saved = treefold.read_checkpoint(tmp_path).value
+    assert [*first] != [*kind([*first])]
+    assert [*saved] == [*resumed] == [*first] and [*saved | {1 << 20}] == [*first | {1 << 20}]
+
+
+@pytest.mark.parametrize("slots", ["", "01" * 3, "0101" + "00" * 6, "010101" + "02" * 5, "00" * 5 + "010101"])
+def test_slots_that_make_no_sound_table_give_a_plain_set(slots):
+    members = decode(["set", [0, 1, 2], slots], memoryview(b""), loaded_class, stand_ins=False)
+    assert all(each in members for each in range(3)) and len(members) == 3 and 8 not in members
 
 
 @pytest.mark.parametrize("name", ["float16", "bfloat16"])

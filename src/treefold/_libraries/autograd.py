@@ -2,6 +2,7 @@
 
 `torch.autograd.grad` runs only the nodes that lead to the tensors that it is asked about. So a cut leads to each leaf
 that it may have come from: those in its own value, and those that this process has pickled and still holds.
+One that came from any other leaf that lasts, such as a library's, is run whatever torch is asked about.
 `_shipping/call/gradients` replaces the cuts in a sum.
 """
 
@@ -30,12 +31,13 @@ class _SentLeaves:
     def junction(self) -> Any:
         """Cuts share one, since each item may have a leaf."""
         if (known := self._junction and self._junction()) is None:
-            self._junction = weakref.ref(known := junction_of(self._held()))
+            # Not those that only older cuts hold, or each call's result would keep all earlier models alive.
+            leaves = dict(self._leaves.items())  # One may be collected between its key and its look-up.
+            self._junction = weakref.ref(known := junction_of(self.held_among(leaves)))
         return known
 
-    def _held(self) -> list[Any]:
-        """Not those that only older cuts hold, or each call's result would keep all earlier models alive."""
-        leaves = dict(self._leaves.items())  # One may be collected between its key and its look-up.
+    def held_among(self, leaves: dict[int, Any]) -> list[Any]:
+        """By more than graphs and that dict."""
         leaves[0] = sys.modules["torch"].zeros((), requires_grad=True)  # Nothing else holds this one.
         graph = junction_of([*leaves.values()])  # In some releases, a tensor's graphs have one reference to it.
         counts = {key: self.other_references(leaves, key) for key in leaves}
@@ -44,6 +46,7 @@ class _SentLeaves:
 
 
 sent_leaves = _SentLeaves()
+received_leaves = weakref.WeakValueDictionary[int, Any]()
 met_tensors = contextvars.ContextVar[list[Any] | None]("met_tensors", default=None)
 """While it is set, pickling only lists the tensors."""
 
@@ -92,14 +95,14 @@ def node_of(tensor: Any) -> Any:
         return tensor.grad_fn or torch.autograd.graph.get_gradient_edge(tensor).node
 
 
-def nodes_behind(tensors: Iterable[Any], ends: Iterable[Any] = ()) -> set[Any]:
+def nodes_behind(tensors: Iterable[Any], ends: Iterable[Any] = (), *, with_own: bool = False) -> set[Any]:
     """Those that their gradients flow into, from their own nodes on, as far as the tensors at the `ends`.
 
     With `ends`, it leaves out the inputs that a sum has only so as to refuse them.
     """
     stops = {(node_of(each), each.output_nr) for each in ends}
-    found, pending = set(), [each.grad_fn for each in tensors if each.grad_fn]
-    pending = [node for node in pending if all(node is not stop for stop, _ in stops)]
+    pending = [each.grad_fn for each in tensors if each.grad_fn and all(each.grad_fn is not it for it, _ in stops)]
+    found = {*pending} if with_own else set()
     while pending:
         edges = (outer := pending.pop()).next_functions
         for node, number in edges[: getattr(outer, "saved_inputs", None) if stops else None]:
@@ -114,35 +117,71 @@ def leaves_among(nodes: Iterable[Any]) -> list[Any]:
 
 
 def joined(values: list[Any], backward: Callable[..., Sequence[Any]], inputs: list[Any], saved: Sequence[Any]) -> Any:
-    """Tensors over the memory of `values`. `backward(seeds, saved)` gives the gradients of the first `inputs`.
+    """Tensors over the memory of `values`. `backward(seeds, saved, asked)` gives the gradients of the first `inputs`.
 
     It is called only if some seed is not None. torch raises if a `saved` tensor has changed by then.
+    `asked` says for each input whether this pass needs its gradient.
     """
     with recording():
         return _joining_function().apply((values, backward, saved), *inputs)
 
 
+def new_leaf() -> Any:
+    """One of treefold's own, which is no stranger."""
+    with recording():
+        leaf = sys.modules["torch"].zeros((), device="cpu", requires_grad=True)
+    return received_leaves.setdefault(id(leaf), leaf)
+
+
 def boundary(values: Any, name: str, *sources: Any) -> Any:
     """A captured tensor in a worker, where its graph ends."""
-    anchor = sys.modules["torch"].zeros((), device="cpu", requires_grad=True)
-    (tensor,) = joined([values], functools.partial(_refuse_in_fn, name), [anchor, *sources], ())
+    (tensor,) = joined([values], functools.partial(_refuse_in_fn, name), [anchor := new_leaf(), *sources], ())
     tensor.grad_fn.anchor = anchor
     return tensor
 
 
-def cut(values: Any, *sources: Any) -> Any:
+def cut(values: Any, has_strangers: bool, *sources: Any) -> Any:
     """A tensor over the memory of `values`, whose graph also leads to the `sources`."""
+    sources += (_stranger(),) if has_strangers else ()
     with recording():
         tensor = _cut_function().apply([values], sent_leaves.junction(), *sources)
     tensor.register_hook(_refuse)  # The gradient with respect to the tensor itself runs no node.
     return tensor
 
 
+def comes_from_strangers(tensor: Any) -> bool:
+    """From a leaf that nobody has sent here, and that outlives its graph. The caller may have one in the same place."""
+    others = {id(each): each for each in leaves_among(nodes_behind([tensor])) if id(each) not in received_leaves}
+    return bool(others and sent_leaves.held_among(others))
+
+
+@functools.cache
+def _stranger() -> Any:
+    """It stands for all of those. A pass that asks about any tensor from now on asks about this one too."""
+    autograd, leaf = importlib.import_module("torch.autograd"), new_leaf()
+    del received_leaves[id(leaf)]
+    if not (run := getattr(autograd, "_engine_run_backward", None)):  # Before 2.3
+        return leaf
+
+    @functools.wraps(run)
+    def run_backward(*arguments: Any, **keywords: Any) -> Any:
+        if len(arguments) < 5 or not (inputs := arguments[4]):
+            return run(*arguments, **keywords)
+        allows_unused = keywords.pop("allow_unreachable", all(arguments[5:6]))
+        gradients = run(*arguments[:4], (*inputs, leaf), True, *arguments[6:], **keywords)
+        if not allows_unused and any(each is None for each in gradients[:-1]):
+            raise RuntimeError("A differentiated Tensor appears to not have been used. Set allow_unused=True.")
+        return gradients and gradients[:-1]
+
+    vars(autograd)["_engine_run_backward"] = run_backward
+    return leaf
+
+
 def junction_of(leaves: list[Any]) -> Any:
     """A tensor that leads to them all."""
     torch = importlib.import_module("torch")
     with recording():
-        return _cut_function().apply([torch.zeros((), device="cpu")], torch.zeros((), requires_grad=True), *leaves)
+        return _cut_function().apply([torch.zeros((), device="cpu")], new_leaf(), *leaves)
 
 
 def is_cut(tensor: Any) -> bool:
@@ -171,6 +210,13 @@ def refuse(why: str) -> NoReturn:
         f"this gradient needs the graph of a tensor that came from treefold, and graphs do not travel. {why} "
         "Compute the gradient inside fn and return it. If the tensor is to count as a constant, use its `.detach()`."
     )
+
+
+def _is_asked(edge: tuple[Any, int]) -> bool:
+    try:
+        return edge[0] is not None and bool(sys.modules["torch"]._C._will_engine_execute_node(edge[0]))
+    except RuntimeError:  # So it answers for a leaf that `autograd.grad` was given.
+        return True
 
 
 def _keeps_the_graph() -> bool:
@@ -220,7 +266,7 @@ def _joining_function() -> Any:
         def backward(node: Any, *seeds: Any) -> Any:
             has_seeds = any(each is not None for each in seeds)
             saved = node.saved_tensors if has_seeds else ()
-            gradients = node.differentiate(seeds, saved) if has_seeds else ()
+            gradients = node.differentiate(seeds, saved, [*map(_is_asked, node.next_functions)]) if has_seeds else ()
             if saved and not _keeps_the_graph():  # A list of past losses must not hold each call's inputs.
                 node.differentiate = None
             return None, *gradients, *[None] * (node.count - len(gradients))

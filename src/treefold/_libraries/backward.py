@@ -50,12 +50,9 @@ def is_equal(value: Any, tensor: Any) -> bool:
     return bool(is_alike and sys.modules["torch"].allclose(value, tensor, rtol=0, atol=0, equal_nan=True))
 
 
-def gradients_of(terms: list[Any], seeds: list[Any], tensors: list[Any], others: list[Any]) -> list[Any]:
-    """Each as if the other tensors were constant, or None if no term depends on it.
-
-    It asks about the graph's `others` leaves too, so that every node runs, as in `backward()`.
-    """
-    if not terms:
+def gradients_of(terms: list[Any], seeds: list[Any], tensors: list[Any], asked: list[Any]) -> list[Any]:
+    """Each as if the other tensors were constant. None if no term depends on it, or it is not among those `asked`."""
+    if not (terms and asked):
         return [None] * len(tensors)
     torch, roots = sys.modules["torch"], [each.clone() for each in terms]
     with contextlib.ExitStack() as stack:
@@ -64,13 +61,9 @@ def gradients_of(terms: list[Any], seeds: list[Any], tensors: list[Any], others:
         stack.enter_context(_ending_at(tensors, roots))
         stack.enter_context(_refusing_accumulation(tensors))
         # In the caller's own process the graph may lead into the caller's, which has to stay.
-        gradients = torch.autograd.grad(
-            roots, [*tensors, *others], [*map(seed_of, terms, seeds)], retain_graph=True, allow_unused=True
-        )
-    return [
-        each.contiguous() if each is not None and each.layout is torch.strided else each
-        for each in gradients[: len(tensors)]
-    ]
+        found = torch.autograd.grad(roots, asked, [*map(seed_of, terms, seeds)], retain_graph=True, allow_unused=True)
+    gradients = map(dict(zip(map(id, asked), found, strict=True)).get, map(id, tensors))
+    return [each.contiguous() if each is not None and each.layout is torch.strided else each for each in gradients]
 
 
 def seed_of(term: Any, seed: Any) -> Any:
@@ -82,7 +75,7 @@ def for_one_derivative(gradients: list[Any], sources: list[Any]) -> list[Any]:
     """Under `create_graph`, a second derivative would otherwise lack the items' term."""
     if not is_recording():
         return gradients
-    return [None if each is None else autograd.cut(each.detach(), *sources) for each in gradients]
+    return [None if each is None else autograd.cut(each.detach(), False, *sources) for each in gradients]
 
 
 def not_to_be_asked_about(output: Any) -> Any:
@@ -94,7 +87,7 @@ def not_to_be_asked_about(output: Any) -> Any:
             autograd.refuse("One part of a result cannot be differentiated with respect to another.")
 
     vars(check)["__torch_unserializable__"] = True  # `torch.save` would warn of it.
-    (tensor,) = autograd.joined([output.detach().clone()], lambda seeds, _: seeds, [output], ())
+    (tensor,) = autograd.joined([output.detach().clone()], lambda seeds, *_: seeds, [output], ())
     tensor.register_hook(check)
     return tensor
 

@@ -105,7 +105,8 @@ def reduce_tensor(tensor: Any) -> Any:
 
 
 def reduce_to_a_cut(tensor: Any, *sources: Any) -> Any:
-    return autograd.cut, (tensor.detach(), *sources), vars(tensor) or None, None, None, _set_attributes
+    arguments = tensor.detach(), autograd.comes_from_strangers(tensor), *sources
+    return autograd.cut, arguments, vars(tensor) or None, None, None, _set_attributes
 
 
 def view_of_tensor(tensor: Any) -> gpu_arrays.View | None:
@@ -133,7 +134,10 @@ def _view(memory: Any, place: tuple[Any, ...], kind: Any, dtype: Any, requires_g
 
 
 def _as_kind(tensor: Any, kind: Any, requires_grad: bool) -> Any:
-    return tensor.requires_grad_(requires_grad) if type(tensor) is kind else kind(tensor, requires_grad)
+    tensor = tensor.requires_grad_(requires_grad) if type(tensor) is kind else kind(tensor, requires_grad)
+    if requires_grad:
+        autograd.received_leaves[id(tensor)] = tensor
+    return tensor
 
 
 def _when_ready(tensor: Any) -> Any:
@@ -280,7 +284,8 @@ def plain_copy(tensor: Any, *, frees_graphs: bool) -> Any:
         return None
     if not tensor.requires_grad or autograd.is_under_a_transform(tensor):
         return _when_ready(_when_ready(tensor).clone())
-    return autograd.cut(_when_ready(_when_ready(tensor).detach().clone()), *[tensor] * (not frees_graphs))
+    values = _when_ready(_when_ready(tensor).detach().clone())
+    return autograd.cut(values, frees_graphs and autograd.comes_from_strangers(tensor), *[tensor] * (not frees_graphs))
 
 
 def filled_with_first(tensor: Any) -> Any:

@@ -1,11 +1,13 @@
 """The `fn` of a job that differentiates a sum: one item's share of the gradients of the tensors that it captures."""
 
+import itertools
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from treefold._libraries import autograd
 from treefold._libraries.backward import gradients_of
+from treefold._libraries.shared_steps import mark_users_steps
 from treefold._libraries.torch import has_hooks, is_a_leaf, is_tensor
 from treefold._python.collector import collect
 from treefold._python.containers import summed_kind, take_apart
@@ -13,6 +15,8 @@ from treefold._python.objects import walk
 
 Path = tuple[Any, ...]
 """The keys that lead to a part of a value."""
+Asked = tuple[bool, ...] | None
+"""For each captured tensor, whether its gradient is wanted. None if every step is to run, as in `backward()`."""
 _HIDDEN = "It adds objects whose tensors treefold cannot find."
 _NOT_CAPTURED = "It also depends on a tensor that fn does not capture, such as an item's, a cache's or a library's."
 _HOOKED = "fn or setup has put a hook on a captured tensor, which only the caller can run. Put it on a `.clone()`."
@@ -57,7 +61,7 @@ def parts_of(value: Any, *, is_leafwise: bool, path: Path = ()) -> Iterator[tupl
 def terms_of(value: Any, paths: Any, *, is_leafwise: bool) -> dict[Path, Any]:
     terms = {}
     for path, part in parts_of(value, is_leafwise=is_leafwise):
-        is_hidden = not is_tensor(part) and any(is_tensor(each) and each.requires_grad for each in walk([part]))
+        is_hidden = not is_tensor(part) and _with_gradients(part)
         if is_hidden and any(each[: len(path)] == path for each in paths):
             autograd.refuse(_HIDDEN)
         if path in paths:
@@ -66,18 +70,30 @@ def terms_of(value: Any, paths: Any, *, is_leafwise: bool) -> dict[Path, Any]:
 
 
 def share_of(
-    fn: Callable[[Any], Any], tensors: list[Any], seeds: dict[Path, Any], is_leafwise: bool, item: Any
+    fn: Callable[[Any], Any], tensors: list[Any], seeds: dict[Path, Any], asked: Asked, is_leafwise: bool, item: Any
 ) -> Share:
-    share, others = _share_of(fn(item), tensors, seeds, is_leafwise)
-    # A leaf that fn has made has gone with its graph. Anyone who holds another may ask for its gradient.
-    if any(each() is not None for each in others):
+    share, others, steps = _share_of(fn(item), tensors, seeds, asked, is_leafwise)
+    # What fn has made has gone with its graph. Anyone who holds another leaf may ask for its gradient.
+    if _any_alive(others + steps):
         collect()
-        if any(each() is not None for each in others):
-            autograd.refuse(_NOT_CAPTURED)
+    if _any_alive(others):
+        autograd.refuse(_NOT_CAPTURED)
+    if _any_alive(steps):  # They may only have leaked. A second graph tells, even if this worker gets no other item.
+        mark_users_steps(autograd.nodes_behind(_with_gradients(fn(item)), tensors, with_own=True))
     return share
 
 
-def scalars_share(fn: Callable[[Any], Any], tensors: list[Any], seed: Any, item: Any) -> tuple[Share | None, int]:
+def _any_alive(references: list[Any]) -> bool:
+    return any(each() is not None for each in references)
+
+
+def _with_gradients(value: Any) -> list[Any]:
+    return [each for each in walk([value]) if is_tensor(each) and each.requires_grad]
+
+
+def scalars_share(
+    fn: Callable[[Any], Any], tensors: list[Any], seed: Any, asked: Asked, item: Any
+) -> tuple[Share | None, int]:
     """Before anyone has asked for it. With a count of 1 if it cannot be had."""
     has_returned = False
 
@@ -89,26 +105,30 @@ def scalars_share(fn: Callable[[Any], Any], tensors: list[Any], seed: Any, item:
         return value
 
     try:
-        return share_of(scalar, tensors, {(): seed}, False, item), 0
+        return share_of(scalar, tensors, {(): seed}, asked, False, item), 0
     except Exception:  # The loop would raise that only in `backward`.
         if not has_returned:
             raise
         return None, 1
 
 
-def _share_of(value: Any, tensors: list[Any], seeds: dict[Path, Any], is_leafwise: bool) -> tuple[Share, list[Any]]:
-    """With weak references to the other leaves that it depends on."""
+def _share_of(
+    value: Any, tensors: list[Any], seeds: dict[Path, Any], asked: Asked, is_leafwise: bool
+) -> tuple[Share, list[Any], list[Any]]:
+    """With weak references to the other leaves that it depends on, and to the user's steps in its graph."""
     terms, known = terms_of(value, seeds, is_leafwise=is_leafwise), {*map(id, tensors)}
     roots = {path: term for path, term in terms.items() if is_tensor(term) and term.requires_grad}
-    held = [each for each in walk([value]) if is_tensor(each) and each.requires_grad]
+    held = _with_gradients(value)
     if any(is_a_leaf(each) and id(each) not in known for each in held):
         autograd.refuse(_NOT_CAPTURED)
     if any(map(has_hooks, tensors)):
         autograd.refuse(_HOOKED)
-    others = autograd.leaves_among(autograd.nodes_behind(roots.values(), tensors))
+    nodes = autograd.nodes_behind(roots.values(), tensors, with_own=True)
+    others, steps = autograd.leaves_among(nodes), mark_users_steps(nodes)
+    wanted = [*tensors, *others] if asked is None else [*itertools.compress(tensors, asked)]
     inner = autograd.nodes_behind(held, tensors) if len(held) > 1 else ()
     counts = {path: (1, int(path in roots and term.grad_fn in inner)) for path, term in terms.items()}
-    gradients = gradients_of([*roots.values()], [seeds[path] for path in roots], tensors, others)
+    gradients = gradients_of([*roots.values()], [seeds[path] for path in roots], tensors, wanted)
     gradients = [_Sparse(each) if each is not None and each.is_sparse else each for each in gradients]
     detached = {path: term.detach() if is_tensor(term) else term for path, term in terms.items()}
-    return Share(detached, gradients, counts), [*map(weakref.ref, others)]
+    return Share(detached, gradients, counts), [*map(weakref.ref, others)], steps

@@ -68,6 +68,17 @@ def with_slots(kind: type, members: list[Any], slots: bytes) -> Any:
     return made
 
 
+def with_saved_slots(kind: type, members: list[Any], slots: bytes) -> Any:
+    """Anyone may have written them, under any Python. It is a plain copy unless they make a sound table here."""
+    plain, size = kind(members), len(slots)
+    is_a_table = size >= _SMALL_TABLE and size.bit_count() == 1 and max(slots) <= _REMOVED and 4 * slots.count(0) > size
+    fits = slots.count(_MEMBER) == len(members) == len(plain) > 1
+    if not (is_a_table and fits and _are_numbers(members) and _is_laid_out_as_expected()):
+        return plain
+    made = with_slots(kind, members, slots)
+    return made if all(map(made.__contains__, members)) else plain
+
+
 def copy_of(members: Any) -> Any:
     """A shallow one, in the same order."""
     if slots := slots_to_keep(members):

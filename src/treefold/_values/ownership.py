@@ -9,7 +9,6 @@ if it holds only immutable attributes. In the second case it is *lent*: its attr
 import collections
 import copy
 import functools
-import itertools
 import operator
 import types
 import weakref
@@ -116,6 +115,8 @@ class Ownership:
         self.origins = Origins()
         self.check_keys: Callable[[Any, Any], None] | None = None
         """In a worker. It is shown each item's value before that is copied."""
+        self.only_gathers: Callable[[Any], bool] = lambda value: False
+        """Whether `op` is known to change no part of such a value."""
         self.object_of: Callable[[int, Any], Any] = lambda token, default: default
         """This process's object for a token."""
         self._copied_leaves: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
@@ -220,7 +221,7 @@ class Ownership:
             if sharing.objects or sharing.groups:
                 self.sharings += 1
                 memo.held_twice = sharing.objects
-                memo.views = Views(itertools.chain(*sharing.groups)) or None
+                memo.views = Views(sharing.arrays, keeps_cuttings=not self.only_gathers(value)) or None
         return memo
 
     def with_originals(self, value: Any) -> Any:
@@ -234,7 +235,7 @@ class Ownership:
             return value
         parts = [*reachable(value)]
         junction = junction_of([*self._copied_leaves.values(), *filter(is_a_leaf, parts)])
-        new = {id(each): cut(each, each, junction) for each in filter(has_a_graph, parts)}
+        new = {id(each): cut(each, False, each, junction) for each in filter(has_a_graph, parts)}
         for each in filter(is_a_leaf, parts):
             if (origin := self.origins.of(each)) is not each and are_same(each, origin):
                 new[id(each)] = origin

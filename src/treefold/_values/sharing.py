@@ -20,10 +20,10 @@ _LARGEST_KEPT_BYTES = 1 << 16
 class Sharing:
     def __init__(self, value: Any, widest: int = ANY_WIDTH) -> None:
         """It does not look into collections with more than `widest` entries."""
-        arrays, has_repeats = _survey(value, widest)
+        self.arrays, has_repeats = _survey(value, widest)
         self.objects = _met_twice(value, widest) if has_repeats else {}
         """By their ids."""
-        self.groups = sharing_groups(arrays)
+        self.groups = sharing_groups(self.arrays)
 
     def parts(self) -> list[Any]:
         return [*self.objects.values(), *(each for group in self.groups for each in group)]

@@ -1,12 +1,12 @@
 """Arrays of one value that share memory. They stay together, since an `op` that writes to one changes the others."""
 
 import itertools
-from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 
 from treefold._native.kernels import describe
+from treefold._python.references import other_references_to_attribute
 from treefold._values.arrays import Array
 from treefold._values.forms import extent_of, view_key
 
@@ -14,19 +14,21 @@ _NEIGHBOURS = 64
 _MOST_WORK: Any = 10_000
 _C_CONTIGUOUS = 0x1
 _MOST_SPARSENESS = 16
-"""Views that use less of the memory between them are cuttings from something larger, and become arrays of their own."""
+"""Views that use less of the memory between them are cuttings from something larger."""
 
 
 class Views:
     """Copies of the memory that some of these arrays share. It is false if none do."""
 
-    def __init__(self, arrays: Iterable[Array]) -> None:
+    def __init__(self, arrays: list[Array], *, keeps_cuttings: bool = True) -> None:
+        """Cuttings from what others hold too, such as the model, become arrays of their own in any case."""
         self._places: dict[object, tuple[Array, int]] = {}
         self._groups = sharing_groups([each for each in arrays if each.size and not each.dtype.hasobject])
         for group in self._groups:  # They are kept, and so their addresses.
             extents = [*map(extent_of, group)]
             start, stop = extents[0][0], max(high for _, high, _ in extents)
-            if stop - start <= _MOST_SPARSENESS * sum(each.nbytes for each in group):
+            is_dense = stop - start <= _MOST_SPARSENESS * sum(each.nbytes for each in group)
+            if is_dense or (keeps_cuttings and _have_their_base_alone(group[0], arrays)):
                 memory = np.zeros(stop - start, np.uint8)
                 for array, (_, _, first) in zip(group, extents, strict=True):
                     self._places[view_key(array)] = memory, first - start
@@ -42,6 +44,11 @@ class Views:
 
     def copy_of(self, array: Array) -> Any:
         return (place := self.place_of(array)) and np.ndarray(*place)
+
+
+def _have_their_base_alone(first: Array, arrays: list[Array]) -> bool:
+    """Then the loop keeps all of that memory for this one value too."""
+    return other_references_to_attribute(first, "base") < len({id(each) for each in arrays if each.base is first.base})
 
 
 def sharing_groups(arrays: list[Array]) -> list[list[Array]]:

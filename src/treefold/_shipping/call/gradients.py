@@ -28,9 +28,10 @@ from treefold._libraries.backward import (
     with_flags,
     without_hooks,
 )
+from treefold._libraries.shared_steps import follow_hooks
 from treefold._libraries.torch import can_take_gradients, has_a_graph, is_tensor, under
 from treefold._ops.initial import NO_INITIAL
-from treefold._ops.item_gradients import Path, Share, parts_of, scalars_share, share_of, summed, terms_of
+from treefold._ops.item_gradients import Asked, Path, Share, parts_of, scalars_share, share_of, summed, terms_of
 from treefold._ops.plan import OpPlan
 from treefold._python.containers import replace_leaves
 from treefold._python.iterators import STORED
@@ -47,8 +48,8 @@ Run = Callable[[Any, Any, Any, Any], Result]
 """A call with `fn`, `op`, the items and the options."""
 _NEAREST_OBJECTS = 20_000
 _IN_THE_WAY = ("on_error", "out", "ranks_per_worker")
-_last_seeds = weakref.WeakKeyDictionary[Any, tuple[Any, bool]]()
-"""By the code of `fn`: the last seed of a scalar result, and whether the next call is to count on that."""
+_last_seeds = weakref.WeakKeyDictionary[Any, tuple[Any, Asked, bool]]()
+"""By the code of `fn`: a scalar result's last seed, what was asked, and whether the next call is to count on those."""
 
 
 def tensors_to_differentiate(fn: Any, op: Any, options: Mapping[str, Any]) -> dict[Any, str]:
@@ -93,10 +94,11 @@ def differentiable_sum(
         options = {**options, "costs": [*costs]}
     total = _Sum(run, tensors, fn, rows, options, is_leafwise=op is add, is_held=is_held)
     is_plain = len(rows) and options.get("checkpoint") is None and total.initial is NO_INITIAL
-    seed, is_expected = _last_seeds.get(code := _code_of(fn), (None, False))
-    _last_seeds[code] = seed, False
+    seed, asked, is_expected = _last_seeds.get(code := _code_of(fn), (None, None, False))
+    _last_seeds[code] = seed, asked, False
+    follow_hooks()  # A serial call may fill a cache here.
     with autograd.captured.travelling(tensors):
-        if is_expected and is_plain and (result := total.in_one_pass(seed)) is not None:
+        if is_expected and is_plain and (result := total.in_one_pass(seed, asked)) is not None:
             return cast(Result, result)
         result = run(fn, op, items if type(items) in STORED or is_nested else rows, options)
     return cast(Result, total.in_place_of(result)) if len(rows) else result
@@ -120,16 +122,16 @@ class _Sum:
         self._options = {name: each for name, each in options.items() if name not in ("checkpoint", "same_inputs")}
         self._options |= {"initial": NO_INITIAL, "check_op": False}
         self._settings, self._inputs = settings_now(), (fn, None if is_held else rows)
-        self._ahead: tuple[Any, Share] | None = None
-        """The seed that one pass has assumed, and what it gave."""
+        self._ahead: tuple[Any, Asked, Share] | None = None
+        """What one pass has assumed, and what it gave."""
 
-    def in_one_pass(self, seed: Any) -> Any:
+    def in_one_pass(self, seed: Any, asked: Asked) -> Any:
         """None if some item's value is no scalar, or has no gradient that can be had."""
         with without_hooks(self._tensors):
-            share, misses = self._map(functools.partial(scalars_share, self._fn, self._tensors, seed), "{}")
+            share, misses = self._map(functools.partial(scalars_share, self._fn, self._tensors, seed, asked), "{}")
         if misses or all(each is None for each in share.gradients):
             return None
-        self._ahead = seed, share
+        self._ahead = seed, asked, share
         return self._joined(share.terms, [])[0]
 
     def in_place_of(self, result: Any) -> Any:
@@ -154,31 +156,32 @@ class _Sum:
         starts = terms_of(initial, values, is_leafwise=self._is_leafwise)
         self._starts = {path: each.detach().clone() if is_tensor(each) else each for path, each in starts.items()}
         self._live_starts = {path: each for path, each in starts.items() if is_tensor(each) and each.requires_grad}
-        inputs = [*self._tensors, *self._live_starts.values()]
+        inputs = [*self._tensors, *self._live_starts.values(), autograd.new_leaf()]  # Only a whole pass needs that.
         return autograd.joined([*values.values()], self._backward, [*inputs, *others], inputs)
 
-    def _backward(self, given: Sequence[Any], saved: Sequence[Any]) -> list[Any]:
+    def _backward(self, given: Sequence[Any], saved: Sequence[Any], is_asked: Sequence[bool]) -> list[Any]:
+        asked = None if is_asked[len(saved) - 1] else (*is_asked[: len(self._tensors)],)
         seeds = {path: each for path, each in zip(self._values, given, strict=True) if each is not None}
         sent = {path: plain_seed(each) for path, each in seeds.items()}
         # The forward pass has fixed the graph. The caller's own graph runs the hooks, on the whole gradient.
         frozen = (each for each, flag in self._flags.items() if not flag)
         with with_flags(self._flags), without_hooks([*self._tensors, *frozen]):
-            gradients = summed(self._share_for(sent).gradients)
+            gradients = summed(self._share_for(sent, asked).gradients)
         if (seed := sent.get(())) is not None and seed.ndim == 0 and seed.is_floating_point():
-            last, _ = _last_seeds.get(code := _code_of(self._fn), (None, False))
-            _last_seeds[code] = seed.clone(), last is None or is_equal(last, seed)
+            last, last_asked, _ = _last_seeds.get(code := _code_of(self._fn), (None, None, False))
+            _last_seeds[code] = seed.clone(), asked, last is None or (is_equal(last, seed) and last_asked == asked)
         gradients += (seed_of(each, seeds[at]) if at in seeds else None for at, each in self._live_starts.items())
         return for_one_derivative(gradients, [*saved, *seeds.values()])
 
-    def _share_for(self, seeds: dict[Path, Any]) -> Share:
+    def _share_for(self, seeds: dict[Path, Any], asked: Asked) -> Share:
         """A backward step need not be linear, and may round or overflow. So no gradient is scaled afterwards."""
         if _state_of(self._inputs)[0] != self._digest:
             raise _changed("something that fn captures, or an item, has changed since the call")
         ahead, self._ahead = self._ahead, None  # Its gradients become the caller's to change.
-        if ahead and is_equal(ahead[0], seeds[()]):
-            return ahead[1]
+        if ahead and is_equal(ahead[0], seeds[()]) and ahead[1] in (None, asked):
+            return ahead[2]
         with under(self._settings), autograd.captured.travelling(self._names):
-            fn = functools.partial(share_of, self._fn, self._tensors, seeds, self._is_leafwise)
+            fn = functools.partial(share_of, self._fn, self._tensors, seeds, asked, self._is_leafwise)
             share: Share = self._map(fn, "gradient of {}")
         self._check(share, seeds)
         return share

@@ -72,7 +72,7 @@ class LiveRecipe:
 
     def _follow(self, code: dict[Name, Any], read: Callable[[Any, Any], Any] | None) -> None:
         if code:
-            stamp = Stamp(*code.values(), read=read)
+            stamp = Stamp(*code.values(), read=read, reads_maps=True)
             self._followed, self._look_ups = [*self._followed, (code, stamp.state)], self._look_ups | stamp.look_ups
 
     def rewrites_files(self) -> bool:
@@ -84,7 +84,7 @@ class LiveRecipe:
         One may keep what it computes from those, as a cached property or a kernel does. One that was built again after
         a loss would compute it anew, so a result would mix the old and the new.
         """
-        found = (changes(state, Stamp(*_as_reloaded(code).values()).state) for code, state in self._followed)
+        found = (changes(old, Stamp(*_as_reloaded(it).values(), reads_maps=True).state) for it, old in self._followed)
         if changed := next(filter(None, found), ""):
             raise InputChanged(
                 f"{changed} changed after {name}, and code in its live values reads that. A value may "

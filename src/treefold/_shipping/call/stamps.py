@@ -43,9 +43,16 @@ class Stamp:
     """Of some code, with the globals, classes and environment variables in its reach."""
 
     def __init__(
-        self, *code: Any, hashed: HashedArrays | None = None, read: Callable[[Owner, Any], Any] | None = None
+        self,
+        *code: Any,
+        hashed: HashedArrays | None = None,
+        read: Callable[[Owner, Any], Any] | None = None,
+        reads_maps: bool = False,
     ) -> None:
-        """Stamps that are taken together may share `hashed`. For `read`, see `Reach.read`."""
+        """Stamps that are taken together may share `hashed`. For `read`, see `Reach.read`.
+
+        Unless it `reads_maps`, a touch of a large map's file changes it.
+        """
         self.state: State = {}
         self.arrays, self.data, self.look_ups = list[Array](), dict[str, Any](), frozenset[str]()
         """`data` are the globals that hold no code. By the `look_ups` it may read a global that `state` lacks."""
@@ -56,6 +63,7 @@ class Stamp:
         self.arrays = shipment.add({"fn": [*code]}, lenient=True, reopens=False).layout.arrays
         reach, digester = shipment.reach, _WithoutEntries(shipment)
         digester.hashed = {} if hashed is None else hashed
+        digester.largest_hashed_map_bytes *= reads_maps
         state: dict[str, Any] = {}
         for owner, name in reach.sent:
             if not (isinstance(owner, type) or is_library_module(owner)):  # Two namespaces may give one label.

@@ -8,7 +8,6 @@ import functools
 import itertools
 import marshal
 import operator
-import os
 import pathlib
 import pickle
 import re
@@ -28,24 +27,22 @@ from treefold._python.mentions import mentions, parts_of_code
 from treefold._python.objects import HEAP_TYPE, walk
 from treefold._python.wrapped_calls import WrappedCall
 from treefold._shipping.pack import hints
-from treefold._shipping.pack.arrays import LARGE_BYTES, extent_of, large_read_only_map
+from treefold._shipping.pack.arrays import LARGE_BYTES, large_read_only_map
 from treefold._shipping.pack.cache_entries import attributes_of, entries_of
 from treefold._shipping.pack.caches import CACHE, recipe_of
 from treefold._shipping.pack.identity import globals_of, module_space
 from treefold._shipping.pack.left_behind import Culprit, reopener_for
-from treefold._shipping.pack.mapped_files import place_in_its_file
+from treefold._shipping.pack.mapped_files import version_in_its_file
 from treefold._shipping.pack.packages import is_importable, is_library_module
 from treefold._shipping.pack.pickling import Pickler, is_library_function
 from treefold._shipping.pack.reach import Reach
 from treefold._shipping.pack.records import is_only_its_dict
-from treefold._system.file_stamps import times_at
 from treefold._values.arrays import Array, memory_order
 
 DIGEST_BYTES = 16
 _LITERALS = frozenset({type(None), bool, int, float, complex, str, bytes})
 _NUMBERS = frozenset({bool, int, float})
 _WITHOUT_REFERENCES = 2  # Later versions of marshal also write which objects are shared or interned.
-_LARGEST_HASHED_MAP_BYTES = 8 << 30
 _NO_PART_OF_A_CLASS = frozenset(
     {"__dict__", "__doc__", "__firstlineno__", "__slotnames__", "__weakref__", "_abc_impl"}
     | {"__annotate__", "__annotate_func__", "__annotations_cache__"}
@@ -66,6 +63,9 @@ class _Shipment(typing.Protocol):
 
 
 class Digester:
+    largest_hashed_map_bytes = 8 << 30
+    """A larger one counts by its file's times, so a touch changes its digest."""
+
     def __init__(self, shipment: _Shipment) -> None:
         self._shipment, self._pickler = shipment, Pickler()
         self._known: _Labels = {}
@@ -166,7 +166,8 @@ class Digester:
     def _open(self, obj: Any, seen: _Labels, outer: _Labels) -> tuple[str, Any]:
         kind: Any = type(obj)
         if kind is np.ndarray and not obj.dtype.hasobject:
-            return "array", (_text_of(obj.dtype), str((obj.shape, obj.strides)), _content(obj))
+            content = _content(obj, self.largest_hashed_map_bytes)
+            return "array", (_text_of(obj.dtype), str((obj.shape, obj.strides)), content)
         if kind is dict:
             return "dict", (tuple(obj), tuple(obj.values()))
         if issubclass(kind, np.generic) and kind is obj.dtype.type and not obj.dtype.hasobject:
@@ -316,14 +317,12 @@ def _without_padding(array: Array) -> Array:
     return np.asarray(array.reshape(-1).view(np.uint8).reshape(-1, len(mask)) & mask)
 
 
-def _content(array: Array) -> bytes:
+def _content(array: Array, largest_hashed_map_bytes: int = 0) -> bytes:
     if array.flags.c_contiguous and array.nbytes < LARGE_BYTES:
         return blake3(_without_padding(array).tobytes()).digest()
-    if (whole := large_read_only_map(array)) and len(whole) > _LARGEST_HASHED_MAP_BYTES:
-        with contextlib.suppress(ValueError):
-            path, address = place_in_its_file(whole)
-            if times := times_at(path):
-                return os.fsencode(f"{os.fsdecode(path)} {times} {extent_of(array)[2] - address}")
+    whole = large_read_only_map(array)
+    if whole and len(whole) > largest_hashed_map_bytes and (version := version_in_its_file(array, whole)):
+        return version
     array = array[(*(slice(None if step else 1) for step in array.strides), ...)]  # A broadcast repeats its data.
     hasher = blake3(max_threads=blake3.AUTO if array.nbytes > 64 * LARGE_BYTES else 1)
     for piece in _pieces(array.transpose(order) if (order := memory_order(array)) else array):

@@ -17,7 +17,7 @@ from treefold._shipping.pack.file_versions import FileVersions
 from treefold._shipping.pack.packet import Payload
 from treefold._shipping.pack.pickling import DeferredCall, receive
 from treefold._shipping.pack.question import BulkQuestion, Question, new_token
-from treefold._system.file_stamps import is_in_memory, opened, stamp_of, with_any_ctime
+from treefold._system.file_stamps import is_in_memory, opened, stamp_of, times_of, with_any_ctime
 from treefold._system.memory_maps import MemoryMap, memory_maps
 from treefold._values.arrays import Array
 
@@ -82,8 +82,7 @@ class MappedFiles:
                 return None
             is_written = watch_writes(descriptor, whole)
             stamp = stamp_of(status := os.fstat(descriptor))
-        tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds.
-        time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
+        _outwait_its_tick(status)
         stamps = self._stamps_on_nodes(path, not is_too_large)
         # If no node answers and a copy would fit on none, the proof is left to the workers, which repeat it anyway.
         if stamps != {stamp} and (stamps or not is_too_large):
@@ -94,6 +93,23 @@ class MappedFiles:
         self._by_address[address := _address(whole)] = whole, path
         self._watches[address] = is_written
         return DeferredCall(map_again, path, stamp, line.offset, len(whole), address), address
+
+
+def _outwait_its_tick(status: os.stat_result) -> None:
+    tick_s = _CLOCK_TICK_S + status.st_ctime.is_integer()  # Lustre keeps whole seconds.
+    time.sleep(min(max(status.st_ctime + tick_s - time.time(), 0), tick_s))
+
+
+def version_in_its_file(array: Array, whole: mmap.mmap) -> bytes:
+    """Its path, its place and times that any later write will move. Empty if only its bytes can tell."""
+    with contextlib.suppress(OSError, ValueError):
+        path, address = place_in_its_file(whole)
+        with opened(path) as descriptor:
+            if not is_in_memory(status := os.fstat(descriptor)):
+                _outwait_its_tick(status)
+                watch_writes(descriptor, whole)
+                return os.fsencode(f"{os.fsdecode(path)} {times_of(status)} {extent_of(array)[2] - address}")
+    return b""
 
 
 def watch_writes(descriptor: int, whole: mmap.mmap) -> Callable[[], bool]:

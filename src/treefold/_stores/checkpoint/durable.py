@@ -25,13 +25,14 @@ from numpy.lib.format import descr_to_dtype, dtype_to_descr
 
 from treefold._errors import NotSerializable
 from treefold._libraries import savable
-from treefold._libraries.autograd import cut
+from treefold._libraries.autograd import comes_from_strangers, cut
 from treefold._libraries.data_frames import pandas_managers, shared_blocks, with_shared_blocks
 from treefold._libraries.tensor_bits import bits_of, tensor_of_bits
 from treefold._libraries.torch import has_a_graph, is_tensor, numbers_of, numpy_type, tensor_over
 from treefold._python.containers import attributes
 from treefold._python.objects import shows_all_its_state
 from treefold._python.reductions import fill, reduction_of
+from treefold._python.set_order import slots_to_keep, with_saved_slots
 from treefold._shipping.pack.arrays import extent_of
 from treefold._shipping.pack.identity import globals_of
 from treefold._shipping.pack.kept_hashes import hashes_from, recipes_to_save
@@ -74,7 +75,7 @@ _CHANGEABLE = {"list", "set", *_MAPPINGS, "defaultdict", "array", "tensor", "bit
 _CHANGEABLE |= {"namespace", "object", "view", "cut", "made"}
 """A part with one of these tags is stored once, however often it is referred to."""
 _INSIDE = object()
-_OF_VERSION_2 = {"same", "window", "bits", "str", "cut"}
+_OF_VERSION_2 = {"same", "window", "bits", "str"}
 
 
 def loaded_class(module: str, name: str) -> type | None:
@@ -163,6 +164,9 @@ class Encoded:
             return ["scalar", self._dtype((array := np.asarray(value)).dtype), array.tobytes().hex()]
         if kind in _COLLECTIONS.values():
             self._check_keys(value if kind in (set, frozenset) else ())
+            if kind in (set, frozenset) and (slots := slots_to_keep(value)):
+                self._needs(4)
+                return [kind.__name__, self._forms(enumerate(value)), slots.hex()]
             return [kind.__name__, self._forms(enumerate(value))]
         if kind is Collect:
             return ["collect", self._forms(enumerate(value._values))]
@@ -173,7 +177,8 @@ class Encoded:
         if kind is collections.defaultdict and value.default_factory in _FACTORIES.values():
             return ["defaultdict", *self._entries(value), value.default_factory.__name__]
         if has_a_graph(value) and not vars(value):
-            return ["cut", self._form(value.detach())]
+            self._needs(4 if (has_strangers := comes_from_strangers(value)) else 2)
+            return ["cut", self._form(value.detach()), *[True] * has_strangers]
         if is_tensor(value) and _is_only_numbers(value):
             if (dtype := numpy_type(value)) is None or dtype.isbuiltin == 2:
                 bits, name = bits_of(value)
@@ -345,6 +350,8 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
                 return _FROM_TEXT[tag](text)
             case [tag, list(parts)] if tag in _COLLECTIONS:
                 return _COLLECTIONS[tag](map(key if "set" in tag else build, parts))
+            case ["set" | "frozenset" as tag, list(parts), str(slots)]:
+                return with_saved_slots(_COLLECTIONS[tag], [*map(build, parts)], bytes.fromhex(slots))
             case [tag, keys, values] if tag in _MAPPINGS:
                 return _MAPPINGS[tag](entries(keys, values))
             case ["array", *array]:
@@ -353,8 +360,8 @@ def decode(tree: Any, arrays: memoryview, find_class: FindClass, *, stand_ins: b
                 return np.ndarray(shape, _dtype_of_text(text), arrays, offset, strides)
             case ["tensor", *array]:
                 return tensor_over(array_of(*array))
-            case ["cut", tensor]:
-                return cut(build(tensor))
+            case ["cut", tensor, *has_strangers]:
+                return cut(build(tensor), any(has_strangers))
             case ["bits", *array, name]:
                 return tensor_of_bits(array_of(*array), name)
             case ["window", text, shape, has_nan, cell, boxes]:

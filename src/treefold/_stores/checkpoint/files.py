@@ -19,7 +19,7 @@ from treefold._values.arrays import ALIGNMENT, Array, aligned
 
 Place = Path | Bucket
 VERSION = 1
-VALUES_VERSION = 3
+VALUES_VERSION = 4
 """A value has the lowest that has all its forms."""
 FIRST_LINE = b"treefold checkpoint %d\n" % VERSION
 _CHECKSUM_BYTES = 65

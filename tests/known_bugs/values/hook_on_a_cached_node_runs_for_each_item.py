@@ -1,4 +1,4 @@
-"""EXPECTED: the loop's gradient. A hook clips that of a tensor which all items share. The control has no hook."""
+"""EXPECTED: the loop's gradient. A hook on a node that all items share clips it. The control has no hook."""
 
 import functools
 import operator
@@ -14,7 +14,7 @@ def gradient(run):
     def velocity():
         shared = weights.exp()
         if "--control" not in sys.argv:
-            shared.register_hook(lambda gradient: gradient.clamp(-1, 1))
+            shared.grad_fn.register_prehook(lambda seeds: (seeds[0].clamp(-1, 1),))
         return shared
 
     weights = torch.zeros(1, requires_grad=True)
