@@ -17,3 +17,6 @@ New workers for every call were tried too. A small call that imports pandas then
 **Cost.** A loop that rewrites a file which its items open gets new workers in each round, and those compile their kernels again. So does one whose worker reads 10,000 files. A new worker was earlier measured at 0.4 s for a call of 0.03 s. A job that shares such a worker loads again. The timed cases were not run.
 
 **Test.** `tests/usercode/test_files_that_libraries_keep.py`.
+
+**Later.** `os.open` counts too, through the wrapper that the lease already has. So does a library's open of a missing file, unless that has come by the task's end, as a compiled kernel does. It costs such an open a few microseconds.
+Compiled code is left. Only a tracer sees its opens, and a pure `fn` is to have none. The kernel's count of bytes read would show that there were some, but then every job that uses HDF5 would get new workers, as in the attempt above. So is `os.path.exists`, since a wrapper of `os.stat` would lie under every import.

@@ -9,3 +9,4 @@ Found by an independent model tester at 90993cce. A leftover work folder made `o
 - **Cost.** A round whose item found no old warning file to remove starts afresh once a later round has written one.
 - **Limit.** A task that fails to make a folder and then looks at it cannot be told from `mkdir -p`, even if its value depends on the failure.
 - **Tests.** The first two of `tests/checkpoints/test_hidden_inputs.py`.
+- **Later.** A run confirmed that limit: 63 for 64 (`tests/known_bugs/checkpoints/obstacle_that_is_looked_at_resumes_stale.py`). The item makes the very calls of `makedirs(exist_ok=True)`, which has to resume (`test_a_folder_that_a_task_only_makes_sure_of_is_no_input`), so no tracer can serve both.

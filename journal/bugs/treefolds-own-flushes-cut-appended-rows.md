@@ -10,6 +10,8 @@ The search found a second case. The guards around a module's import and around a
 
 **Fix.** Text is flushed first. A guard's flush leaves half a record in its buffer, unless the guarded code has added to it.
 
-**Not mended.** A file that was opened with `buffering=` has no such buffer, so a guard still flushes its half line.
+**Not mended at first.** A file that was opened with `buffering=` has no such buffer, so a guard still flushes its half line.
 
 **Test.** `tests/usercode/test_whole_records.py`: `test_the_flush_after_a_task_cuts_no_row` and `test_nor_does_a_guard_in_the_middle_of_a_record`. A rival appends after every write, so the old code fails each time.
+
+**Later.** A file with `buffering=` gets the same buffer, unless that is 0, and a line-buffered one still goes out by lines. Its bytes can go out later than its size asks.

@@ -43,6 +43,55 @@ PROGRAMS = {
         importlib.reload(picks)
     assert cluster.map_reduce(picks.limit, max, range(2)) == 8000
     """,
+    "a package of the user's that is installed again": """
+    # file: site-packages/picks.py
+    import csv
+    csv.field_size_limit(4000)
+    limit = lambda shot: csv.field_size_limit()
+    # file: site-packages/picks-1.dist-info/direct_url.json
+    {"dir_info": {}}
+    # main
+    pathlib.Path("site-packages/picks-1.dist-info/RECORD").write_text("picks.py,,")
+    pathlib.Path("site-packages/picks-1.dist-info/METADATA").write_text("Name: picks\\nVersion: 1")
+    sys.path.append(os.path.abspath("site-packages"))
+    import picks
+    imported_at = os.stat(picks.__file__).st_ctime_ns
+    edit(picks.__file__, "4000", "1000")
+    while os.stat(picks.__file__).st_ctime_ns == imported_at:
+        os.utime(picks.__file__)
+    with raises(treefold.InputChanged, "Reload the module"):
+        cluster.map_reduce(picks.limit, max, range(2))
+    assert cluster.map_reduce(importlib.reload(picks).limit, max, range(2)) == 1000
+    """,
+    "a module with a loader of its own": """
+    # file: picks.py
+    import csv
+    csv.field_size_limit(4000)
+    limit = lambda shot: csv.field_size_limit()
+    # main
+    class Loader(importlib.machinery.SourceFileLoader):
+        get_code = lambda self, name: self.source_to_code(self.get_data(self.path), self.path)
+    spec = importlib.util.spec_from_loader("picks", Loader("picks", os.path.abspath("picks.py")))
+    spec.loader.exec_module(picks := sys.modules.setdefault("picks", importlib.util.module_from_spec(spec)))
+    edit("picks.py", "4000)\\nlimit = lambda shot:", "1000)\\nlimit = lambda shot: 0 +")
+    with raises(treefold.InputChanged, "Reload the module"):
+        cluster.map_reduce(picks.limit, max, range(2))
+    """,
+    "an edited reference file system": """
+    # needs: fsspec
+    import fsspec
+    pathlib.Path("references.json").write_text('{"gain": "1", "old": "0"}')
+    system = fsspec.filesystem("reference", fo="references.json")
+    system.pipe("gain", b"20"), system.rm("old")
+    assert cluster.map_reduce(lambda _: (system.cat("gain"), system.find("")), max, [0]) == (b"20", ["gain"])
+    """,
+    "a live value's iterator that hides its place": """
+    for make in (np.nditer, lambda array: array.flat):
+        with raises(treefold.ImpureFunction, "nothing would show that a call has advanced it"):
+            cluster.persist(lambda shot: {"samples": make(np.ones(3))}, [0], live=True)
+    held = cluster.persist(lambda shot: (open(__file__), iter([1]), itertools.count()), [0], live=True)
+    assert cluster.map_reduce(len, max, held) == 3
+    """,
     "preferred origins": EVENTS
     + """
     assert cluster.map_reduce(depth, operator.add, events) == 30

@@ -523,6 +523,16 @@ def test_a_file_that_the_script_updates_through_a_map(run, tmp_path):
     assert run(body) == (16, 224)
 
 
+def test_and_one_that_another_process_does(run, tmp_path):
+    body = """
+        print(treefold.map_reduce(lambda i: int(np.fromfile("model", "u1")[0]), op, range(16), checkpoint="saved"))
+        sys.exit()
+    """
+    model = np.memmap(tmp_path / "model", "u1", "w+", shape=1)
+    for model[0] in (1, 7):
+        assert run(body) == (16 * int(model[0]),)
+
+
 @pytest.mark.skipif(os.geteuid() or not shutil.which("setpriv"), reason="only root can change its groups")
 @pytest.mark.parametrize("use", ["open('shots/gain0').read()", "open('shots/out', 'w').write('x')"])
 def test_items_that_failed_for_want_of_rights_are_mapped_again_with_them(tmp_path, use):
@@ -662,9 +672,12 @@ def test_a_library_that_only_a_child_imports(run, tmp_path):
         ("entry_points(group='filters')", 9),
         ("entry_points().select(group='filters')", 0),
         ("[each for each in distributions() if each.name == 'filters']", 0),
+        ("__import__('importlib_metadata').entry_points(group='filters')", 0),
     ],
 )
 def test_a_new_package_counts_if_the_job_could_have_found_it(run, tmp_path, asks, resumed):
+    if "importlib_metadata" in asks:
+        pytest.importorskip("importlib_metadata")
     body = f"from importlib.metadata import distributions, entry_points\nfn = lambda i: 1 + len({asks})"
     site, results = tmp_path / "site-packages", []
     path = os.pathsep.join(filter(None, [str(site), os.environ.get("PYTHONPATH")]))

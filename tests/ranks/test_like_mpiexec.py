@@ -65,6 +65,11 @@ FROM_A_WORLD_OF_ONE = {
     "me": "def init():\n    global me\n    me = comm.rank\ninit()\nfn = lambda shot: me",
     "place": "def make():\n    place = comm.rank\n    return lambda shot: place\nfn = make()",
     "lo": "if comm.rank == 0:\n    lo = 0\nelse:\n    lo = 5\nfn = lambda shot: lo",
+    "is_root": "is_root = False\nif comm.rank == 0:\n    is_root = True\nfn = lambda shot: is_root",
+    "given": "def run(shots, given):\n    global fn\n    fn = lambda shot: given\nrun(4, comm.rank)",
+    "Solver.me": "class Solver:\n    def __init__(self, *, me):\n        self.me = me\n        made.append(self)\n"
+    "made = []\nSolver(me=comm.rank)\nfn = lambda shot: made[0].me",
+    "asked": "asked = getattr(comm, 'Get_rank')()\nfn = lambda shot: asked",
     "rows": "rows = []\nfor row in model[comm.rank :]:\n    rows.append(row)\nfn = lambda shot: sum(rows)",
     "fn": "def fn(shot, rank=comm.rank):\n    return rank",
     "Solver.at": "class Solver:\n    at = comm.rank\nfn = lambda shot: Solver.at",
@@ -99,9 +104,11 @@ def whole():
     return 3 if comm.rank == 0 else None
 
 factor = whole()
+if rank == 0:
+    unit = 1
 
 def fn(shot):
-    return real().reduce(sum(Solver().slab) * weight * size * factor)
+    return real().reduce(sum(Solver().slab) * weight * size * factor * unit)
 """
 
 

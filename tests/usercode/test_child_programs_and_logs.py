@@ -71,3 +71,24 @@ def test_a_filter_that_runs_in_the_caller_has_the_items_context(cluster, write_m
     module.handler.close()
     lines, shots = zip(*(line.split(" ", 1) for line in path.read_text().splitlines()), strict=True)
     assert (lines, sorted(shots)) == ((*"0123",), [str(module.label(shot)) for shot in range(4)])
+
+
+def test_and_the_items_thread_local_data(cluster, write_module, tmp_path):
+    name, path = f"logs_{tmp_path.name}", tmp_path / "shots.log"
+    text = f"""
+        import logging.handlers, threading
+        STATE, log = threading.local(), logging.getLogger(__name__)
+        log.handlers = [handler := logging.handlers.RotatingFileHandler("{path}")]
+        handler.setFormatter(logging.Formatter("%(shot)s"))
+        handler.addFilter(lambda record: vars(record).update(shot=getattr(STATE, "shot", "-")) or True)
+        def shoot(shot):
+            STATE.shot = shot
+            log.error("dead trace")
+            del STATE.shot
+            log.error("done %d", shot)
+            return shot
+    """
+    write_module(f"{name}.py", text)
+    cluster.map_reduce((module := importlib.import_module(name)).shoot, operator.add, range(4))
+    module.handler.close()
+    assert sorted(path.read_text().split()) == [*"----0123"]

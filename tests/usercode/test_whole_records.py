@@ -115,9 +115,9 @@ def test_its_own_program_may(cluster, tmp_path):
     assert (tmp_path / "traces1").read_text() == "abc"
 
 
-def beside_a_rival(path, mode):
+def beside_a_rival(path, mode, buffering=-1):
     """Another writer appends a line after each write that reaches the file."""
-    file = open(path, mode)  # noqa: SIM115
+    file = open(path, mode, buffering)  # noqa: SIM115
     descriptor = file.fileno()
 
     def write(data):
@@ -145,11 +145,11 @@ def test_the_flush_after_a_task_cuts_no_row(one_worker, tmp_path):
         assert lines == {"rival"} | {f"{shot} row {row}" for shot in range(2) for row in rows}
 
 
-@pytest.mark.parametrize("mode", ["a", "ab"])
+@pytest.mark.parametrize(("mode", "buffering"), [("a", -1), ("ab", -1), ("a", 1), ("ab", 1 << 16)])
 @pytest.mark.parametrize("what", ["an import", "a repeat of your cached call"])
-def test_nor_does_a_guard_in_the_middle_of_a_record(one_worker, tmp_path, write_module, mode, what):
+def test_nor_does_a_guard_in_the_middle_of_a_record(one_worker, tmp_path, write_module, mode, buffering, what):
     def append(shot):
-        with beside_a_rival(tmp_path / "records", mode) as file:
+        with beside_a_rival(tmp_path / "records", mode, buffering) as file:
             file.write(head)
             importlib.import_module("late") if what == "an import" else settings()
             file.write(rest)

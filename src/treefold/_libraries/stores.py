@@ -66,6 +66,20 @@ def reduce_memory_system(system: Any) -> Any:
     return NotImplemented
 
 
+def reduce_reference_system(system: Any) -> Any:
+    """Its own pickle has only what it was made from."""
+    if isinstance(references := system.references, dict):
+        return *system.__reduce__(), references, None, None, _set_references
+    if vars(references).get("_items", {}).keys() - {".zmetadata"}:
+        raise pickle.PicklingError("its references have been edited. Call their `flush()` first.")
+    return NotImplemented
+
+
+def _set_references(system: Any, references: dict[str, Any]) -> None:
+    system.references = references
+    system.dircache.clear()
+
+
 def tell_of_partial_writes(module: Any, worker: WorkerFacts) -> None:
     write = module.BatchedCodecPipeline.write
 

@@ -99,3 +99,15 @@ def code_of(iterator: Any) -> set[types.CodeType]:
 def home_of(generator: Any) -> object:
     """The name of its module, until it has ended."""
     return generator.gi_frame and generator.gi_frame.f_globals.get("__name__")
+
+
+def hides_its_place(kind: type) -> bool:
+    """Whether it is a compiled iterator with no pickle, as a generator is.
+
+    Files and cursors are there to be used again, and libraries count their own objects with `itertools`.
+    """
+    maker = next((each for each in kind.__mro__ if "__next__" in vars(each)), None)
+    if not maker or type(vars(maker)["__next__"]) is not types.WrapperDescriptorType or maker.__module__ == "itertools":
+        return False
+    names = {name for each in kind.__mro__[:-1] for name in vars(each)}
+    return names.isdisjoint({"__reduce__", "__reduce_ex__", "__getstate__", "seek", "execute"})

@@ -22,10 +22,24 @@ class Text(NamedTuple):
 
 
 _texts: dict[tuple[str, str | None], Text] = {}
+_changed_at: dict[str, int] = {}
+"""For each other file, its ctime at its import. Only few of those are the user's, and to tell which takes long."""
 
 
 def text_of(spec: ModuleSpec) -> Text | None:
     return _texts.get((spec.name, spec.origin)) if _spec_of(sys.modules.get(spec.name)) is spec else None
+
+
+def may_be_lost(spec: ModuleSpec, *, has_other_functions: bool) -> bool:
+    """Whether the file may no longer have the text of a loaded module, for which nothing else is sure to."""
+    if text := text_of(spec):
+        return has_other_functions and not text.is_sure
+    try:
+        changed_at = os.stat(spec.origin or "").st_ctime_ns
+    except OSError:
+        return False
+    then = _changed_at.get(str(spec.origin))
+    return changed_at != then if then else has_other_functions and changed_at >= STARTED_AT_NS
 
 
 def _spec_of(module: Any) -> Any:
@@ -42,9 +56,11 @@ def _may_be_the_users(spec: Any) -> bool:
 def _get_code_and_text(loader: SourceFileLoader, fullname: str) -> types.CodeType | None:
     """A reload that fails to compile leaves the old text."""
     code = _get_code(loader, fullname)
-    if _may_be_the_users(spec := _spec_of(sys.modules.get(fullname))) and spec.loader is loader:
-        with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError):
+        if _may_be_the_users(spec := _spec_of(sys.modules.get(fullname))) and spec.loader is loader:
             _texts[spec.name, spec.origin] = Text(loader.get_data(spec.origin))
+        elif "-packages/" in str(loader.path):
+            _changed_at[str(loader.path)] = os.stat(loader.path).st_ctime_ns
     return code
 
 

@@ -6,7 +6,7 @@ import mmap
 import os
 
 _libc = ctypes.CDLL(None, use_errno=True)
-_MS_SYNC, _FALLOC_FL_KEEP_SIZE, _MADV_POPULATE_WRITE = 4, 1, 23
+_MS_SYNC, _FALLOC_FL_KEEP_SIZE, _MADV_POPULATE_WRITE, _WAIT_WRITE_AND_WAIT = 4, 1, 23, 7
 
 
 def reserve(descriptor: int | None, offset: int, address: int, length: int) -> None:
@@ -27,6 +27,11 @@ def reserve(descriptor: int | None, offset: int, address: int, length: int) -> N
 def sync(address: int, length: int) -> None:
     if _libc.msync(*_pages(address, length), _MS_SYNC):
         raise _error(ctypes.get_errno())
+
+
+def write_back(descriptor: int) -> None:
+    """A file's times move only at the first write to a clean page. Unlike `fsync`, it costs nothing if all are."""
+    _libc.sync_file_range(descriptor, ctypes.c_int64(0), ctypes.c_int64(0), _WAIT_WRITE_AND_WAIT)
 
 
 def _pages(address: int, length: int) -> tuple[ctypes.c_void_p, ctypes.c_size_t]:

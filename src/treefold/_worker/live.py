@@ -6,7 +6,6 @@ A recipe runs as a job of its own, between the tasks of the job that carries it,
 import dataclasses
 import pickle
 import time
-import types
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from typing import Any
@@ -26,6 +25,7 @@ from treefold._guards.checks.live_copies import refuse_copies
 from treefold._guards.checks.live_items import LiveItem
 from treefold._guards.checks.loaded_values import LoadedValues
 from treefold._guards.checks.recipes_files import RecipesFiles, has_one_shrunk
+from treefold._python.iterators import hides_its_place
 from treefold._shipping.loading.guard import NO_CHECK, Check, Task
 from treefold._shipping.loading.inputs import read_extents
 from treefold._shipping.loading.loaded import LoadedJob
@@ -81,10 +81,11 @@ class _Builder:
             if what := next(iter(self.runner.open_outputs()), self.runner.unfinished()):
                 raise ImpureFunction(f"{self._name} left {what} open for writing. A live value may only read files.")
             values = [each.value for each in self._new.values()]
-            if types.GeneratorType in map(type, all_parts(values, lambda part: callable(part) and recipe_of(part))):
+            parts = all_parts(values, lambda part: callable(part) and recipe_of(part))
+            for kind in filter(hides_its_place, {*map(type, parts)}):
                 raise ImpureFunction(
-                    f"a value of {self._name} holds a generator, and nothing would show that a call has advanced it. "
-                    "Keep a list, or make the generator in the call."
+                    f"a value of {self._name} holds a `{kind.__name__}`, and nothing would show that a call has "
+                    "advanced it. Keep a list, or make that in the call."
                 )
             checking, fills = self.runner.take_notes()
             if fills:

@@ -7,7 +7,7 @@ from mpi4py import MPI
 
 import treefold
 
-world, question = MPI.COMM_WORLD, operator.methodcaller("Get_rank")
+world, question = MPI.COMM_WORLD, operator.attrgetter("rank")
 mine = question(world)
 
 

@@ -36,7 +36,8 @@ class Peer(Struct, frozen=True, array_like=True, gc=False):
     via_driver: bool = False
 
 
-Evidence = Literal["none", "modules", "files"]
+Evidence = Literal["none", "modules", "files", "unsaved"]
+"""What workers tell of. The last is as "files", for a call that no save is made of."""
 """What workers tell the driver that they have used, for a checkpoint. Files include modules."""
 
 

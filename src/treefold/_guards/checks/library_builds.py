@@ -1,8 +1,6 @@
 """The user's shared libraries in a worker. A process keeps the build that it has loaded, and a new one gets today's."""
 
 import contextlib
-import io
-import re
 import tempfile
 
 from treefold._shipping.loading.other_files import unnoticed
@@ -10,7 +8,7 @@ from treefold._shipping.pack import questions
 from treefold._shipping.pack.question import Ask
 from treefold._system.accounts import NameService
 from treefold._system.lifetimes import Lifetime, State
-from treefold._system.loaded_libraries import Loaded, users_libraries
+from treefold._system.loaded_libraries import Loaded, mapped_code, users_libraries
 
 
 class _Process(State):
@@ -57,8 +55,6 @@ def _shared(start: int = 0) -> list[Loaded]:
 
 
 def _look() -> None:
-    with io.FileIO("/proc/self/status") as status:
-        mapped_code = re.findall(rb"VmLib:.*", status.read(1 << 16))
-    if mapped_code != _process.mapped_code:
+    if (now := mapped_code()) != _process.mapped_code:
         _process.libraries |= {it.path: it for it in users_libraries(lambda path: path not in _process.libraries)}
-        _process.mapped_code = mapped_code
+        _process.mapped_code = now

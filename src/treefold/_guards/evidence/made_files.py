@@ -40,6 +40,7 @@ from treefold._guards.evidence.states import (
 )
 from treefold._guards.evidence.syncing import Syncer
 from treefold._guards.tracing.system_calls import path_of
+from treefold._libraries.mpi import World
 from treefold._system.file_stamps import LATER_BYTES_PER_S, digest_at, digest_of_part, opened, times_at
 
 _HEAD_BYTES = 1 << 16
@@ -208,9 +209,10 @@ class MadeFiles:
             if not exists(real, follow=False):
                 if real in self._signatures.cut:  # The task has not removed it.
                     events.append(Event(LEFT, real, CONTESTED))
-                # Another task may have left it.
-                if is_of_a_file(file.state) or file.state == SPECIAL or file.is_added_to:
+                # Another task may have left it, or another rank have used it.
+                if is_of_a_file(file.state) or file.state == SPECIAL or file.is_added_to or World.place:
                     events.append(Event(REMOVED, real, _times_above(real)))
+                    events += [Event(NEW, real, SPECIAL)] * (file.state == MISSING)
                 continue
             state, first = look_at(real)[0], len(events)
             if (job := self._earlier_job(real)) and real not in still_open and is_of_a_file(state):

@@ -52,7 +52,8 @@ from treefold._guards.tracing.late_cut import LateCut
 from treefold._guards.tracing.services import is_a_machines_socket
 from treefold._guards.tracing.system_calls import LOCKING, flags_of_an_open, path_in, path_of, peer_of, width_of_a_path
 from treefold._libraries.cache_folders import is_a_librarys_temporary_file
-from treefold._system.file_stamps import has_fixed_times, is_in_memory, is_stamped_by_a_server, with_any_ctime
+from treefold._system.file_stamps import has_fixed_times, is_in_memory, is_stamped_by_a_server, opened, with_any_ctime
+from treefold._system.mapped_writes import write_back
 
 SIGNS = "/proc/treefold/"
 """A worker looks for names here to tell its tracer something, in order with its other calls."""
@@ -435,8 +436,11 @@ class Recorder:
 
     def _write(self, event: Event) -> None:
         os.write(self._log, event.line())
-        if event.how == "read" and is_of_a_file(event.state) and self._may_keep_its_times(event.real):
-            self._write(event._replace(how=UNDATED))
+        if event.how == "read" and is_of_a_file(event.state):
+            if self._may_keep_its_times(event.real):
+                self._write(event._replace(how=UNDATED))
+            with contextlib.suppress(OSError), opened(os.fsencode(event.real)) as file:
+                write_back(file)  # Another process may have it mapped.
 
     def _may_keep_its_times(self, path: str) -> bool:
         """Through a change: in memory, or if an image's builder has set them."""

@@ -87,12 +87,16 @@ class _TrackedOpen:
             if "w" in mode:
                 rival_writers.before_emptying(file)
             with write_backs.guard.replacing(file) if "w" in mode else NO_CHECK:
-                opened = _open(file, mode, *arguments, **options)
+                try:
+                    opened = _open(file, mode, *arguments, **options)
+                except FileNotFoundError:
+                    files_read.guard.note(file, None)
+                    raise
             write_backs.guard.after_opening(file, opened)
             if "r" in mode and "+" in mode:
                 rival_writers.after_opening_to_update(file, opened.fileno())
         given = dict(zip(("buffering", "encoding", "errors", "newline"), arguments, strict=False)) | options
-        if "a" in mode and given.get("buffering", -1) == -1:
+        if "a" in mode and given.get("buffering") != 0:
             opened = whole_records.guard.watch(opened, given.get("newline"))
         if opened.writable():
             guard.written.add(opened)

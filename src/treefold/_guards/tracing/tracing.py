@@ -58,7 +58,7 @@ class _Link(State):
         self._lock, self._refusal = threading.RLock(), ""
         self._pipes: dict[int, os.stat_result] = {}
         self._was_asked = self._is_a_followed_fork = False
-        self.position = new_position()
+        self.position, self.leader = new_position(), 0
         self.fence: tuple[int, os.stat_result, str] | None = None
         """A descriptor of the worker's position, its status, and the worker's temporary folder."""
 
@@ -74,7 +74,7 @@ class _Link(State):
         with contextlib.suppress(ChildProcessError):
             os.waitpid(child, 0)
         tracer = self.position[TRACER] = int(os.read(from_tracer, 64) or 0)
-        _libc.prctl(_PR_SET_PTRACER, *map(_long, (tracer, 0, 0, 0)))
+        _libc.prctl(_PR_SET_PTRACER, *map(_long, (self.leader or tracer, 0, 0, 0)))
         return tracer
 
     def keep_one_ready(self) -> None:
@@ -154,6 +154,11 @@ def end_an_idle_tracer() -> None:
 def use_a_fence(position: memoryview, descriptor: int, folder: str) -> None:
     """Every tracer of this worker's will have one."""
     _link.position, _link.fence = position, (descriptor, os.fstat(descriptor), folder)
+
+
+def open_to_the_group(leader: int) -> None:
+    """Yama lets one process and its descendants in. MPI copies between ranks by that right, which has to stay."""
+    _link.leader = leader
 
 
 def keep_one_ready() -> None:

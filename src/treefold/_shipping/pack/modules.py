@@ -27,7 +27,7 @@ from treefold._shipping.pack.packages import (
     is_user_spec,
 )
 from treefold._system.accounts import owners_of
-from treefold._system.loaded_texts import text_of
+from treefold._system.loaded_texts import may_be_lost, text_of
 from treefold._system.memory_maps import memory_maps
 from treefold._system.waiting import renew_after_fork
 
@@ -76,6 +76,8 @@ class _Entry(NamedTuple):
     stamp: object
     registered: tuple[str, ...]
     """The classes that it hands to a `register...` function."""
+    is_lost: bool
+    """The text that this process has loaded may be gone."""
 
     def is_current(self, name: str) -> bool:
         spec = getattr(sys.modules.get(name), "__spec__", None)
@@ -178,10 +180,10 @@ class _Catalogue:
 
 
 def _refuse_if_lost(entry: _Entry) -> None:
-    if entry.file.is_edited and entry.loaded_spec and (text := text_of(entry.loaded_spec)) and not text.is_sure:
+    if entry.is_lost:
         raise InputChanged(
-            f"{entry.file.path} was saved again between its import and treefold's, so workers cannot run the text "
-            "that this process has. Reload the module, or import treefold first."
+            f"{entry.file.path} was saved again between its import and treefold's first look, so workers cannot run "
+            "the text that this process has. Reload the module, or import treefold first."
         )
 
 
@@ -271,9 +273,9 @@ def _read(name: str, spec: ModuleSpec) -> _Entry:
     except (OSError, SyntaxError, ValueError):  # A worker's import reports these, if the caller's would.
         file = file._replace(is_edited=file.is_loaded)
     classes = frozenset(name for code in defined for name in mentions(code, False).names) if file.is_edited else None
-    return _Entry(
-        file, frozenset(imports), classes, getattr(sys.modules.get(name), "__spec__", None), stamp, registered
-    )
+    loaded_spec = getattr(sys.modules.get(name), "__spec__", None)
+    is_lost = bool(loaded_spec and not file.is_compiled and may_be_lost(spec, has_other_functions=file.is_edited))
+    return _Entry(file, frozenset(imports), classes, loaded_spec, stamp, registered, is_lost)
 
 
 def _registered_in(text: bytes) -> tuple[str, ...]:

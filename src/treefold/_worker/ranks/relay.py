@@ -25,6 +25,7 @@ from treefold._engine.supervision.protocol import (
     Unfinished,
     Unloaded,
 )
+from treefold._guards.evidence.notes import is_of_uses
 
 
 class Relay:
@@ -109,11 +110,13 @@ class Relay:
 
     def _for_all(self, message: Computed) -> Computed:
         """Only rank 0's cached values are compared with other workers', since each rank has its own part."""
-        checking, is_taken = message.checking, message.output_is_taken
+        checking, is_taken, notes = message.checking, message.output_is_taken, message.fills
         while self._followers:
             other = self._followers.pop()
             effects = checking.effects | other.checking.effects
             may_have_written = checking.may_have_written or other.checking.may_have_written
             checking = replace(checking, effects=effects, may_have_written=may_have_written)
             is_taken |= other.output_is_taken
-        return replace(message, checking=checking, output_is_taken=is_taken, has_open_files=bool(self._with_open_files))
+            notes += (*filter(is_of_uses, other.fills),)
+        has_open_files = bool(self._with_open_files)
+        return replace(message, checking=checking, output_is_taken=is_taken, has_open_files=has_open_files, fills=notes)

@@ -1,6 +1,6 @@
 """After the script has rewritten a file and cleared a library's cache, a warm worker sees the new file too.
 
-The library reads it through `os.open`, as compiled code would. With --control it uses `open`.
+The library reads it through the C library. With --control it uses `open`.
 """
 
 import importlib
@@ -13,10 +13,10 @@ import treefold
 READ = "open(path).read()" if "--control" in sys.argv else "read(path)"
 (folder := Path("site-packages").resolve()).mkdir(exist_ok=True)
 (folder / "gains.py").write_text(f"""
-import os
+import ctypes, os
 cache = {{}}
 def read(path):
-    text = os.read(descriptor := os.open(path, os.O_RDONLY), 9)
+    text = os.read(descriptor := ctypes.CDLL(None).open(path.encode(), 0), 9)
     os.close(descriptor)
     return text
 def gain(path):
