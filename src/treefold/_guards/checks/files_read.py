@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import posix
 import stat
 import sys
 import tempfile
@@ -11,6 +12,7 @@ from typing import Any
 
 from treefold._python.contexts import around_users_code
 from treefold._python.frames import callers
+from treefold._python.wrapped_calls import WrappedCall
 from treefold._shipping.loading.guard import Guard, Task
 from treefold._shipping.pack.packages import is_library_module, top_of
 from treefold._system.lifetimes import Lifetime
@@ -29,6 +31,9 @@ class FilesRead(Guard):
         self.builders = weakref.WeakSet[Any]()
         """Those of the live values here. To build these again would take longer than to look at their files."""
         self._has_missed_some, self._missing = False, set[str]()
+
+    def install(self) -> None:
+        vars(os)["open"] = vars(posix)["open"] = _Open(os.open)
 
     @property
     def _has_too_many(self) -> bool:
@@ -68,6 +73,16 @@ class FilesRead(Guard):
 
 
 guard = FilesRead()
+
+
+class _Open(WrappedCall):
+    def __call__(self, path: Any, flags: int, *arguments: Any, **options: Any) -> Any:
+        descriptor = None
+        try:
+            return (descriptor := self.function(path, flags, *arguments, **options))
+        finally:
+            if not (flags & (os.O_ACCMODE | os.O_PATH | os.O_DIRECTORY) or options.get("dir_fd") is not None):
+                guard.note(path, descriptor, is_by_the_os=True)
 
 
 def _reader() -> str:
