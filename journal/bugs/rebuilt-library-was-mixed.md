@@ -4,7 +4,7 @@
 - **Cause:** A process keeps what it has loaded, and a new worker loads today's file. Only libraries that the caller sent were compared.
 - **Fix:** A worker finds the user's libraries in its memory maps, however they were loaded. An idle worker whose library is now another build is replaced. Within a call, one path on one disk must give one build, or the node sits out. So it does if the caller has an outdated build. A repair goes by its values' digests instead.
 - **Weighed, not built:** The linker's build id. It varies with the source's folder, so it would refuse workers that each compile the same text to one path.
-- **Still open:** Libraries in Python's or the system's folders are not looked at.
+- **Left then:** Libraries in Python's or the system's folders, [mended later](systems-library-was-mixed.md).
 - **Cost:** Each task reads `/proc/self/status`. A job whose workers have such a library asks the caller once per node.
 - **Test:** `tests/usercode/test_rebuilt_libraries.py`
 

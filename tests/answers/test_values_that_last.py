@@ -1,5 +1,9 @@
 """A value that is built, loaded or fetched again is the first one's equal, or the call raises `InputChanged`."""
 
+import subprocess
+import sys
+
+import pytest
 from program_tables import table
 from whole_programs import run
 
@@ -240,3 +244,27 @@ PROGRAMS = {
 @table(PROGRAMS)
 def test_it_is_as_it_was_or_the_call_raises(tmp_path, program):
     run(program, tmp_path)
+
+
+UNDER_USR = """
+import subprocess
+import sys
+import os, pathlib, sys, treefold
+(gain := pathlib.Path("/usr/src/gain")).write_text("1")
+with treefold.Cluster.local(1, 1) as cluster:
+    gains = cluster.persist(lambda shot: int(gain.read_text()), [0], live=True)
+    gain.write_text("20")
+    try:
+        os.kill(cluster.map_reduce(lambda _: os.getpid(), max, gains), 9)
+        print(cluster.map_reduce(abs, max, gains))
+    except treefold.InputChanged as error:
+        print(error)
+"""
+
+
+def test_a_live_value_follows_a_projects_file_under_usr(tmp_path):
+    own_disk = ["unshare", "-r", "--mount", "sh", "-c", 'mount -t tmpfs none /usr/src && exec "$@"', "sh"]
+    if subprocess.call([*own_disk, "true"]):
+        pytest.skip("it needs mount namespaces")
+    printed = subprocess.check_output([*own_disk, sys.executable, "-c", UNDER_USR], cwd=tmp_path, text=True)
+    assert "/usr/src/gain is not as it was" in printed

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import warnings
 
 import pytest
 
@@ -181,3 +182,24 @@ def test_a_library_on_a_nodes_own_disk_must_be_the_callers_build(tmp_path, versi
         else:
             with pytest.raises(treefold.EnvironmentMismatch, match="its own disk has another build"):
                 cluster.map_reduce(lambda _: ctypes.CDLL(str(path)).version(), max, [0])
+
+
+@pytest.mark.parametrize(("versions", "is_unloaded"), [((1, 1), False), ((1, 2), False), ((1, 2), True)])
+def test_so_must_one_that_fn_brings_in_from_the_systems_folders(tmp_path, versions, is_unloaded):
+    def fn(item):
+        version = (library := ctypes.CDLL("/usr/src/libk.so")).version()
+        if is_unloaded:
+            importlib.import_module("_ctypes").dlclose(library._handle)
+        (tmp_path / str(os.getpid())).touch()
+        wait_until(lambda: len([*tmp_path.glob("[0-9]*")]) > 1)
+        return {version}
+
+    copying = 'mount -t tmpfs none /usr/src && cp "$0" /usr/src/libk.so && exec "$@"'
+    own_disks = [["unshare", "-r", "--mount", "sh", "-c", copying, f"{tmp_path}/lib{at}.so"] for at in range(2)]
+    for at, version in enumerate(versions):
+        build(tmp_path / f"lib{at}.so", version)
+    if subprocess.call([*own_disks[0], "true"]):
+        pytest.skip("it needs mount namespaces")
+    with nodes(*own_disks) as (cluster, _), warnings.catch_warnings(action="ignore"):
+        assert len(cluster.map_reduce(fn, operator.or_, range(2))) == 1
+        assert sum(node.outcome == "ok" for node in cluster.last_report.nodes) == 3 - len({*versions})

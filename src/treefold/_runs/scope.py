@@ -16,9 +16,9 @@ from treefold._libraries.cache_folders import (
     is_made_on_first_use,
 )
 from treefold._runs.trails import folders_above
+from treefold._system.interpreter import software_folders
 
 _OF_A_CHECKPOINT = re.compile(r"(.*)/(format(\.[0-9a-f]+\.unfinished)?|job-[0-9a-f]{16}(/.*)?)")
-_OF_A_SYSTEM = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec", "include", "share")
 
 
 class Scope:
@@ -32,7 +32,7 @@ class Scope:
         self.above = {folder for each in self._passed_over for folder in folders_above(f"{each}_")}
         """The folders that lead to those, and to checkpoints."""
         installed = [*site.getsitepackages(), site.getusersitepackages(), sysconfig.get_path("stdlib"), sys.executable]
-        installed += [f"{top}/{each}/" for top in ("", "/usr", "/usr/local", sys.prefix) for each in _OF_A_SYSTEM]
+        installed += software_folders()
         self.installed = apart_from_the_project([*installed, "/var/cache/", str(Path(__file__).parents[1])])
         """Each machine may have its own copy, so looks there are not compared. Changes are undone as anywhere."""
         self._checkpoints: set[str] = set()

@@ -117,3 +117,9 @@ def _installed_in() -> list[str]:
 def _user_base() -> list[str]:
     """Where `pip install --user` has put packages that this process sees."""
     return [site.getuserbase()] if site.USER_SITE in sys.path else []
+
+
+def software_folders() -> list[str]:
+    """The rest of `/usr` or of an environment may hold a project, as `/usr/src/app` does in many containers."""
+    names = ("bin", "sbin", "etc", "lib", "lib32", "lib64", "libexec", "include", "share")
+    return [f"{top}/{each}/" for top in ("", "/usr", "/usr/local", sys.prefix, sys.base_prefix) for each in names]

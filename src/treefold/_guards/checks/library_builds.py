@@ -37,8 +37,7 @@ class LibraryBuilds:
 
     def difference(self, *, is_replaceable: bool) -> str:
         with NameService.unwatched(), unnoticed():
-            with contextlib.suppress(OSError):  # `fn` may have left no descriptor.
-                _look()
+            look()
             if self._agreed == len(_process.libraries):
                 return ""
             inherited, self._inherited = self._inherited, []
@@ -54,7 +53,8 @@ def _shared(start: int = 0) -> list[Loaded]:
     return [each for each in libraries if not each.path.startswith(f"{tempfile.gettempdir()}/")]
 
 
-def _look() -> None:
-    if (now := mapped_code()) != _process.mapped_code:
-        _process.libraries |= {it.path: it for it in users_libraries(lambda path: path not in _process.libraries)}
-        _process.mapped_code = now
+def look() -> None:
+    with contextlib.suppress(OSError):  # `fn` may have left no descriptor.
+        if (now := mapped_code()) != _process.mapped_code:
+            _process.libraries |= {it.path: it for it in users_libraries(lambda path: path not in _process.libraries)}
+            _process.mapped_code = now

@@ -38,12 +38,12 @@ from treefold._shipping.pack.question import Ask
 from treefold._shipping.pack.recipe_questions import FileState, FirstBuilt, FirstStates, OpenedAtFirst
 from treefold._system.durable_files import STAGING
 from treefold._system.file_stamps import digest_at, is_in_memory, times_at, times_of
+from treefold._system.interpreter import software_folders
 from treefold._system.lifetimes import Lifetime
 from treefold._system.machine import installs
 
 MOST_DIGESTED_BYTES = 256 << 20
 """A larger file has to keep its times."""
-_SYSTEM = ("/proc/", "/sys/", "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/")
 
 
 class RecipesFiles(Guard):
@@ -118,13 +118,12 @@ class RecipesFiles(Guard):
 
     def begin(self) -> None:
         workers_own = os.path.dirname(tempfile.gettempdir())
-        own = (f"{each}/" for each in (sys.prefix, sys.base_prefix))
         with unnoticed():  # Imports list the script's folder, which is no input. These fill their caches first.
             importlib.machinery.PathFinder.find_spec("-")
             next(iter(importlib.metadata.distributions(name="-")), None)
             installs(entry or "." for entry in sys.path)
         try:
-            passed_over = *_SYSTEM, *own, *cache_starts(*write_guard.cache_places())
+            passed_over = "/proc/", "/sys/", *software_folders(), *cache_starts(*write_guard.cache_places())
             tracing.ask("note_reads", OpenedFiles(passed_over, f"{workers_own}/"))
         except OSError as error:
             raise self._unseen(str(error)) from None

@@ -8,14 +8,19 @@ import re
 import shutil
 import struct
 from collections.abc import Callable
+from importlib.machinery import ModuleSpec
 from typing import Any
 
+from treefold._guards.checks import library_builds
+from treefold._guards.checks.program_builds import is_for_a_library
 from treefold._shipping.loading.guard import Guard
 from treefold._shipping.loading.other_files import refuse, unnoticed
+from treefold._shipping.pack.packages import is_user_spec
 from treefold._system.accounts import Accounts, NameService, callers_accounts, owners_of
 from treefold._system.elf import section_of
 from treefold._system.environment import LOCAL_NODE, VARIABLES_AT_START
 from treefold._system.lifetimes import Lifetime
+from treefold._system.loaded_libraries import adopting
 
 _NEEDED, _RPATH, _RUNPATH = 1, 15, 29
 
@@ -30,12 +35,21 @@ class RunPaths(Guard):
 
     def install(self) -> None:
         def before(load: Callable[..., Any], name_in: Callable[[Any], Any]) -> Callable[..., Any]:
+            loaded = set[Any]()
+
             @functools.wraps(load)
             def check_and_load(first: Any, *rest: Any) -> Any:
                 if name := name_in(first):
                     folders = os.fsdecode(VARIABLES_AT_START.get(b"LD_LIBRARY_PATH", b""))
                     self.check(os.fsdecode(name), folders, os.F_OK)
-                return load(first, *rest)
+                if not name or name in loaded or _is_a_librarys(first):
+                    return load(first, *rest)
+                with adopting():
+                    library = load(first, *rest)
+                loaded.add(name)
+                with NameService.unwatched(), unnoticed():
+                    library_builds.look()  # It may be unloaded before the task ends.
+                return library
 
             return check_and_load
 
@@ -81,6 +95,10 @@ class RunPaths(Guard):
                 f"{file} looks for a library in {path}, which {callers_accounts.danger_at(path)}. Link it with "
                 "another -rpath, or let only your account, the node's or root own that and write to it."
             )
+
+
+def _is_a_librarys(first: Any) -> bool:
+    return not is_user_spec(first) if isinstance(first, ModuleSpec) else is_for_a_library()
 
 
 guard = RunPaths()
