@@ -10,6 +10,7 @@ from simulator.seeds import try_seed
 from simulator.values import Violation
 from simulator.world import World
 from treefold._engine.core.job import in_order
+from treefold._engine.core.job.direct_runs import MOST_PULLS, DirectRuns, PullRun
 
 NODES, WORKERS, ITEMS = 3, 2, 200
 
@@ -87,3 +88,14 @@ def test_a_round_is_not_begun_again_while_pulls_that_were_given_up_fill_a_slow_l
     (world := World(replace(scenario, jobs=[job], link_rate=10 * KB))).run_jobs()
     rounds = world.sections["job0"].rounds
     assert len(rounds) == len(set(rounds)) > 0
+
+
+@pytest.mark.parametrize(("delivered_between", "pauses_s"), [(0, [0.5, 2, 8]), (2 * MOST_PULLS, [0.5, 0.5, 0.5])])
+def test_rounds_take_over_for_long_only_if_pulls_keep_breaking(delivered_between, pauses_s):
+    direct, now = DirectRuns(roster=None, pieces=None), 0.0
+    for pause_s in pauses_s:
+        direct.pulls[0, 1] = pull = PullRun((0, 1), {}, {}, now)
+        direct.broke(pull, now)
+        assert not direct.has_room(0.0, now + pause_s - 0.1)
+        assert direct.has_room(0.0, now := now + pause_s)
+        direct.delivered += delivered_between

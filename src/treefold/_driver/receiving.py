@@ -60,7 +60,7 @@ class Receiving:
         store = self._storer.store if self._storer else None
         self.collector = Collector(admit.job, pool, self._collected, self._broke, run.fail, store)
         self.collector.may_borrow = admit.in_order or bool(admit.addresses)
-        self.runs = RunPuller(admit.job, pool, self._pulled, self._pull_broke, run.fail)
+        self.runs = RunPuller(admit.job, admit.cluster_nodes, pool, self._pulled, self._pull_broke, run.fail)
         self.sections: Receiver | None = None
         run.job._peek = weakref.WeakMethod(self.peek)
 

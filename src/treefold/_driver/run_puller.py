@@ -20,7 +20,8 @@ from treefold._engine.wire.streams import pull_value
 from treefold._system.freeing import when_freed
 from treefold._system.threads import Threads
 
-MOST_THREADS = 4
+FEWEST_THREADS, MOST_THREADS = 4, 32
+"""One for each node. A small piece's pull mostly waits: for its node, and for the GIL while the loop is busy."""
 KEPT_BUFFERS, MOST_OVERSIZE = 2, 1.25
 
 
@@ -59,13 +60,14 @@ class RunPuller:
     def __init__(
         self,
         job: JobId,
+        nodes: int,
         pool: Pool,
         on_run: Callable[[PullRun, memoryview, Makers], None],
         on_broken: Callable[[PullRun], None],
         on_error: Callable[[BaseException], None],
     ) -> None:
         self._job, self._pool, self._on_run, self._on_broken, self._on_error = job, pool, on_run, on_broken, on_error
-        self._buffers = _Buffers()
+        self._buffers, self._most_threads = _Buffers(), min(max(nodes, FEWEST_THREADS), MOST_THREADS)
         self._scopes: dict[PullRun, Scope] = {}
 
     def start(self, pull: PullRun) -> None:
@@ -86,7 +88,7 @@ class RunPuller:
 
     @functools.cached_property
     def _threads(self) -> Threads:
-        return Threads(MOST_THREADS, "treefold-pull")
+        return Threads(self._most_threads, "treefold-pull")
 
     def _take_part(self, pull: PullRun, run: _Arriving, span: Span) -> None:
         try:

@@ -14,8 +14,9 @@ from treefold._engine.core.tree import Span
 
 QUICK_S = 0.5  # a pull that ends sooner allows one more at a time, and any other one fewer
 OVERDUE_S = 2.0
-FIRST_PAUSE_S, LONGEST_PAUSE_S = 10.0, 160.0
-SMALL_BYTES = 1 << 20  # so many may be on their way over any link
+FIRST_PAUSE_S, PAUSE_GROWTH, LONGEST_PAUSE_S = 0.5, 4, 160.0
+"""A large cluster often has one node that is late, and rounds cannot keep up with it. So the first pause is short."""
+SMALL_BYTES, SMALL_S = 1 << 20, 0.1  # so much may be on its way over any link, and over one whose rate is known
 MOST_PULLS = 64
 
 
@@ -43,9 +44,11 @@ class DirectRuns:
         """Until then, what was sent for pulls that were given up may still fill the link."""
         self._most = 1
         self._paused_until, self._pause_s = -inf, FIRST_PAUSE_S
+        self._trusted_from = 0
+        """Once so many runs have been delivered, the last pause is forgotten."""
 
-    def has_room(self, now: float) -> bool:
-        most = MOST_PULLS if self.nbytes < SMALL_BYTES else self._most
+    def has_room(self, link_rate: float, now: float) -> bool:
+        most = MOST_PULLS if self.nbytes < max(SMALL_BYTES, SMALL_S * link_rate) else self._most
         return now >= self._paused_until and len(self.pulls) < most
 
     def start(self, run: Span, now: float) -> PullRun:
@@ -80,8 +83,9 @@ class DirectRuns:
 
     def broke(self, pull: PullRun, now: float) -> None:
         if self._end(pull) and now >= self._paused_until:
-            self._paused_until, self._pause_s = now + self._pause_s, min(2 * self._pause_s, LONGEST_PAUSE_S)
-            self._most = 1
+            recurs = self.delivered < self._trusted_from
+            self._pause_s = min(PAUSE_GROWTH * self._pause_s, LONGEST_PAUSE_S) if recurs else FIRST_PAUSE_S
+            self._paused_until, self._trusted_from, self._most = now + self._pause_s, self.delivered + 2 * MOST_PULLS, 1
 
     def _end(self, pull: PullRun) -> bool:
         """False if it had ended already."""

@@ -96,7 +96,8 @@ class InOrder:
         needed = 1 + next((stop for start, stop in held if start == self.taken), self.taken)
         for run in () if self._reduction.is_tiled else sorted(self._pieces.tiled()):
             is_full = held_bytes + direct.nbytes >= CALLERS_BYTES and run[0] >= needed
-            if is_full or not direct.has_room(now) or sum(self._pieces.sizes(run).values()) > MOST_RUN_BYTES:
+            has_room = not is_full and direct.has_room(self._reduction.link_rate or self._reduction.known_rate, now)
+            if not has_room or sum(self._pieces.sizes(run).values()) > MOST_RUN_BYTES:
                 break
             if run not in direct.pulls:
                 started.append(direct.start(run, now))
