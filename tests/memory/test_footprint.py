@@ -11,6 +11,7 @@ import treefold
 from treefold._engine.node import footprint
 from treefold._engine.node.footprint import Gauge, family_bytes
 from treefold._engine.supervision.orphans import FORKED_TRACER
+from treefold._guards.checks.left_programs import LeftPrograms
 
 OBEY = "import sys\nfor line in sys.stdin: exec(line); print(flush=True)"
 GROW = "kept = b'x' * (50 << 20)"
@@ -55,9 +56,9 @@ def test_a_tracers_growth_is_seen_without_a_walk_of_its_pages(monkeypatch, becom
     assert bool(walked) == is_walked
 
 
-def test_the_tracer_of_a_job_with_a_checkpoint_is_known_by_its_name(tmp_path):
+def test_the_tracer_of_a_job_with_a_checkpoint_is_known_by_its_name_and_is_no_program_of_fns(tmp_path):
     def name_of_the_tracer(_):
         tracer = re.search(r"TracerPid:\s+(\d+)", Path("/proc/self/status").read_text())[1]
-        return Path(f"/proc/{tracer}/comm").read_bytes().strip()
+        return Path(f"/proc/{tracer}/comm").read_bytes().strip(), LeftPrograms().running()
 
-    assert treefold.map_reduce(name_of_the_tracer, max, [0], checkpoint=tmp_path) == FORKED_TRACER
+    assert treefold.map_reduce(name_of_the_tracer, max, [0], checkpoint=tmp_path) == (FORKED_TRACER, set())

@@ -9,7 +9,7 @@ import sys
 import time
 from collections.abc import Iterator
 
-from treefold._engine.supervision.orphans import FORKED_TRACER, UNMARKED, worker_of
+from treefold._engine.supervision.orphans import UNMARKED, is_a_forked_tracer, worker_of
 
 _PRIVATE = re.compile(rb"^(?:RssAnon|VmPTE):\s+(\d+) kB", re.MULTILINE)
 _TABLES = re.compile(rb"\nVmPTE:\s+(\d+) kB")
@@ -112,7 +112,7 @@ def orphan_bytes(pid: int, inherited_bytes: int) -> int:
     """
     if worker_of(pid) == UNMARKED:  # That tracer is a new Python.
         return own_bytes(pid)
-    if _read(f"/proc/{pid}/comm").strip() == FORKED_TRACER:
+    if is_a_forked_tracer(pid):
         return max(own_bytes(pid) - inherited_bytes, 0) + FORKED_TRACER_BYTES
     return _copied_bytes(None, [pid]) if _is_fork(pid) else family_bytes(pid, 0)
 

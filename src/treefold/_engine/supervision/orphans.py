@@ -70,6 +70,12 @@ def worker_of(pid: int) -> int | None:
     return None if (mark := mark_of(pid)) is None else mark % _A_RANK - _FIRST_MARK
 
 
+def is_a_forked_tracer(pid: int) -> bool:
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/comm", "rb", 0) as name:
+        return name.read(32).strip() == FORKED_TRACER
+    return False
+
+
 def rank_of(pid: int) -> int | None:
     number = max(mark_of(pid) or 0, 0) // _A_RANK
     return number - 1 if number else None

@@ -7,7 +7,7 @@ import stat
 from collections.abc import Iterable
 from pathlib import Path
 
-from treefold._engine.supervision.orphans import mark_of
+from treefold._engine.supervision.orphans import is_a_forked_tracer, mark_of
 from treefold._guards.open_files.fed_programs import children_of, command_of, descendants_of, is_running
 from treefold._libraries.mpi import is_a_process_manager
 from treefold._shipping.loading.other_files import unnoticed
@@ -52,7 +52,7 @@ def _listed() -> set[int]:
     worker, mark = os.getpid(), mark_of(os.getpid())
     with unnoticed():  # Its folder of threads stands in for a working folder that is missing.
         children = children_of(worker) + children_of(os.getppid())
-    return {each for each in children if each != worker and mark_of(each) == mark}
+    return {each for each in children if each != worker and mark_of(each) == mark and not is_a_forked_tracer(each)}
 
 
 def _pipe_ends(processes: Iterable[int]) -> tuple[set[str], set[str]]:

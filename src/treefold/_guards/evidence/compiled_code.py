@@ -53,4 +53,9 @@ def _words_in(library: str, _times: str) -> tuple[set[bytes], tuple[bytes, ...],
 
 
 def reads_variables(library: str) -> bool:
+    return _reads_variables(library, times_at(library))
+
+
+@functools.lru_cache(1 << 12)
+def _reads_variables(library: str, _times: str) -> bool:
     return bool(_READS_VARIABLES.search(section_of(library, b".dynstr")))
