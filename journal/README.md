@@ -86,6 +86,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [No lease, no overwriting, and `treefold.output`](leases.md)
 - [No lease, no change](no-lease-no-change.md)
 - [imap: values in order, in bounded memory](imap.md)
+- [Calls other than the plain one, on 300 nodes](kinds-of-call.md)
 - [persist: values that stay on the nodes](persist.md)
 - [Live values, and items that return to their state](live-values.md)
 - [Summing into storage](out.md)
