@@ -96,6 +96,6 @@ def test_rounds_take_over_for_long_only_if_pulls_keep_breaking(delivered_between
     for pause_s in pauses_s:
         direct.pulls[0, 1] = pull = PullRun((0, 1), {}, {}, now)
         direct.broke(pull, now)
-        assert not direct.has_room(0.0, now + pause_s - 0.1)
-        assert direct.has_room(0.0, now := now + pause_s)
+        now += pause_s
+        assert direct.has_room(0.0, now) and not direct.has_room(0.0, now - 0.1)
         direct.delivered += delivered_between
