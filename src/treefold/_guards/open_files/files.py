@@ -37,8 +37,6 @@ class OpenFiles(Guard):
         """Of the flushes since the task began. A second flush may succeed, having lost the bytes."""
         self.written: weakref.WeakSet[Any] = weakref.WeakSet()
         self.made_by_mkstemp: dict[int, os.stat_result] = {}
-        self.before_writing: Callable[[], None] = lambda: None
-        self.before_changing: Callable[[], None] = lambda: None
         self.lift_the_lease: Callable[[], None] = lambda: None
         """In a fork that can change no file."""
         self.note_unfinished: Callable[[list[str]], None] = lambda paths: None
@@ -82,8 +80,6 @@ class _TrackedOpen:
         if mode.strip("rbt") and (importing := import_guard.under_way()):
             opened = import_guard.open_file(importing, _open, file, mode, *arguments, **options)
         else:
-            if mode.strip("rbt"):
-                guard.before_writing()
             if "w" in mode:
                 rival_writers.before_emptying(file)
             with write_backs.guard.replacing(file) if "w" in mode else NO_CHECK:
