@@ -14,7 +14,7 @@ It let through whatever was empty, missing, appended, renamed or mapped. Eight s
 | A new inode for every repeat (reasoned) | It would stop untraced writers too, but it splits locks, and a script that has the file open reads old bytes. It is used only for HDF5 files and for live values' rebuilds. |
 | **Every change waits, but for the worker's temporary files and named libraries' caches** | Chosen. All eight scripts pass. The notes of files' sizes and births, and of who had begun or made a file, are gone. |
 
-The lease now covers the whole task, since buffers are flushed and live values are built outside any item. Without a tracer, an audit hook holds Python's own calls. A wrapper around the functions of `os` that change files adds it, so a pure `fn` still has none.
+The lease now covers the whole task, since buffers are flushed and live values are built outside any item. Without a tracer, an audit hook holds Python's own calls. A wrapper around the functions of `os` that change files was to add it, but [every worker had it anyway](the-slowest-inputs.md#what-won-the-time-back), so the wrapper went.
 
 Afterwards six minutes on four nodes and a new seed had 119 faults, and all 50 programs whose items write files were right. The simulator has no leases, and no call there waits for a repair.
 
