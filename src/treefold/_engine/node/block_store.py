@@ -8,7 +8,6 @@ from typing import Protocol
 
 import numpy as np
 
-from treefold._switches import on
 from treefold._engine.core.blocks import UNIT_BYTES, BlockKey, digest, half
 from treefold._engine.core.messages import DriverId
 from treefold._engine.node.arena import Segment, Storage, disk_chores
@@ -184,7 +183,7 @@ class BlockStore:
 
     def check(self, *blocks: Block) -> None:
         """The link is checked already. This catches a caller that changed its array after it was hashed."""
-        verdicts = [on("nohash") or block.matches(block.segment.view) for block in blocks]
+        verdicts = [block.matches(block.segment.view) for block in blocks]
         with self.changed:
             for block, intact in zip(blocks, verdicts, strict=True):
                 self._checked(block, intact)

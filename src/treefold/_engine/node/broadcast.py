@@ -11,7 +11,6 @@ from itertools import accumulate, takewhile
 from math import inf
 from typing import NamedTuple
 
-from treefold._switches import on
 from treefold._engine.core.blocks import (
     LEAST_SHIFTED_BYTES,
     MOST_CHUNK_BYTES,
@@ -280,7 +279,7 @@ class Broadcast:
         received, on_wire = sum(each.received for each in trees), sum(each.on_wire for each in trees)
         store.link_rate = max(store.link_rate, on_wire / (time.monotonic() - self._pulling_since + SLACK_S))
         count = lane_count(self._chunk_bytes, received, on_wire, store.link_rate, store.spare_cores.count)
-        earlier, self._lane_count = self._lane_count, 1 if any(self._damaged_frames) else max(count, 1 + on("lanes"))
+        earlier, self._lane_count = self._lane_count, 1 if any(self._damaged_frames) else count
         if self._lane_count > earlier and not self._scope.cancelled.is_set():
             self._advance()
 
@@ -328,7 +327,7 @@ class Broadcast:
         return min(window.nbytes, max(int(DAMAGE_SHARE * self._traffic.trees[tree].received / damaged), UNIT_BYTES))
 
     def _exchange(self, channel: Channel, lane: _Lane, asked: deque[Place], handed_over: HandedOver) -> None:
-        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES) << on("window"), channel.round_trips())
+        window = RequestWindow(min(LEAST_ASKED * self._chunk_bytes, 2 * MOST_CHUNK_BYTES), channel.round_trips())
         tree, asked_bytes, is_starved = lane.tree, 0, True
         while asked or self._is_wanted(lane):
             most_bytes = self._most_asked_bytes(tree, window)

@@ -2,7 +2,6 @@
 
 from collections import OrderedDict
 
-from treefold._switches import on
 from treefold._engine.core.blocks import BlockKey
 
 MOST_BYTES = 16 << 20  # part of the ledger's DAEMON_BYTES
@@ -29,7 +28,7 @@ class Relayed:
         for key, encoded in chunks.items():
             self._entries.setdefault(key, (encoded, CHILDREN, self._added))
         self._added += ENTRY_BYTES * len(chunks) + on_wire * any(chunks.values())
-        oldest = self._added - max(MOST_BYTES, ROOM_FRAMES * frame_bytes << 2 * on("bigrelay"))
+        oldest = self._added - max(MOST_BYTES, ROOM_FRAMES * frame_bytes)
         while self._entries and next(iter(self._entries.values()))[2] < oldest:
             self._entries.popitem(last=False)
 

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from treefold._switches import on
 from treefold._engine.core.blocks import MOST_CHUNK_BYTES, Place
 from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.frames import BadFrame
@@ -73,12 +72,12 @@ def asked_for(
     while frames:
         making = begun.pop(tuple(places := frames.popleft()), None)
         if plain_bytes(places) >= HAND_OVER_BYTES and (making or needs_encoding(places)):
-            while len(frames) < ENCODED_AHEAD + 3 * on("ahead") and channel.has_input():
+            while len(frames) < ENCODED_AHEAD and channel.has_input():
                 if not isinstance(later := channel.receive(), PullChunks) or later.job != request.job:
                     raise BadFrame("another request came before the chunks had been read")
                 on_request(later)
                 frames += _frames(later)
-            for soon in islice(frames, ENCODED_AHEAD + 3 * on("ahead")):
+            for soon in islice(frames, ENCODED_AHEAD):
                 if tuple(soon) not in begun and needs_encoding(soon):
                     begun[tuple(soon)] = threads.submit(prepare, soon)
         yield places, None if making is None or making.cancel() else making
