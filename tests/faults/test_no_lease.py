@@ -231,9 +231,12 @@ def test_a_worker_that_is_ending_finishes_its_log_and_changes_no_other_file(clus
     assert gzip.decompress((tmp_path / f"{worker}.gz").read_bytes())
 
 
-@pytest.mark.parametrize("where", ["in a file", "on a server"])
+@pytest.mark.parametrize("where", ["in a file", "on a server", "in a map in memory"])
 def test_a_loser_that_is_stopped_with_nothing_open_is_mapped_once_more(cluster, tmp_path, tries, where):  # noqa: F811
     def note(step):
+        if where == "in a map in memory":
+            with open(in_memory, "r+b") as file, mmap.mmap(file.fileno(), 0) as rows:
+                return rows.write(b"%d" % step)
         return tries("rows", step) if where == "on a server" else (tmp_path / "rows").write_text(f"{step}")
 
     def migrate(item):
@@ -248,8 +251,11 @@ def test_a_loser_that_is_stopped_with_nothing_open_is_mapped_once_more(cluster, 
             until((tmp_path / "begun again").is_symlink)
         return item
 
-    cluster.map_reduce(migrate, operator.add, range(2), speculate=True)
-    assert tries("rows", 0) == 2 if where == "on a server" else (tmp_path / "rows").read_text() == "1"
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        (in_memory := Path(folder, "rows")).write_text("-")
+        cluster.map_reduce(migrate, operator.add, range(2), speculate=True)
+        rows = tmp_path / "rows" if where == "in a file" else in_memory
+        assert tries("rows", 0) == 2 if where == "on a server" else rows.read_text() == "1"
 
 
 @pytest.mark.parametrize("empty", [lambda path: path.write_text(""), lambda path: in_c("creat", path, 0o666)])

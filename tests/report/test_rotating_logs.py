@@ -1,5 +1,6 @@
 """Workers that each set up a rotating handler for one file lose no record."""
 
+import errno
 import fcntl
 import gzip
 import logging.handlers
@@ -16,8 +17,15 @@ def compress(source, target):
     Path(source).unlink()
 
 
-def test_a_rotator_that_compresses_the_log_loses_no_row(tmp_path):
+def no_locks(*_):
+    raise OSError(errno.ENOLCK, "No locks available")
+
+
+@pytest.mark.parametrize("has_locks", [True, False])
+def test_a_rotator_that_compresses_the_log_loses_no_row(tmp_path, has_locks):
     def setup():
+        if not has_locks:
+            fcntl.flock = no_locks
         handler = logging.handlers.RotatingFileHandler(tmp_path / "log", maxBytes=100, backupCount=50)
         handler.rotator = compress
         logging.getLogger("survey").addHandler(handler)
@@ -31,6 +39,7 @@ def test_a_rotator_that_compresses_the_log_loses_no_row(tmp_path):
     with treefold.Cluster.local(1, 2) as cluster:
         cluster.map_reduce(fn, max, range(4), setup=setup)
     old = b"".join(gzip.decompress(each.read_bytes()) for each in tmp_path.glob("log.*"))
+    assert bool(old) == has_locks
     assert sorted(map(int, (old + (tmp_path / "log").read_bytes()).split())) == [*range(400)]
 
 

@@ -6,10 +6,12 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import treefold
 from tests.answers.test_imap import wait_until
+from tests.usercode.test_rival_writers import meet
 
 
 def marked(marks, shot):
@@ -92,6 +94,40 @@ def test_before_it_undoes_the_change_even_under_the_same_time(cluster, path, upd
     with pytest.raises(treefold.ImpureFunction, match="about to write over"):
         cluster.map_reduce(lambda shot: update(path, shot, change), max, [0])
     assert path.read_text() == ".x"
+
+
+PARTS = {
+    "all of it": lambda shot: np.s_[:],
+    "windows that overlap": lambda shot: np.s_[shot : shot + 5, shot : shot + 5],
+    "its own row": lambda shot: np.s_[shot],
+    "its own column": lambda shot: np.s_[:, shot],
+}
+
+
+@pytest.mark.parametrize(
+    ("part", "how"), [*((each, "") for each in PARTS), *(("all of it", it) for it in ("lock", "list"))]
+)
+def test_items_may_add_only_to_their_own_parts_of_a_map(cluster, tmp_path, part, how):
+    def add_to(total, shot):
+        total[PARTS[part](shot)] += shot
+
+    def fn(shot):
+        meet(tmp_path)
+        with open(tmp_path / "lock", "a") as lock:
+            if how == "lock":
+                fcntl.flock(lock, fcntl.LOCK_EX)
+            add_to(np.load(path, "r+"), shot * (how != "list"))
+        return shot
+
+    np.save(path := tmp_path / "total.npy", expected := np.zeros((8, 800)))
+    if not (how or "own" in part):
+        with pytest.raises(treefold.ImpureFunction, match=f"update the same part of {path}"):
+            cluster.map_reduce(fn, max, range(4))
+        return
+    cluster.map_reduce(fn, max, range(4), ignore_files=[path] * (how == "list"))
+    for shot in range(4):
+        add_to(expected, shot * (how != "list"))
+    assert (np.load(path) == expected).all()
 
 
 def test_unless_the_file_is_listed(cluster, path):

@@ -31,7 +31,8 @@ class Writes(Guard):
 
     def __init__(self) -> None:
         self._descriptor, self._sent_bytes = -1, 0
-        self._has_connected, self._faults = False, 0
+        self._faults, self.has_a_way_out = 0, False
+        """Whether the task has connected, or may have mapped a file. The kernel counts no store into one in tmpfs."""
         self._before: _Counts | None = None
         self.effects = Effects(0)
         """Of the last task."""
@@ -53,7 +54,7 @@ class Writes(Guard):
 
         @functools.wraps(method)
         def connect(*arguments: Any) -> Any:
-            self._has_connected = True
+            self.has_a_way_out = True
             return method(*arguments)
 
         return connect
@@ -65,7 +66,7 @@ class Writes(Guard):
     @around_users_code
     def computing(self, task: Task) -> Iterator[None]:
         before = self._before = self._counts()
-        self._faults, self._has_connected = _programs_faults(), False
+        self._faults, self.has_a_way_out = _programs_faults(), False
         yield
         after, has_run = self._counts(), _programs_faults() != self._faults
         self.shows_none, self._before = self._shows_none(after, has_run), None
@@ -78,7 +79,7 @@ class Writes(Guard):
         return self._shows_none(self._counts(), _programs_faults() != self._faults)
 
     def _shows_none(self, now: _Counts | None, has_run: bool) -> bool:
-        return now is not None and self._before == now and not (has_run or self._has_connected or has_a_child())
+        return now is not None and self._before == now and not (has_run or self.has_a_way_out or has_a_child())
 
     def _print(self, raw: io.FileIO, data: Any) -> int:
         self.note_sent((nbytes := io.FileIO.write(raw, data)) or 0)

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 from treefold._engine.core.position import NO_ITEM
 from treefold._errors import ImpureFunction
+from treefold._guards.checks import map_updates, rival_writers, writes
 from treefold._guards.tracing.write_guard import cache_places
 from treefold._libraries.cache_folders import cache_starts, is_in_a_cache
 from treefold._python.contexts import around_users_code
@@ -53,6 +54,7 @@ class WriteBacks(Guard):
         self._refusal: ImpureFunction | None = None
 
     def install(self) -> None:
+        map_updates.watch_maps(rival_writers.before_updating_a_map)
         for name in ("rename", "replace"):
             vars(os)[name] = vars(posix)[name] = _Renaming(getattr(os, name))
 
@@ -73,6 +75,7 @@ class WriteBacks(Guard):
         return None
 
     def after_opening(self, path: Any, file: Any) -> None:
+        writes.guard.has_a_way_out |= file.writable() and file.readable()  # as for a map
         if isinstance(path, int) or not self._turn_to_the_item():
             return
         with contextlib.suppress(OSError):

@@ -50,7 +50,12 @@ def _lock_its_file(handler: Any, record: logging.LogRecord, turn: contextlib.Exi
     if stream.name != handler.baseFilename:
         return True
     with unnoticed():
-        if not _has_the_users_lock(stream.fileno()) and _waits_for_the_lock(handler):
+        if _has_the_users_lock(stream.fileno()):
+            pass
+        elif not _waits_for_the_lock(handler):  # The log then grows, since a rotation could lose others' records.
+            vars(handler)["shouldRollover"] = lambda _: False
+            turn.callback(vars(handler).pop, "shouldRollover")
+        else:
             turn.callback(lambda: None if stream.closed else fcntl.flock(stream, fcntl.LOCK_UN))
             if handler.shouldRollover(record):  # That closes the stream, so a copy keeps the lock.
                 turn.callback(os.close, copy := os.dup(stream.fileno()))
