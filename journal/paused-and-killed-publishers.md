@@ -39,7 +39,7 @@ Marks are edited in the same way. Before the job it tries a wrong version and th
 Whether a takeover is safe depends on the *earlier* call, and not on the later. So a call that can neither lock nor write conditionally says so in its mark, and other processes refuse such an array.
 
 **What is left.** S3's version is the MD5 of the bytes. If the successor leaves a chunk's bytes as they were, the paused caller's write to it still lands. That caller then marks the array and raises, unless it is killed first.
-None of these closes it, by reasoning alone:
+Such a successor is [now refused](bugs/paused-caller-overwrote-an-unchanged-chunk.md). None of these closes it, by reasoning alone:
 
 - Writing a unique placeholder first only moves the exposed write to the placeholder.
 - An upload in parts has another version, but only one other for a small chunk, and obstore takes no condition with it.

@@ -240,15 +240,15 @@ def test_a_loser_that_is_stopped_with_nothing_open_is_mapped_once_more(cluster, 
         return tries("rows", step) if where == "on a server" else (tmp_path / "rows").write_text(f"{step}")
 
     def migrate(item):
-        if item and mark(tmp_path / "first"):
-            until((tmp_path / "written").is_symlink)
+        if item and mark(in_memory.with_name("first")):
+            until(in_memory.with_name("written").is_symlink)
             note(0)
-            mark(tmp_path / "begun again")
+            mark(in_memory.with_name("begun again"))
             signal.pause()
         if item:
             note(1)
-            mark(tmp_path / "written")
-            until((tmp_path / "begun again").is_symlink)
+            mark(in_memory.with_name("written"))
+            until(in_memory.with_name("begun again").is_symlink)
         return item
 
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:

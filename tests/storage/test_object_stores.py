@@ -92,6 +92,24 @@ def test_a_caller_that_wakes_leaves_its_successors_result(bucket, image, is_new)
     assert isinstance(first.exception(), treefold.JobError) and (image()[...] == 2).all()
 
 
+def test_one_that_would_leave_a_chunk_as_it_was_is_refused_since_that_write_would_land(bucket, image):
+    with paused_call(bucket, image(), is_held=lambda key: key == "image/c/1/0"):
+        for _ in range(2):
+            with pytest.raises(ValueError, match="leaves a chunk as it was"):
+                store(7 * ones(0), image())
+    del (array := image()).attrs[MARK]
+    store(7 * ones(0), array)
+    assert (image()[...] == 7).all() and MARK not in image().attrs
+
+
+def test_but_not_one_that_stores_the_same_result(bucket, image):
+    store(ones(0), image())
+    with paused_call(bucket, image(), is_held=lambda key: key == "image/c/1/0"):
+        store(ones(0), image())
+        assert MARK not in image().attrs
+    assert (image()[...] == 1).all()
+
+
 def test_a_predecessors_write_that_lands_in_between_is_replaced(bucket, image):
     def interfere(method, key):
         if (method, key) == ("PUT", "image/c/1/0"):

@@ -1,7 +1,7 @@
 """EXPECTED: a caller that was paused while publishing to S3 leaves its successor's result alone.
 
-S3's version of an object is a digest of its bytes, and the successor stores the bytes that the chunk had. With
---control it stores others.
+S3's version of an object is a digest of its bytes, and a second successor stores the bytes that the chunk had.
+With --control it stores others.
 """
 
 import runpy
@@ -46,7 +46,8 @@ arrived, may_land, bucket.before = threading.Event(), threading.Event(), hold
 with a_node(), subprocess.Popen([sys.executable, SCRIPT, "--caller", bucket.url], stderr=subprocess.DEVNULL):
     arrived.wait()
     try:
+        store(bucket.url, 3)
         store(bucket.url, wanted)
     finally:
         may_land.set()
-verdict([f"the second call stored {wanted}, and the array holds {array[0]}"] * bool(array[0] != wanted))
+verdict([f"the last call stored {wanted}, and the array holds {array[0]}"] * bool(array[0] != wanted))

@@ -14,6 +14,7 @@ from math import prod
 from pathlib import PurePosixPath
 from typing import Any
 
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from treefold._engine.core.grid import Box
@@ -51,6 +52,8 @@ class ZarrStore(Assigned):
         self._unsynced: set[PurePosixPath] = set()
         self._versioned: Versioned | None = None
         self._may_have_marked = False
+        self._has_a_rival = False
+        """Whether it has taken over from a call that may have other bytes on their way."""
 
     def open(self) -> None:
         """Only a write shows that the store takes any."""
@@ -75,6 +78,13 @@ class ZarrStore(Assigned):
             self.retrying(self._stage.make)
 
     def mark(self) -> None:
+        if self._versioned and not self._may_have_marked:
+            digest = blake3()
+            for box in self.grid:
+                digest.update(self._staged_numbers(box).tobytes())
+            ending, earlier = takeover.storing(digest.hexdigest(16)), str(self._stored_mark() or "")
+            self._has_a_rival = bool(earlier) and earlier not in takeover.ended and not earlier.endswith(ending)
+            self.token += "" if self._has_a_rival else ending  # Or a successor would miss that rival.
         self.array.metadata.attributes[MARK], self._may_have_marked = self.token, True
         self._set_marks(self.token)
 
@@ -91,14 +101,17 @@ class ZarrStore(Assigned):
                 numbers = self._staged_numbers(box)
                 units = box.parts(self.unit if zarr_arrays.unit_of(self.array) else box.shape)
                 parts = {unit: numbers[within.slices] for within, unit in units}
+                before = self._write_box(parts)
                 while parts:
                     self._write_box(parts)
+                for unit, version in before.items() if self._has_a_rival else ():
+                    self._refuse_if_unchanged(unit, version)
 
     def close(self) -> None:
         super().close()
         if self._root:
             self._stage.remove()
-        elif self._may_have_marked:
+        elif self._may_have_marked and not self._has_a_rival:
             takeover.ended.add(self.token)
 
     def _run(self, writes: Iterable[Callable[[], None]]) -> None:
@@ -119,8 +132,8 @@ class ZarrStore(Assigned):
                 may_begin.clear()
                 concurrent.futures.wait(futures)
 
-    def _write_box(self, parts: dict[Box, NDArray[Any]]) -> None:
-        """It leaves in `parts` the units that have changed since it looked, as by a predecessor's last writes."""
+    def _write_box(self, parts: dict[Box, NDArray[Any]]) -> dict[Box, Version]:
+        """Gives the versions that it saw. Units that have changed since, as by a predecessor, stay in `parts`."""
         seen: dict[Box, Version] = {}
 
         def look(store: Versioned, unit: Box) -> None:
@@ -137,6 +150,14 @@ class ZarrStore(Assigned):
             self._run(functools.partial(look, self._versioned, unit) for unit in parts)
         self._check_mark()
         self._run([functools.partial(write, unit) for unit in parts])
+        return seen
+
+    def _refuse_if_unchanged(self, unit: Box, before: Version) -> None:
+        """S3's version is a digest of the bytes, so a write over the old one would still land."""
+        assert self._versioned
+        now = self.retrying(functools.partial(self._versioned.version_of, self._key_of(unit)))
+        if before and now and before.get("e_tag") == now.get("e_tag"):
+            takeover.refuse_an_unchanged_chunk(self.name)
 
     def _write(self, unit: Box, numbers: NDArray[Any]) -> None:
         with as_os_errors():
