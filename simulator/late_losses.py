@@ -31,6 +31,7 @@ class Trial:
     """So many nodes share a machine."""
     gap_s: float = 8.0
     """Between losses, or from the last round's start to its loss. With 0 the job is healthy."""
+    from_s: float = 0.0
     until_s: float = math.inf
     earlier: int = 1
     """Whether nodes go before the last round."""
@@ -79,7 +80,7 @@ class Losing(World):
         self.clock.run(0.1)
         self.coordinator = self.drivers[0].runs["job0"].coordinator
         if trial.gap_s and trial.losses == "paused":
-            self.clock.after(random.uniform(0, trial.gap_s), self._keep_losing)
+            self.clock.after(trial.from_s + random.uniform(0, trial.gap_s), self._keep_losing)
         elif trial.gap_s and trial.earlier:
             self.clock.after(4, self.lose, trial.nodes // 20 - 1)
             self.clock.after(60, self.lose, trial.nodes // 20)

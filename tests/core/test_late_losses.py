@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from simulator import faults, stripes
+from simulator.late_losses import Losing, Trial
 from simulator.node_state import NodeJob
 from simulator.scale import healthy_job
 from simulator.scenario import MB, Fault
@@ -68,6 +69,36 @@ def test_nodes_that_map_a_broken_rounds_items_send_one_partial_in_the_next(monke
     began = world.clock.now
     world.clock.run(100, until=world.all_ended)
     assert transfer_s < world.clock.now - began < 1.5 * transfer_s
+
+
+@pytest.mark.parametrize("earlier", [1, 2], ids=["after a lone loss", "after two"])
+def test_a_machine_of_three_nodes_lost_in_the_last_round_costs_under_a_wave_of_its_items(earlier):
+    world = Losing(Trial(nodes=18, together=3, gap_s=0))
+    job = world.coordinator
+    for at in (7, 10)[:earlier]:
+        world.clock.after(at, world.lose, 1)
+    world.run_until(lambda: job.reduction.root_bytes)
+    world.drivers[0].machine.link_slowdown = 10  # so that the round outlasts the copies
+    world.clock.run(2)
+    rounds, mapped = job.reduction.rounds, sum(member.heard.work.items for member in job.members.values())
+    world.lose(1)
+    world.run_until(lambda: job.reduction.rounds > rounds)
+    assert job.reduction.root_bytes
+    world.run_until()
+    assert sum(member.heard.work.items for member in job.members.values()) < mapped + 3 * 4
+    assert not job.goals.has_sections
+
+
+def test_a_round_goes_on_with_the_chunks_that_a_lost_node_had_no_part_in():
+    scenario = healthy_job(8, 1, 8, LONG_ITEM_S, "even")
+    world, coordinator = started(scenario, kind="sparse", has_windows=True, line_items=1)
+    world.clock.run(100, until=lambda: coordinator.reduction.is_final)
+    world.clock.after(0.5, power_off, world, 3)
+    world.clock.run(LONG_ITEM_S)
+    world.clock.run(LONG_ITEM_S, until=lambda: coordinator.reduction.is_final)
+    assert 0.65 < coordinator.reduction.root_bytes / scenario.jobs[0].partial_bytes <= 0.7  # its strip is the rest
+    world.clock.run(10, until=world.all_ended)
+    assert world.all_ended()
 
 
 def test_a_guarded_jobs_merges_cost_the_driver_no_walk_over_all_pieces(monkeypatch):

@@ -56,6 +56,17 @@ def test_a_whole_round_that_has_lost_a_piece_makes_way_for_the_repair_of_persist
         assert [bool(member.ordered.round) for member in members.values()] == [is_kept] * 3
 
 
+def test_a_round_avoids_a_node_that_has_missed_heartbeats_if_another_has_its_piece():
+    members, reduction = cluster(3)
+    reduction._pieces.note(members["n000"], {(0, 1): FORM, (2, 3): FORM})
+    reduction.plan([*members.values()], 0, changed=reduction.has_news(have_nodes_changed=True))
+    assert reduction.holders[2, 3] == "n002"
+    members["n000"].heard.at = members["n001"].heard.at = 2.0
+    reduction.collection_broke(reduction.rounds, 1.5)
+    reduction.plan([*members.values()], 2, changed=False)
+    assert reduction.holders[2, 3] == "n000" and not members["n002"].ordered.round
+
+
 def strip(start, stop, **changes):
     blank = (64, start * MB), (stop * MB, 400 * MB)
     return msgspec.structs.replace(FORM, sparse=True, blank=blank, **changes)

@@ -16,7 +16,7 @@ from treefold._engine.core.job.roster import Roster
 from treefold._engine.core.job.sections import Sections
 from treefold._engine.core.job.spares import Spares
 from treefold._engine.core.ranges import Ranges
-from treefold._engine.core.timings import MOST_AT_RISK_S
+from treefold._engine.core.timings import MOST_AT_RISK_S, PATIENCE_S
 from treefold._engine.core.tree import floor_power_of_two
 
 LEAST_LOOK_S, LOOK_S_PER_NODE = 0.25, 2e-3
@@ -66,9 +66,11 @@ class Safekeeping:
         transfer_s = self._pieces.copy_s() or nbytes / max(link_rate, reduction.peak_rate)
         period_s = losses.period_s(transfer_s)
         self.is_on |= bool(self._sections.cadence)  # its next save must not wait for a second loss
-        if not self.is_on:  # after a lone loss, a short job has nothing to gain
+        if not self.is_on:  # after a lone loss, a short job gains only if its items are long and its partials small
             worked_s = max(member.heard.work.busy_s / member.slots for member in members)
-            self.is_on = losses.recur or worked_s > 2 * max(period_s, MOST_AT_RISK_S)
+            longest_s = max(member.heard.work.longest_item_s for member in members)
+            is_cheap = longest_s > max(transfer_s / LEAST_CHANCE, PATIENCE_S)
+            self.is_on = losses.recur or is_cheap or worked_s > 2 * max(period_s, MOST_AT_RISK_S)
         if not self.is_on:
             return
         cores = min(member.cores for member in self._roster.live)
