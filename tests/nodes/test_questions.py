@@ -2,12 +2,15 @@
 
 import collections
 import operator
+import os
 import pickle
 import shutil
 import subprocess
 import threading
 import time
+from unittest import mock
 
+import numpy as np
 import pytest
 
 import treefold
@@ -57,6 +60,20 @@ def test_runs_of_a_set_up_that_begin_together_are_told_of_as_one(asked, tmp_path
         assert cluster.map_reduce(fn, operator.add, range(64), ignore_files=[tmp_path]) == 2016
         assert asked["SetUpBegins"] <= 1 + time.monotonic() - began  # A group takes newcomers for a second.
         assert asked["SetUpEnds"] <= 2 * asked["SetUpBegins"]
+
+
+def test_workers_that_miss_a_mapped_file_together_ask_for_it_as_one(asked, tmp_path):
+    np.save(path := tmp_path / "survey.npy", np.ones(5_000_000, np.int32))
+    survey, packed = np.load(path, mmap_mode="r"), Run.__init__
+
+    def after_a_backup(*arguments, **options):
+        os.link(path, tmp_path / "backup")  # It moves the ctime.
+        packed(*arguments, **options)
+
+    with treefold.Cluster.local(nodes=1, workers=8) as cluster, mock.patch.object(Run, "__init__", after_a_backup):
+        fn, began = after(lambda item: survey[item]), time.monotonic()
+        assert cluster.map_reduce(fn, operator.add, range(64)) == 2016
+        assert 1 <= asked["MustSendMap"] <= 1 + time.monotonic() - began
 
 
 def test_a_group_is_open_until_a_member_leaves_or_its_time_has_passed():

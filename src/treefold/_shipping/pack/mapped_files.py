@@ -11,6 +11,7 @@ import numpy as np
 from blake3 import blake3
 from msgspec import field
 
+from treefold._engine.core.groups import Joins
 from treefold._errors import InputChanged
 from treefold._shipping.pack.arrays import extent_of, large_read_only_map
 from treefold._shipping.pack.file_versions import FileVersions
@@ -23,6 +24,7 @@ from treefold._values.arrays import Array
 
 _CLOCK_TICK_S = 0.02
 """A file's times are this coarse, so a write that follows another more closely leaves the stamp as it was."""
+_TOGETHER_S = 1.0
 
 
 class MappedFiles:
@@ -131,7 +133,13 @@ def watch_writes(descriptor: int, whole: mmap.mmap) -> Callable[[], bool]:
 
 class MustSendMap(Question[bool | str], frozen=True):
     address: int
+    stamp: str
+    """The one that the file lacks. An answer from before it came to lack that would be of no use."""
     token: str = field(default_factory=new_token)
+
+    def sharing(self, dumps: Callable[[Any], bytes]) -> Joins:
+        """The caller asks all nodes for each answer, and a node's workers all miss the file at once."""
+        return Joins(dumps(MustSendMap(self.address, self.stamp, "")), b"", _TOGETHER_S)
 
 
 class MapContent(BulkQuestion[Payload], frozen=True):
@@ -150,7 +158,7 @@ def map_again(path: bytes, stamp: str, offset: int, nbytes: int, address: int) -
                 raise OSError(f"{os.fsdecode(path)} has changed, or is not the file of the caller's memory map")
             return mmap.mmap(descriptor, nbytes, access=mmap.ACCESS_READ, offset=offset)
     except OSError:
-        if (answer := receive("ask", MustSendMap(address))) in (False, stamp):
+        if (answer := receive("ask", MustSendMap(address, stamp))) in (False, stamp):
             if not (stamp and receive("ask", TakesAnyStamp())):
                 raise
             answer = ""
