@@ -21,6 +21,7 @@ The first eight rows were measured alone on one loaded machine, with 12 nodes of
 | A version of a file is digested once (32 nodes) | 1.5 s | 0.4 s |
 | A node's runs of a set-up that begin together count as one, and a later call that changed no file is told once a node | Up to 17 questions a worker | 3 or 4 a node, for each distinct call that is some worker's first |
 | A first build of a live value asks only about files that are new on its node | One question a task | 3 to 5 a node |
+| Workers that miss a mapped file within a second share the question, for which the caller asks all nodes | One a worker | One a node and second |
 
 Two more patches were left out. To let waiting `Locate`s share one decision gained nothing (218 threads, 4.0 s). To judge a silent node against those that a lagging caller still hears cut 53 s to 6.4 alone, but only to 13 to 25 with the rest, and it may count sound nodes as lost.
 
@@ -52,11 +53,11 @@ The first two columns come from other such machines. Each figure is one run.
 | `fn` reads a file by a relative path | 58% after 46 s | 24 s | 17.4 s |
 | `fn` runs a program | 23 s; 31 | | 17.7 s |
 
-The caller used 0.44 to 0.73 of a core. All now finish, but the live values' first job took about 21 s for 2.8 s of building, which is untraced.
+The caller used 0.44 to 0.73 of a core. All now finish, but the live values' first job took about 21 s for 2.8 s of building. [Later work](kinds-of-call.md) has what came of that.
 
 ## Left
 
 - A worker's first cached call is a question of its own if its arguments are. So is each run that changes a file, and it polls while it waits.
 - A task that builds a live value again asks for the first build's files, if there were any. The caller then scans all spans.
-- `MustSendMap`, `TurnToRead`, `WroteBack`, `Changed`, `Wrote` and a second `Find` still come for each worker, update or task.
+- `TurnToRead`, `WroteBack`, `Changed`, `Wrote` and a second `Find` still come for each update or task. Each tells of another file or item.
 - A slow answer delays the rest of its batch. A file's digest therefore has a connection of its own.
