@@ -18,5 +18,5 @@ New workers for every call were tried too. A small call that imports pandas then
 
 **Test.** `tests/usercode/test_files_that_libraries_keep.py`.
 
-**Later.** `os.open` counts too, through the wrapper that the lease already has. So does a library's open of a missing file, unless that has come by the task's end, as a compiled kernel does. It costs such an open a few microseconds.
+**Later.** `os.open` counts too, through a wrapper. So does a library's open of a missing file, unless that has come by the task's end, as a compiled kernel does. An `os.open` for reading takes 8 µs for 3.
 Compiled code is left. Only a tracer sees its opens, and a pure `fn` is to have none. The kernel's count of bytes read would show that there were some, but then every job that uses HDF5 would get new workers, as in the attempt above. So is `os.path.exists`, since a wrapper of `os.stat` would lie under every import.

@@ -7,6 +7,7 @@ from typing import Any
 
 from treefold._guards.tracing import write_guard
 from treefold._libraries.backward import is_recording
+from treefold._libraries.shared_steps import follow_hooks
 from treefold._ops.arguments import check_arguments
 from treefold._ops.bad_items import BadItems, OnError, warning_for
 from treefold._ops.fold import Folder
@@ -37,6 +38,7 @@ def serial_map_reduce(
         from treefold._shipping.call.gradients import differentiable_sum, tensors_to_differentiate
 
         if tensors := tensors_to_differentiate(fn, op, options):
+            follow_hooks()  # as a worker does once it has torch
             return differentiable_sum(run_serially, tensors, fn, op, items, options)
     return run_serially(fn, op, items, options)
 

@@ -28,7 +28,6 @@ from treefold._libraries.backward import (
     with_flags,
     without_hooks,
 )
-from treefold._libraries.shared_steps import follow_hooks
 from treefold._libraries.torch import can_take_gradients, has_a_graph, is_tensor, under
 from treefold._ops.initial import NO_INITIAL
 from treefold._ops.item_gradients import Asked, Path, Share, parts_of, scalars_share, share_of, summed, terms_of
@@ -96,7 +95,6 @@ def differentiable_sum(
     is_plain = len(rows) and options.get("checkpoint") is None and total.initial is NO_INITIAL
     seed, asked, is_expected = _last_seeds.get(code := _code_of(fn), (None, None, False))
     _last_seeds[code] = seed, asked, False
-    follow_hooks()  # A serial call may fill a cache here.
     with autograd.captured.travelling(tensors):
         if is_expected and is_plain and (result := total.in_one_pass(seed, asked)) is not None:
             return cast(Result, result)
