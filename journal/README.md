@@ -59,6 +59,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [Recovery](recovery.md)
 - [Attempts and blame](attempts.md)
 - [Second opinions](second-opinions.md)
+- [Many missing files under `on_error`](missing-files.md)
 - [Bad items](bad-items.md)
 - [A probe changes no file](dry-probes.md)
 - [A job that writes nothing pays nothing for those that do](pure-jobs.md)

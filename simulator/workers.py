@@ -42,6 +42,9 @@ class Worker:
     later_bits: list[int] = field(default_factory=list)
     """The further values of a map that was stopped."""
     replaced: dict[int, str] = field(default_factory=dict)
+    erring: set[int] = field(default_factory=set)
+    """The items of its task that raise an OSError, which it catches."""
+    is_spoilt: bool = False
     is_used: bool = False
     is_to_stop: bool = False
     wait: tuple[JobSpec, list[int], list] | None = None
@@ -52,8 +55,17 @@ class Worker:
     """A sound map's job, when it began, how slow the processor is, and the item before which it will end."""
 
 
+def _os_error(spec: JobSpec) -> str:
+    return "FileNotFoundError" if spec.count % 2 else "OSError"
+
+
+def _is_ordered(task: Task, item: int) -> bool:
+    return any(start <= item < stop for start, stop in task.replaced)
+
+
 def _is_replaced(spec: JobSpec, task: Task, item: int) -> bool:
-    return (spec.on_error or {}).get(item) == "raises" or any(start <= item < stop for start, stop in task.replaced)
+    caught = ("raises", "errs") if task.bad_kinds else ("raises",)
+    return (spec.on_error or {}).get(item) in caught or _is_ordered(task, item)
 
 
 def _items(task: Task) -> Sequence[int]:
@@ -98,11 +110,9 @@ class Workers:
             raise Violation(f"{node.id} gave {task} to a worker of the Python {worker.python!r}")
         if sum(worker.gpus.values()) != spec.gpus_per_worker or (worker.gpus and worker.loaded.keys() - {task.job}):
             raise Violation(f"{node.id} gave {task} to a worker with GPUs {worker.gpus} and jobs {[*worker.loaded]}")
-        if (
-            worker.is_used
-            and task.kind == "map"
-            and task.span in self._scheduler.jobs[task.job].orders.retry_plan.retried
-        ):
+        is_retry = task.span in self._scheduler.jobs[task.job].orders.retry_plan.retried
+        is_retry |= bool(task.doubted and "OSError" in task.doubted.errors)
+        if worker.is_spoilt or (worker.is_used and task.kind == "map" and is_retry):
             raise Violation(f"{node.id} tried {task} again in a used worker")
         worker.is_used, worker.replaced = True, {}
         worker.blocks = {job: keys for job, keys in worker.blocks.items() if job in node.jobs}
@@ -268,6 +278,10 @@ class Workers:
         for item in (item for item in retried if is_map and item in items):
             try_s = (spec.elapsed_s[item + 1] - spec.elapsed_s[item]) / (2 if bad else 1)
             node.world.bad_tries_s[task.job, item].setdefault(node, try_s)
+        errs = (item for item, kind in spec.bad_items.items() if kind == "errs" and item in items)
+        worker.erring = {item for item in errs if is_map and task.bad_kinds and not _is_ordered(task, item)}
+        if bad == "errs" and task.bad_kinds and worker.item is not None:  # The node is sick.
+            bad, worker.erring = None, {item for item in items if not _is_ordered(task, item)}
         if bad == "crashes":
             node.after(seconds / 2, self.kill, worker.id)
         elif bad:
@@ -278,6 +292,8 @@ class Workers:
             raise Violation(f"{node.id} gave page {operands[0]} to {task}")
         else:
             end = start + 1 if worker.is_to_stop or spec.ranks else stop
+            if worker.erring and _os_error(spec) == "OSError" and not task.doubted:
+                end = min(end, min(worker.erring) + 1)
             self._map_until(worker, spec, node.clock.now, node.machine.cpu_slowdown, end)
 
     def _map_until(self, worker: Worker, spec: JobSpec, began: float, slowdown: float, end: int) -> None:
@@ -291,7 +307,8 @@ class Workers:
             salt = self._node.world.salt(task.job)
             items = _items(task) if task.doubted else range(task.span[0], end)
             replaced = self._replaced(spec, task, items) if spec.on_error is not None else set()
-            worker.replaced = dict.fromkeys(replaced, "ValueError")
+            worker.replaced = {item: _os_error(spec) if item in worker.erring else "ValueError" for item in replaced}
+            worker.is_spoilt = "OSError" in worker.replaced.values()
             if task.doubted:
                 self._computed(worker, spec, 0, seconds)
                 return
@@ -302,7 +319,8 @@ class Workers:
             self._computed(worker, spec, bits, seconds)
 
     def _replaced(self, spec: JobSpec, task: Task, items: Sequence[int]) -> set[int]:
-        node, bad = self._node, {item for item in items if _is_replaced(spec, task, item)}
+        erring = next(worker.erring for worker in self.processes.values() if worker.task is task)
+        node, bad = self._node, {item for item in items if _is_replaced(spec, task, item) or item in erring}
         garbled = {*items} if node.machine.garbles_all else {items[-1]} if self.garbled else set()
         self.garbled = max(self.garbled - 1, 0)
         replaced = {*takewhile((bad | garbled).__contains__, items)} if task.doubted else bad | garbled
@@ -350,7 +368,7 @@ class Workers:
                 self._scheduler.item_cut(worker.id, worker.item, self._node.clock.now)
             else:
                 self._node.world.files.spare(worker)
-            worker.task, passing = None, "OSError" * (exception == MAY_PASS)
+            worker.task, passing = None, _os_error(self._node.world.specs[worker.task.job]) * (exception == MAY_PASS)
             self._scheduler.task_raised(worker.id, worker.item, exception, passing, self._node.clock.now)
             self._node.decide_soon()
 

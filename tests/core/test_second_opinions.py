@@ -201,3 +201,12 @@ def test_two_survivors_find_the_only_sound_item(item_s):
         away = Fault("pause", "start", 0.0, None, (2,), 0)
         world, job = play(healthy_job(3, 1, 40, item_s, "even"), away, on_error=bad, partial_bytes=8, heal_at=2000)
         assert (job.attempts.fatal, world.ended["job0"].bad_items) == (None, {*bad})
+
+
+@pytest.mark.parametrize("count", [800, 799], ids=["OSError", "FileNotFoundError"])
+def test_only_the_first_items_with_a_retried_error_leave_their_nodes(count):
+    missing = dict.fromkeys(range(7, count, 20), "errs")
+    options = {"on_error": missing, "rebalance": False, "partial_bytes": 8, "heal_at": 2000}
+    world, coordinator = play(healthy_job(4, 2, count, 1.0, "even"), **options)
+    assert world.ended["job0"].bad_items == {*missing}
+    assert len(coordinator.attempts.verdicts) <= 8

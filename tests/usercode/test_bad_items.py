@@ -1,5 +1,6 @@
 """`on_error=`, and what an exception says of its item."""
 
+import collections
 import operator
 import os
 import re
@@ -162,3 +163,46 @@ def test_a_checkpoint_keeps_the_list(cluster, failure, tmp_path):
     assert total == sum(range(200)) - 151
     saved = treefold.read_checkpoint(tmp_path)
     assert listed(caught) == [*cluster.last_report.bad_items] == [*saved.bad_items] == [1, 150]
+
+
+@pytest.mark.parametrize("retries", [2, 4])
+def test_many_missing_files_leave_few_partials(two_nodes, tmp_path, retries):
+    def fn(shot):
+        if shot % 32 == 7:
+            (tmp_path / f"{shot} {os.urandom(8).hex()}").touch()
+            raise FileNotFoundError(f"shot {shot}")
+        return np.ones(3)
+
+    count, options = 4096, {"retries": retries, "rebalance": False}
+    with pytest.warns(UserWarning, match="FileNotFoundError"):
+        image = two_nodes.map_reduce(fn, treefold.add, range(count), on_error=lambda *_: None, **options)
+    report, tries = two_nodes.last_report, collections.Counter(name.split()[0] for name in os.listdir(tmp_path))
+    assert report.bad_items == {shot: f"FileNotFoundError: shot {shot}" for shot in range(7, count, 32)}
+    assert image.tolist() == [count - count // 32] * 3
+    assert min(tries.values()) > retries
+    assert sum(node.partials for node in report.nodes) < count // 32  # Each that moves leaves six.
+
+
+def test_a_bad_item_that_spoils_its_worker_costs_no_other(one_worker):
+    connection = {"is_open": True}
+
+    def fn(shot):
+        connection["is_open"] &= shot % 16 != 7
+        if not connection["is_open"]:
+            raise BrokenPipeError("the server has hung up")
+        return 1
+
+    with pytest.warns(UserWarning, match="BrokenPipeError"):
+        total = one_worker.map_reduce(fn, operator.add, range(96), on_error=lambda *_: 0, scratch=[connection])
+    assert (total, [*one_worker.last_report.bad_items]) == (90, [*range(7, 96, 16)])
+
+
+def test_on_error_does_not_fail_the_job_for_an_error_that_a_retry_cures(one_worker, tmp_path):
+    def fn(shot):
+        if shot == 3 or (shot == 500 and not os.listdir(tmp_path)):
+            (tmp_path / "failed").touch() if shot == 500 else None
+            raise FileNotFoundError(shot)
+        return 1
+
+    with pytest.warns(UserWarning, match="failed: 3"):
+        assert one_worker.map_reduce(fn, operator.add, range(512), on_error=lambda shot, _: {3: 0}[shot]) == 511

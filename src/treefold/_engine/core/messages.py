@@ -283,6 +283,8 @@ class RetryPlan(Struct, array_like=True):
     """The serials of its own doubts whose stand-ins count."""
     searches: bool = False
     """Its doubts wait until `fn` has returned somewhere, so it maps on although it holds many."""
+    bad_kinds: tuple[str, ...] = ()
+    """Of the retried errors for which items were found at fault. These become doubts, so no further item moves."""
 
 
 class Owner(Struct, frozen=True, array_like=True, gc=False):

@@ -4,8 +4,9 @@ So a node tells the driver what each of its maps replaced, and a partial names t
 node's stay in one job, during which it finishes no item twice.
 """
 
+import re
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import Self
 
 import numpy as np
@@ -17,6 +18,18 @@ from treefold._engine.core.tree import Span
 
 Makers = tuple[tuple[int, int, str], ...]
 """The start, stop and maker of each run of items, in order. It is empty in a job without `on_error`."""
+_KIND = re.compile(r"[^:]*(: \[Errno \d+\])?")
+_OF_A_PATH = ("FileNotFoundError", "NotADirectoryError", "IsADirectoryError", "PermissionError")
+
+
+def kind_of(error: str) -> str:
+    """The start of its summary: the type, and any `errno`."""
+    return next(_KIND.finditer(error))[0]
+
+
+def may_spoil_its_worker(error: str, bad_kinds: Container[str]) -> bool:
+    """As a broken pool or connection does, so that later items would fail too. See `RetryPlan.bad_kinds`."""
+    return kind_of(error) in bad_kinds and not error.startswith(_OF_A_PATH)
 
 
 def in_a_row(groups: Iterable[Makers]) -> Makers:
@@ -49,6 +62,12 @@ class StandIns(Struct, frozen=True, array_like=True):
         items = np.flatnonzero(codes)
         pairs = zip((items + self.span[0]).tolist(), codes[items].tolist(), strict=True)
         return {item: self.errors[code - 1] for item, code in pairs}
+
+    def has_any_of(self, kinds: Container[str]) -> bool:
+        return bool(kinds) and any(kind_of(error) in kinds for error in self.errors)
+
+    def may_spoil_a_worker(self, bad_kinds: Container[str]) -> bool:
+        return bool(bad_kinds) and any(may_spoil_its_worker(error, bad_kinds) for error in self.errors)
 
     def items(self) -> list[int]:
         return list((np.flatnonzero(self._codes()) + self.span[0]).tolist())

@@ -69,10 +69,12 @@ class WholeRecords(Guard):
                 self._note_a_record(path, True)
 
     def before_on_error(self, error: Exception) -> None:
-        """Its item is tried again too. The task goes on, so what its files hold cannot be dropped."""
+        """Its item is tried again too. Half a row is dropped only as it would be if the error ended the task."""
         if self._task:
             for file in [*self._files]:
                 with contextlib.suppress(OSError, ValueError):
+                    if self._task.is_retried(error):
+                        drop_half_a_row(file)
                     file.flush()
             self._refuse_half_a_record(self._task, error)
 

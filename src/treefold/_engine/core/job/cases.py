@@ -19,6 +19,8 @@ class Case:
     """It has an attempt for the holder, and one for each witness that has failed too."""
     items: StandIns
     """Those that the next witness is to try."""
+    retries_left: int | None = None
+    """They are owed where an error is one that is retried, and None for any other."""
     witness: Member | None = None
     number: int = 0
     asked_at: float = 0.0
@@ -58,7 +60,7 @@ class Case:
         return FailedAttempt(doubt.serial, doubt.task, (item, item + 1), work, "raised", text)
 
     def note_failure_on(self, member: Member, serial: int, now: float) -> None:
-        attempts = self.work.attempts
+        attempts, self.retries_left = self.work.attempts, self.retries_left and self.retries_left - 1
         if member in self.failed_at:
             self.failed_again.add(member)
         else:

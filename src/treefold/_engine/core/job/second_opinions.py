@@ -6,11 +6,11 @@ has failed at sound work.
 
 If none does, all those nodes may share an outage. So `fn` has to return on one of them, which is then asked in the same
 way. If the items raise there again, no one outage explains it: the partial counts, and no piece has moved.
-If `fn` returns on none of them, the job fails.
+If `fn` returns on none of them, the job fails. An error that is retried gets all its retries too, in fresh workers.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from itertools import count
 from math import inf
 
@@ -29,8 +29,10 @@ LEAST_RELAPSES = 2
 
 
 class SecondOpinions:
-    def __init__(self, census: Census, blame: Callable[[Member, FailedAttempt, Member, float], None]) -> None:
-        self._census, self._roster, self._blame = census, census.roster, blame
+    def __init__(
+        self, census: Census, bad_kinds: Container[str], blame: Callable[[Member, FailedAttempt, Member, float], None]
+    ) -> None:
+        self._census, self._roster, self._bad_kinds, self._blame = census, census.roster, bad_kinds, blame
         self._cases: dict[Member, dict[int, Case]] = {}
         self._numbers = count(1)
         self._load: Counter[Member | None] = Counter()
@@ -66,6 +68,7 @@ class SecondOpinions:
             if not (case := earlier.get(doubt.serial)):
                 case = Case(member, doubt, WorkRecord(doubt.items.span), doubt.items)
                 case.note_failure_on(member, _last_failing_task(doubt), now)
+                case.retries_left = self._census.retries if doubt.items.has_any_of(self._bad_kinds) else None
                 self._last_doubted[member] = max(self._last_doubted.get(member, 0), _last_failing_task(doubt))
             self._cases.setdefault(member, {})[doubt.serial] = case
 
@@ -192,7 +195,8 @@ class SecondOpinions:
         """
         proven = [member for member, after in case.failed_at.items() if self._has_returned(member, after)]
         case.failed_again = {member for member in case.failed_again if not self._has_failed_a_probe(member)}
-        if case.failed_again and (case.failed_again.intersection(proven) or not self._lacks_a_witness(case)):
+        is_spent = case.failed_again and not case.retries_left
+        if is_spent and (case.failed_again.intersection(proven) or not self._lacks_a_witness(case)):
             case.is_upheld = True
             return True
         able = [member for member in case.failed_at if _can_try(member) and member not in case.hung]
@@ -336,7 +340,8 @@ class SecondOpinions:
         elif opinion.outcome == "raised":
             if not skipped_a_stall:
                 case.note_failure_on(witness, opinion.serial, now)
-            case.is_agreed |= had_all and witness is not case.holder and self._is_proven(witness)
+            is_enough = had_all and witness is not case.holder and not case.retries_left
+            case.is_agreed |= is_enough and self._is_proven(witness)
         else:
             case.breakdowns[witness] += 1
             is_spent = case.breakdowns[witness] > self._witnesses

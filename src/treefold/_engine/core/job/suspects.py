@@ -1,7 +1,8 @@
 """Under `on_error`, the items that the table of attempts has found at fault, until each is replaced.
 
 While some node has not tried one, its stand-in waits until the rest of its goal is mapped: the nodes on which it
-failed may yet prove to be at fault.
+failed may yet prove to be at fault. Its node cannot merge across it meanwhile, so later items that raise its kind of
+error go to `second_opinions` instead.
 """
 
 from collections.abc import Iterable
@@ -13,23 +14,29 @@ from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.records import Attempt, WorkRecord
 from treefold._engine.core.job.standing import Cause
 from treefold._engine.core.ranges import Ranges
+from treefold._engine.core.stand_ins import kind_of
 from treefold._engine.core.tree import Span
 
 MOST_SPARE_TRIES = 8
 """A section ends too soon for other items to show that the nodes on which one has failed share a fault."""
+FIRST_KEPT_VERDICTS = 32
+"""A repair gives `on_error` the exceptions of these. The partials of a `persist` are small, so holes cost it little."""
+OF_A_LOCK = ("raised BlockingIOError", "raised sqlite3.OperationalError: database is locked")
 _NEVER_TRIES = {Cause.UNFIT, Cause.FAILED, Cause.GONE, Cause.LEFT}
 
 
 class Suspects:
-    def __init__(self, census: Census, items: dict[Span, WorkRecord]) -> None:
+    def __init__(self, census: Census, items: dict[Span, WorkRecord], *, keeps: bool) -> None:
         """`items` are the table's. A suspect leaves them, and goes back if it is tried again."""
-        self._items = items
+        self._items, self._least_judged = items, FIRST_KEPT_VERDICTS * keeps
         self._census, self._roster = census, census.roster
         self.waiting: dict[Span, tuple[WorkRecord, Attempt]] = {}
         """Each with its typical failure."""
         self.verdicts: dict[int, Verdict] = dict(self._roster.goals.verdicts)
         """Of the items that are replaced, by their indexes. They are final."""
         self.replaced = ranges.union((item, item + 1) for item in self.verdicts)
+        self.bad_kinds: dict[str, None] = {}
+        """See `RetryPlan`."""
         self._settling_since: dict[Span, float] = {}
         """When only suspects were left of each goal."""
         self._spare_tries_left = MOST_SPARE_TRIES
@@ -43,6 +50,9 @@ class Suspects:
         del self._items[work.span]
         self._spare_tries.pop(work.span, None)
         self.waiting[work.span] = work, typical
+        is_common = len(self.waiting) + len(self.verdicts) > self._least_judged
+        if is_common and typical.failure.kind == "raised" and not typical.failure.text.startswith(OF_A_LOCK):
+            self.bad_kinds[kind_of(typical.failure.text.removeprefix("raised "))] = None
         have_all_tried = all(work.tries_on(m) or m.causes.keys() & _NEVER_TRIES for m in self._roster.members.values())
         if have_all_tried and not self._census.may_be_tried_after_a_restart(work):
             self._replace([work.span])

@@ -37,7 +37,8 @@ class Task:
     threads: float = inf
     """The most that share an add."""
     replaced: tuple[Span, ...] = ()
-    """See `RetryPlan`."""
+    bad_kinds: tuple[str, ...] = ()
+    """See `RetryPlan` for both."""
     doubted: StandIns | None = None
     """If so, the map only calls `fn` for these, until one returns."""
     is_dry: bool = False

@@ -1,6 +1,7 @@
 """What a node's finished maps show: where `fn` has returned, and which values are `on_error`'s."""
 
 from collections import deque
+from collections.abc import Iterable
 from itertools import pairwise
 from math import inf
 
@@ -79,9 +80,12 @@ class Evidence:
         self._work.written = written
 
     def failed(self, step: Step, item: int, text: str) -> None:
-        self._items_errors.update(filter(text.startswith, _CANNOT_REPEAT))
+        self.note_errors([text])
         self._may_come_again += [(step.span[0], item)] * (item > step.span[0])
         self._note_failures([item])
+
+    def note_errors(self, texts: Iterable[str]) -> None:
+        self._items_errors.update(start for text in texts for start in _CANNOT_REPEAT if text.startswith(start))
 
     def _note_failures(self, items: list[int]) -> None:
         self._failed.update(items[: MOST_REMEMBERED - len(self._failed)])

@@ -192,7 +192,8 @@ class Folding:
             if self.has_a_remainder(task):
                 step = replace(step, span=self._first_span(task))
                 rest = step.span[1], task.span[1]
-                remainder = Task(self._ledger.reserve(task.job, 0), task.job, "map", rest, (), replaced=task.replaced)
+                remainder = Task(self._ledger.reserve(task.job, 0), task.job, "map", rest, ())
+                remainder = replace(remainder, replaced=task.replaced, bad_kinds=task.bad_kinds)
                 self.running[remainder.id] = replace(step, span=rest, is_remainder=True)
             self.work.items += 0 if stand_ins else length(step.span)
             form = self.evidence.mapped(step, form, stand_ins, checking.effects)
@@ -335,6 +336,8 @@ class Folding:
         """Whether a failure would count against its work, or its node, beyond an earlier one."""
         if step.kind == "map":
             plan = self.backlog.retry_plan
+            if step.opinion and plan.asked[step.opinion].may_spoil_a_worker(plan.bad_kinds):
+                return True
             follows_only_doubts = self._admit.has_on_error and not plan.acknowledged  # Those end no worker.
             return (step.is_probe and not (step.again or follows_only_doubts)) or step.span in plan.retried
         return step.span in self.backlog.failed_merges
@@ -364,14 +367,14 @@ class Folding:
         into = max(step.targets, key=self._ledger.in_memory, default=None)
         held_bytes = self.sizing.most_held_bytes()
         task = Task(value, self._admit.job, step.kind, step.span, operands, spans, into, held_bytes, signature)
-        if replaced := self.backlog.retry_plan.replaced:
-            task = replace(task, replaced=tuple(replaced))
+        if (plan := self.backlog.retry_plan).replaced or plan.bad_kinds:
+            task = replace(task, replaced=tuple(plan.replaced), bad_kinds=plan.bad_kinds)
         if step.kind == "add" and self._apart.concerns(step.operands[0].form):
             task = replace(task, is_sampled=True)
         if step.is_probe and not step.again:
             task = replace(task, is_dry=True)
         if step.opinion:
-            return replace(task, doubted=self.backlog.retry_plan.asked[step.opinion])
+            return replace(task, doubted=plan.asked[step.opinion])
         if step.kind == "add" and self.backlog.queue:
             return replace(task, threads=self.sizing.add_threads(sum(each.form.nbytes for each in step.operands)))
         return replace(task, output_bytes=self.sizing.output_bytes(step.span)) if step.kind == "map" else task
@@ -430,6 +433,7 @@ class Folding:
     def _replaced(self, task: Task, step: Step, partial: Partial, stand_ins: StandIns) -> None:
         mapped = ranges.size(ranges.subtract([step.span], list(task.replaced)))
         if raised := stand_ins.without(task.replaced) if task.replaced else stand_ins:
+            self.evidence.note_errors(f"raised {error}" for error in raised.errors)
             doubt = Doubt(self._ledger.new_id(), step.first_task, raised)
             self.doubts.held[step.span] = Doubted(doubt, partial, stand_ins, mapped)
             self.backlog.changes += 1

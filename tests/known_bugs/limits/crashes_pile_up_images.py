@@ -1,4 +1,4 @@
-"""Under on_error, a sum of 16 MB images over 4,000 shots, of which 80 have no file, finishes on nodes of 800 MB.
+"""Under on_error, a sum of 16 MB images over 4,000 shots, of which 80 crash their workers, finishes on nodes of 800 MB.
 
 Each node has 500 MB of disk, for which a private tmpfs stands. With --control those shots raise ValueError instead.
 """
@@ -21,7 +21,7 @@ def migrate(shot):
     if shot % 50 == 7:
         if CONTROL:
             raise ValueError("a corrupt record")
-        open(f"missing/{shot}.sgy").close()
+        os._exit(3)
     return np.ones(2_000_000)
 
 
