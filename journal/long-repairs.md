@@ -10,7 +10,7 @@ Its values had one copy, so each further loss sent that node's items back to the
 | Option | Outcome |
 |---|---|
 | **Copy a repair's values by the rule of a chain's** | Built. It needs no new message, and a repair's last copies are kept as a used series' are. |
-| Run all of a value's links as one task | Not built. A worker would need every link's model at once. |
+| Run all of a value's links as one task | Not built then, since a worker needs every link's model at once. [It is now](#one-job-for-a-chain), as far as they fit. |
 | Run several links' repairs at once | Not built, for the same reason. It would hide the wait between calls, but keep no progress. |
 | Keep a copy on the caller | Not built. It would survive any loss, but `persist` exists to spare the caller's link. |
 
@@ -23,7 +23,42 @@ Simulated: six nodes of two workers, and 50 links of 48 values that take 0.1 s. 
 | One of four every 1.5 s | 23.6 | 76 | 1,919 |
 | One of all six every 1.5 s | 24.4 | 80 | 2,007 |
 
-A loss of both copies still costs one call for each link of the whole chain.
+A loss of both copies still cost one call for each link of the whole chain.
+
+## One job for a chain
+
+On shared nodes each of those calls waits for a core. So a repair now carries several links' recipes, and a task takes its items through them all. Only the last link's values leave the worker, and their digests vouch for the rest.
+Starting several links' jobs at once was not built: each item would still wait for a core at every link.
+
+Thirty links of 12 values that take 10 ms, all lost, on three nodes of one worker. Seconds for two runs in turn, on four shared cores:
+
+| | dd314aff | One job |
+|---|---|---|
+| Idle nodes | 3.5, 3.4 | 2.1, 2.0 |
+| Beside another caller's items of 1 s | 34.4, 34.4 | 6.0, 4.9 |
+
+| A job ends before a link | Why |
+|---|---|
+| Beyond 128 links, or an eighth of the smallest node's memory | All are loaded at once. Links with large models gain least, since sending those takes longer than queueing. |
+| Beyond 300 s of the first calls' time | An item through them all must not pass for a stuck one, and a loss costs it all. |
+| That follows one which the program or another wanted series still reads | Only the last link's values are kept. |
+| With other workers or other lost items, `on_error`, ranks or a stream | Those belong to a job. |
+| With an input that descends from an earlier link that writes files | That input would wait for this very job's end. |
+
+If such a job fails, its links are mapped one by one, which names the one at fault. So sharing a job never decides an outcome.
+The first design left out links that write files or read live values, and so would have missed the soak's. If links write, a task maps one item, or a stop would leave an older link's files for the rest.
+
+## Hundreds of waiting nodes
+
+The real `Custody` with stand-ins for 300 nodes' links: 1.2 million values in 38,400 parcels, and 30 nodes lost. 540 pages wait while the parcels come back over 5 s, and ten nodes are briefly silent.
+
+| | Seconds | The loop's processor, s |
+|---|---|---|
+| dd314aff, one run | 25.8 | 19.8 |
+| Now, three runs | 5.4 to 5.5 | 0.9 to 1.0 |
+
+A series keeps the ranges that it lacks, and looks again only where a parcel or its node has changed. Those who wait test only that, at one shared look, whose interval grows with their number.
+An earlier patch only spaced the decisions out, and was not applied. No repair has been run on 300 machines since.
 
 ## The check missed a link that went on
 

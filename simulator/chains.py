@@ -39,6 +39,8 @@ class Step:
 class Chain:
     scenario: Scenario
     steps: list[Step]
+    is_one_kind: bool = False
+    """Whether a repair's task can go through several links."""
 
 
 def draw_chain(seed: int) -> Chain:
@@ -84,4 +86,5 @@ def draw_chain(seed: int) -> Chain:
     return Chain(
         Scenario(seed, nodes, jobs, link_rate, between(5e-5, 0.01), faults, seconds + between(1, 30), churn=churn),
         steps,
+        is_one_kind=seed % 3 > 0,
     )

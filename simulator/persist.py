@@ -3,11 +3,12 @@
 from dataclasses import replace
 
 from treefold._engine.core import ranges
-from treefold._engine.core.holdings import CancelRepair, Holdings, Repair, SendKeep
+from treefold._engine.core.holdings import CancelRepair, Holdings, SendKeep
 from treefold._engine.core.job.coordinator import ASSUMED_LINK_RATE
 from treefold._engine.core.job.policy import Policy
 from treefold._engine.core.messages import Admit, JobId, Message, NodeId
 from treefold._engine.core.parcels import Holds, SeriesId, Source
+from treefold._engine.core.repairs import Repair
 from treefold._engine.core.series import Series
 from treefold._engine.core.tree import cover
 
@@ -38,6 +39,7 @@ class Custodian(Driver):
     def decide(self) -> None:
         answering = {node: link.node.machine.address for node, link in self.links.items() if not link.silent}
         self.holdings.note_nodes(answering)
+        self.holdings.least_memory = min((link.node.spec.memory for link in self.links.values()), default=0)
         for command in self.holdings.decide():
             self.world.trace(self.id, "does", command)
             match command:
@@ -45,8 +47,9 @@ class Custodian(Driver):
                     self.links[node].send(keep)
                 case Repair():
                     self.world.start_repair(command)
-                case CancelRepair(_, has_lost_inputs) if run := self.runs.get(self.world.repairs[-1][0]):
-                    run.call_off(is_put_off=has_lost_inputs)
+                case CancelRepair(repair):
+                    if run := self.runs.get(next(job for job, each in self.world.repairs if each is repair)):
+                        run.call_off(is_put_off=repair.has_lost_inputs)
 
     def _adopt(self, link: Link) -> None:
         super()._adopt(link)
@@ -71,14 +74,14 @@ class Custodian(Driver):
 
 
 class PersistingRun(Run):
-    def __init__(self, driver: Custodian, job: JobId, read: list[Series], made: Series | None) -> None:
-        self.read, self.made, self.began_at = read, made, driver.clock.now
+    def __init__(self, driver: Custodian, job: JobId, read: list[Series], made: Series | None, written=()) -> None:
+        self.read, self.made, self._written, self.began_at = read, made, [*written], driver.clock.now
         super().__init__(driver, job)
 
     def _adapt(self, admit: Admit, policy: Policy) -> Policy:
         admit.keeps, admit.reads = self.made.id if self.made else 0, [series.id for series in self.read]
         admit.held_bytes = sum(series.nbytes // series.count for series in self.read)
-        policy = replace(policy, written=self.made.written) if self.made else policy
+        policy = replace(policy, written=self._written)
         return replace(policy, homes=self._driver.holdings.homes(self.read, 1)) if policy.rebalance else policy
 
     def call_off(self, *, is_put_off: bool) -> None:
@@ -96,6 +99,7 @@ class ChainWorld(World):
     def __init__(self, chain: Chain, **options) -> None:
         super().__init__(chain.scenario, **options)
         self._steps, self._driver, self._is_over = chain.steps, self.drivers[0], False
+        self._kind = chain.is_one_kind or None
         self.series: dict[int, Series] = {}
         """By the step that made it."""
         self.value_bytes: dict[SeriesId, int] = {}
@@ -125,19 +129,29 @@ class ChainWorld(World):
         spans, done = (
             [span for items in each for span in cover(*items, series.count)] for each in (repair.items, done)
         )
-        self.specs[job] = replace(self.specs[series.recipe], sections=SectionsSpec(spans, done=done))
+        spec = replace(self.specs[series.recipe], sections=SectionsSpec(spans, done=done))
+        if len(specs := [self.specs[link.recipe] for link in repair.links]) > 1:
+            elapsed_s = [*map(sum, zip(*(each.elapsed_s for each in specs), strict=True))]
+            sizes = [size for each in specs for size in each.buffer_sizes]
+            spec = replace(spec, elapsed_s=elapsed_s, buffer_sizes=sizes, model=len(self.specs), page_bytes=0)
+            spec = replace(
+                spec, page_items=spec.page_items * bool(repair.inputs), writes=any(it.writes for it in specs)
+            )
+        self.specs[job] = spec
         self.sections[job] = self._sections_of(job)
         self.repairs.append((job, repair))
-        PersistingRun(self._driver, job, [*series.parents], series)
+        PersistingRun(self._driver, job, repair.inputs, series, repair.written)
 
     def job_ended(self, run: PersistingRun, outcome: set[int] | Exception) -> None:
         super().job_ended(run, outcome)
         self._driver.after(0, self._repaired if run.sections else self._end_step, run, outcome)
 
     def _repaired(self, run: PersistingRun, outcome: set[int] | Exception) -> None:
+        repair = dict(self.repairs)[run.id]
         if (repeats := run.coordinator.repeats).is_put_off:
-            run.made.put_off(repeats.unmended())
-        if self._driver.holdings.repaired(has_failed=isinstance(outcome, Exception) and type(outcome) is not Cancelled):
+            repair.put_off(repeats.unmended())
+        has_failed = isinstance(outcome, Exception) and type(outcome) is not Cancelled
+        if self._driver.holdings.repaired(repair, has_failed=has_failed):
             self.errors.append(outcome)
             for reader in [*self._driver.runs.values()]:
                 reader.end(Cancelled())
@@ -151,6 +165,7 @@ class ChainWorld(World):
         if step.value_bytes:
             made = self.series[number] = holdings.begin(self.specs[job].count, job, read, job)
             made.recipe, self.value_bytes[made.id] = job, step.value_bytes
+            made.kind, made.recipe_bytes = self._kind, sum(self.specs[job].buffer_sizes)
         self._driver.decide()
         PersistingRun(self._driver, job, read, made)
 

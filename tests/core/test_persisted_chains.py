@@ -1,7 +1,12 @@
 """Chains of `persist`, in the simulator: what moves, and what a loss costs."""
 
+import asyncio
+from collections import Counter
 from dataclasses import replace
+from functools import partial
 from itertools import pairwise
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,19 +15,31 @@ from simulator.persist import ChainWorld
 from simulator.scenario import KB, MB, Fault, JobSpec, NodeSpec, Scenario
 from simulator.seeds import try_seed
 from simulator.values import Violation
+from treefold._driver.custody import Custody
 from treefold._engine.core import holdings, ranges
+from treefold._engine.core.parcels import Parcel
 from treefold._engine.core.series import Series
 
 ITEMS = 16
 
 
-def begin(links, item_s=0.1, value_bytes=8 * MB, nodes=4, memory=1 << 36, rate=125e6, model_bytes=KB, writes=False):
+def begin(
+    links,
+    item_s=0.1,
+    value_bytes=8 * MB,
+    nodes=4,
+    memory=1 << 36,
+    rate=125e6,
+    model_bytes=KB,
+    writes=False,
+    is_one_kind=False,
+):
     """Each link is made from the last, which is then released. It returns in a pause before the final sum."""
     job = JobSpec(ITEMS, [item * item_s for item in range(ITEMS + 1)], [model_bytes], 64, "whole", writes=writes)
     jobs = [job, *(replace(job, page_items=1, model=number) for number in range(1, links + 1))]
     steps = [Step((), value_bytes), *(Step((last,), value_bytes, (last,)) for last in range(links - 1))]
     steps = [*steps[:-1], replace(steps[-1], pause_s=20), Step((links - 1,))]
-    world = ChainWorld(Chain(Scenario(0, [NodeSpec(1, memory)] * nodes, jobs, rate, heal_at=1e5), steps))
+    world = ChainWorld(Chain(Scenario(0, [NodeSpec(1, memory)] * nodes, jobs, rate, heal_at=1e5), steps, is_one_kind))
     world.start()
     world.clock.run(1e4, until=lambda: f"job{links - 1}" in world.ended)
     return world
@@ -100,6 +117,53 @@ def test_a_long_chains_repair_starts_from_second_copies(links, value_bytes, most
 
 def test_one_survivor_goes_back_to_the_start():
     assert len(play(9, [fault("kill", 1, 2, 3)]).repairs) == 9
+
+
+@pytest.mark.parametrize(
+    ("options", "lengths"),
+    [
+        ({}, [9]),
+        ({"writes": True}, [9]),
+        ({"memory": 800 * MB, "model_bytes": 22 * MB}, [4, 4, 1]),
+        ({"item_s": 30}, [2, 2, 2, 2, 1]),
+    ],
+    ids=["plain", "writes", "large", "long"],
+)
+def test_one_repair_goes_through_as_many_links_as_fit(options, lengths):
+    world = play(9, [fault("kill", 1, 2, 3)], value_bytes=KB, is_one_kind=True, **options)
+    assert [len(repair.links) for _, repair in world.repairs] == lengths
+
+
+def test_what_a_series_lacks_follows_each_change():
+    random, series, nodes = Random(0), Series(1, 200, "values", []), {}
+    for _ in range(3000):
+        start, node, draw = random.randrange(200), random.choice("abcd"), random.random()
+        if draw < 0.4:
+            series.add(Parcel(1, start, min(start + random.choice([1, 3, 20]), 200), b"", 1), node)
+        elif draw < 0.8 and series.holders:
+            series.remove(parcel := random.choice([*series.holders]), random.choice(series.holders[parcel]))
+        elif draw < 0.85:
+            nodes = dict.fromkeys(random.sample("abcd", random.randrange(5)))
+        else:
+            assert series.to_repair(nodes) == series.missing(nodes)
+
+
+def test_all_who_wait_share_one_look():
+    async def decisions_while_they_wait():
+        keeper, decisions = Custody(SimpleNamespace(by_node={}, heads=[]), None, print), []
+        keeper.holdings.finish(series := keeper.holdings.begin(200, "values", [], "call"), b"", 1.0, 1e9)
+        keeper.decide, looks = lambda **_: decisions.append(1), Counter()
+
+        def is_over(item):
+            looks[item] += 1
+            return looks[item] > 5
+
+        waits = (keeper.locate([series], [(item, item + 1)], "a", [], partial(is_over, item)) for item in range(200))
+        await asyncio.gather(*waits, return_exceptions=True)
+        assert {*looks.values()} == {6}
+        return len(decisions)
+
+    assert asyncio.run(decisions_while_they_wait()) == 200 + 5
 
 
 def test_a_repair_of_minutes_is_no_stall():

@@ -1,6 +1,7 @@
 """Persisted values outlast their nodes. Each fault strikes between calls, or while every worker waits at a gate."""
 
 import contextlib
+import functools
 import importlib
 import operator
 import os
@@ -367,3 +368,85 @@ def test_a_fetch_that_never_gets_through_ends_in_an_error(cluster, monkeypatch):
         patch.setattr(persisted, "NO_PROGRESS_S", 0, raising=False)
         values[0]
     assert values[0] == 3
+
+
+def repairs_of(cluster, monkeypatch):
+    """The number of links in each from now on."""
+    custody_, lengths = cluster._session.custody, []
+    start = custody_.start_repair
+    monkeypatch.setattr(custody_, "start_repair", lambda it, *rest: (lengths.append(len(it.links)), start(it, *rest)))
+    return lengths
+
+
+def lose_all_values(cluster):
+    holdings = cluster._session.custody.holdings
+
+    def lose():
+        for series in holdings.kept.values():
+            for parcel in [*series.holders]:
+                holdings._drop(series, parcel, series.holders[parcel])
+
+    cluster._loop.call(lose)
+
+
+@pytest.mark.parametrize("way", ["plain", "many", "large", "zipped", "writes", "live", "forked"])
+def test_one_job_takes_lost_items_through_their_whole_chain(cluster, monkeypatch, tmp_path, way):
+    count, size = 3000 if way == "many" else SHOTS, 200_000 if way == "large" else 3
+    values = cluster.persist(lambda shot: np.full(size, shot + 0.5), range(count))
+    expected = [np.full(size, shot + 0.5) for shot in range(count)]
+    shots = cluster.persist(int, range(count), live=True) if way == "live" else [*range(count)]
+
+    def step(gain, row):
+        value, shot = row if way in ("zipped", "writes", "live") else (row, 0)
+        if way == "writes":
+            (tmp_path / str(shot)).write_text(str(gain))
+        return (value[0] * value[1] if way == "forked" else value) * gain + shot
+
+    for gain in (1.1, 0.7, 1.3, 0.9):
+        with contextlib.ExitStack() as stack:
+            items, rows = stack.enter_context(values), expected
+            if way == "forked":
+                items = items.zip(stack.enter_context(cluster.persist(np.cos, items)))
+                rows = zip(rows, map(np.cos, rows), strict=True)
+            elif way in ("zipped", "writes", "live"):
+                items, rows = items.zip(shots), zip(rows, range(count), strict=True)
+            values = cluster.persist(functools.partial(step, gain), items)
+        expected = [step(gain, row) for row in rows]
+    lengths = repairs_of(cluster, monkeypatch)
+    for path in tmp_path.iterdir():
+        path.unlink()
+    lose_all_values(cluster)
+    assert total(cluster, values) == serial_total(expected)
+    assert lengths == [9 if way == "forked" else 5]
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["0.9"] * count * (way == "writes")
+
+
+def test_the_link_that_gives_another_value_is_named(cluster, tmp_path):
+    (gain := tmp_path / "gain").write_text("2")
+    with (
+        cluster.persist(abs, range(6)) as first,
+        cluster.persist(lambda it: it * int(gain.read_text()), first, name="scale") as second,
+    ):
+        values = cluster.persist(abs, second)
+    gain.write_text("3")
+    lose_all_values(cluster)
+    with pytest.raises(treefold.InputChanged, match=r"its ancestor .*scale.* now gives another value"):
+        cluster.map_reduce(abs, operator.add, values)
+
+
+def test_a_repair_does_not_wait_for_an_unrelated_one(cluster, tmp_path):
+    def held_up(shot):
+        if shot == 0 and (tmp_path / "again").exists():
+            (tmp_path / "begun").touch()
+            wait_until((tmp_path / "gate").exists)
+        return shot
+
+    slow, quick = cluster.persist(held_up, [0]), cluster.persist(abs, range(8))
+    (tmp_path / "again").touch()
+    lose_all_values(cluster)
+    job = cluster.submit(abs, operator.add, slow)
+    wait_until((tmp_path / "begun").exists)
+    assert cluster.map_reduce(abs, operator.add, quick) == 28
+    assert not job.done()
+    (tmp_path / "gate").touch()
+    assert job.result() == 0

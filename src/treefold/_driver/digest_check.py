@@ -3,8 +3,8 @@
 from treefold._driver.merger import Delivered, RunningJob, Taker
 from treefold._engine.core import ranges
 from treefold._engine.core.blocks import DIGEST_BYTES
-from treefold._engine.core.holdings import Repair
 from treefold._engine.core.job.goals import Agenda
+from treefold._engine.core.repairs import Repair
 from treefold._errors import InputChanged
 from treefold._shipping.call.repeated_job import RepeatedJob
 

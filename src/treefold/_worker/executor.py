@@ -27,6 +27,7 @@ class Live(Protocol):
     loaded: LoadedValues
 
     def build(self, task: Task, manifest: Manifest, buffers: Buffers, ask: Ask, begin: Callable[[], None]) -> Task: ...
+    def add_notes(self, checking: Checking) -> Checking: ...
     def reading(self, manifest: Manifest) -> Check: ...
     def find(self, series: SeriesId, index: int) -> LiveItem | None: ...
     def drop(self, manifest: Manifest, items: Collection[int] | None) -> None: ...
@@ -47,6 +48,8 @@ class TaskData(NamedTuple):
 class Executor(ABC):
     bad_items: dict[int, str]
     """The errors of those that the last task has replaced, by the indexes that it uses."""
+    earlier_s = 0.0
+    """What the last task had taken before it last called `on_loaded`, if that was work."""
 
     @abstractmethod
     def run(self, task: Task, data: TaskData, on_loaded: Callable[[], None]) -> dict[Span, Encoded]:

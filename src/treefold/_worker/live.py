@@ -39,7 +39,7 @@ from treefold._shipping.pack.recipe_questions import Findings, OfRecipe, Recipes
 from treefold._worker.executor import Buffers, TaskData
 from treefold._worker.runner import Runner
 
-_NOTHING = Checking(may_have_written=False)
+NO_NOTES = Checking(may_have_written=False)
 
 
 class _Builder:
@@ -141,13 +141,13 @@ class LiveValues:
         self._builders = defaultdict[SeriesId, list[_Builder]](list)
         self._jobs: dict[_Builder, str] = {}
         self.loaded = LoadedValues()
-        self.notes = _NOTHING
+        self.notes = NO_NOTES
         """Of the last task's builds."""
 
     def build(self, task: Task, manifest: Manifest, buffers: Buffers, ask: Ask, begin: Callable[[], None]) -> Task:
         """`buffers` end with those of the job's recipes. If the node says to stop, the task gets shorter."""
         columns, order = manifest.persistence.reads, task.order
-        self.notes = _NOTHING
+        self.notes = NO_NOTES
         if not (columns and columns.live):
             return task
         (start, stop), began, block = order.span, time.perf_counter(), columns.block or 1
@@ -167,9 +167,7 @@ class LiveValues:
                     end = next((each for each in range(index, end) if self.find(series, each)), end)
                     builder = self._builder(series, columns, its_own, ask, order.job)
                     builder.is_spent = has_built = True
-                    self.notes = _together(
-                        self.notes, builder.build((index, end), task, begin, shows_items=shows_items)
-                    )
+                    self.notes = together(self.notes, builder.build((index, end), task, begin, shows_items=shows_items))
                     builder.is_spent = False
         if has_built:
             self.notes = replace(self.notes, building_s=time.perf_counter() - began)
@@ -199,8 +197,8 @@ class LiveValues:
     def add_notes(self, checking: Checking) -> Checking:
         """To those of the task that has just run."""
         notes = replace(self.notes, building_s=self.notes.building_s + self.loaded.building_s)
-        self.notes, self.loaded.building_s = _NOTHING, 0.0
-        return _together(checking, notes)
+        self.notes, self.loaded.building_s = NO_NOTES, 0.0
+        return together(checking, notes)
 
     def release(self, series: SeriesId) -> bool:
         """False if the worker has to end."""
@@ -230,7 +228,7 @@ class LiveValues:
         return builder
 
 
-def _together(notes: Checking, more: Checking) -> Checking:
+def together(notes: Checking, more: Checking) -> Checking:
     effects, building_s = notes.effects | more.effects, notes.building_s + more.building_s
     return replace(
         notes, effects=effects, may_have_written=notes.may_have_written or more.may_have_written, building_s=building_s

@@ -4,13 +4,14 @@ Tell it what happened, then call `decide` and carry out the commands.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from treefold._engine.core import ranges
 from treefold._engine.core.messages import DRIVER, Admit, NodeId, Peer
 from treefold._engine.core.parcels import Holds, Keep, Parcel, SeriesId, Source
 from treefold._engine.core.ranges import Ranges
+from treefold._engine.core.repairs import Needs, Repair, first_links, needs_of
 from treefold._engine.core.series import Series, homes
 from treefold._engine.core.tree import ceil_power_of_two
 
@@ -29,23 +30,11 @@ class SendKeep:
     keep: Keep
 
 
-@dataclass(frozen=True, eq=False)
-class Repair:
-    """Map these items again, and then call `repaired`. There is one at a time."""
-
-    series: Series
-    items: Ranges
-    digests: bytearray | None = None
-    """For a series that is not settled: all of its digests, to be overwritten where new values are to count."""
-
-
 @dataclass(frozen=True)
 class CancelRepair:
     """`repaired` is still due. It can come a second time, if the repair loses its inputs while it is ending."""
 
     repair: Repair
-    has_lost_inputs: bool
-    """It then cannot map items that were cut short once more, and leaves them in `Series.unmended`."""
 
 
 Command = SendKeep | Repair | CancelRepair
@@ -66,18 +55,16 @@ class Holdings:
         self._copying: dict[Parcel, tuple[NodeId, NodeId]] = {}
         self._tries: dict[Parcel, Counter[NodeId]] = {}
         """How often each node has failed to copy it."""
-        self._candidates: list[tuple[Parcel, NodeId]] = []
-        """Those that count if the repair's digests do."""
         self._wanted: dict[SeriesId, Series] = {}
         """Somebody has asked for a value of these that no node has."""
         self.awaiting_holders: set[Series] = set()
         """Those of them that a repair has failed for. Until `try_again`, what silent nodes have is not mapped again."""
-        self._repair: Repair | None = None
-        self._served: list[Series] = []
-        """Those that were wanted when it began."""
-        self._has_lost_inputs = False
+        self.repairs: dict[SeriesId, Repair] = {}
+        """Those under way, by the series whose values they keep."""
+        self.least_memory = 0
+        """Of any node. It bounds the links that one repair takes together."""
         self._has_had_live = False
-        self.has_a_head = self.is_repair_cancelled = self._has_news = self._may_lack_copies = False
+        self.has_a_head = self._has_news = self._may_lack_copies = False
 
     # The caller's events
 
@@ -108,8 +95,7 @@ class Holdings:
         if series.irreplaceable and not series.is_settled:
             if self._may_lack_copies or any(parcel.series == series.id for parcel in self._copying):
                 return False
-            is_in_repair = self._repair and self._repair.series is series
-            if is_in_repair or self.locate([series], series.irreplaceable, DRIVER) is None:
+            if series.id in self.repairs or self.locate([series], series.irreplaceable, DRIVER) is None:
                 return False
         for parcel, holders in () if series.is_settled else series.holders.items():
             for node in holders:
@@ -121,7 +107,7 @@ class Holdings:
         """With None for `user`, it is the program that lets go."""
         series.users.discard(user)
         series.has_handle &= user is not None
-        while series.crowded and not (series.users or self._repair):  # Its maker and the last to have used it keep it.
+        while series.crowded and not (series.users or self.repairs):  # Its maker and the last to have used it keep it.
             parcel, _ = series.crowded.popitem()
             holders = series.holders.get(parcel, ())
             self._drop(series, parcel, [it for it in holders if it in self._nodes and it not in self._leaving][1:-1])
@@ -138,16 +124,17 @@ class Holdings:
         """The values that it needs, or None if its job is over. A repair maps only some of a page's items."""
         if not all(series in self.kept for series in admit.reads):
             return None
-        read = [self.kept[series] for series in admit.reads]
+        read, repair = [self.kept[series] for series in admit.reads], self.repairs.get(admit.keeps)
         start, stop = admit.values_of((page * admit.page_items, (page + 1) * admit.page_items))
         items = [(start, min(stop, read[0].count))]
-        return read, ranges.intersect(items, self._repair.items) if self._repair and self.is_a_repair(admit) else items
+        return read, ranges.intersect(items, repair.items) if repair else items
 
-    def is_a_repair(self, admit: Admit) -> bool:
-        return bool(self._repair and self._repair.series.id == admit.keeps)
-
-    def locate(self, read: Iterable[Series], items: Ranges, asker: NodeId) -> list[Source] | None:
+    def locate(self, read: Sequence[Series], items: Ranges, asker: NodeId) -> list[Source] | None:
         """Parcels that have all those values. None if some are lost, which sets off their repair."""
+        if lacking := [each for each in read if self._lacks(each, items)]:
+            for series in (each for each in lacking if each.users and each.id not in self._wanted):
+                self._wanted[series.id], self._has_news = series, True
+            return None
         found: list[Source] = []
         for series in read:
             left, near = items, {parcel for span in items for parcel in series.touching(span)}
@@ -155,20 +142,15 @@ class Holdings:
                 if ranges.touching(left, parcel.span) and (source := self._source(series.holders[parcel], asker)):
                     found.append((parcel, source))
                     left = ranges.subtract(left, [parcel.span])
-            if left or ranges.intersect(items, ranges.union(series.unmended, self.being_rewritten(series))):
-                if series.users and series.id not in self._wanted:
-                    self._wanted[series.id], self._has_news = series, True
-                return None
         return found
 
+    def _lacks(self, series: Series, items: Ranges) -> bool:
+        lost = series.to_repair(self._nodes)
+        return any(ranges.touching(each, span) for each in (lost, self.being_rewritten(series)) for span in items)
+
     def being_rewritten(self, series: Series) -> Ranges:
-        """The items whose files a repair is writing again. A value may name an ancestor's."""
-        if not (repair := self._repair) or not (items := ranges.intersect(repair.items, repair.series.written)):
-            return []
-        pending = {series.id: series}
-        while pending and max(pending) > repair.series.id:  # A child is younger than its parents.
-            pending |= {parent.id: parent for parent in pending.pop(max(pending)).parents}
-        return items if repair.series.id in pending else []
+        """The items whose files a repair is writing again."""
+        return ranges.union(*(repair.rewrites_for(series) for repair in self.repairs.values()))
 
     def not_fetched(self, asker: NodeId, parcel: Parcel, source: Peer) -> None:
         """The next try goes through the driver. After that the copy counts as lost, unless its node is silent."""
@@ -179,19 +161,25 @@ class Holdings:
                 self._has_news = self._may_lack_copies = True
             self._cut.add((asker, source.id))
 
-    def repaired(self, *, has_failed: bool, is_final: bool = True) -> list[Series]:
-        """It gives those that a final failure is for. They are tried again when they are next asked for."""
-        assert self._repair
-        served = self._served
-        series, items, digests = self._repair.series, self._repair.items, self._repair.digests
-        self._repair, self._served = None, []
-        if not (has_failed or self.is_repair_cancelled):
-            series.unmended = ranges.subtract(series.unmended, items)
-            if digests:
-                self._go_by(series, bytes(digests))
+    def repaired(self, repair: Repair, *, has_failed: bool, is_final: bool = True) -> list[Series]:
+        """It gives those that a final failure is for. They are tried again when they are next asked for.
+
+        That of several links is never final. They are then mapped one by one, which shows the one that fails.
+        """
+        series, served = self.repairs.pop(repair.series.id).series, repair.served
+        if has_failed and len(repair.links) > 1:
+            is_final = False
+            for link in repair.links:
+                link.kind = None
+        if not (has_failed or repair.is_cancelled):
+            for link in repair.links:
+                link.unmended = ranges.subtract(link.unmended, repair.items)
+            if repair.digests:
+                self._go_by(series, bytes(repair.digests))
+            series.wants_two |= any(link.wants_two for link in repair.links)  # It takes over from those before it.
             self._note_new_values(series)
-        while self._candidates:
-            self._add(*self._candidates.pop())
+        for parcel, node in repair.candidates:
+            self._add(parcel, node)
         self._has_news = True
         failed = []
         for each in [*self._wanted.values()] if has_failed and is_final else ():
@@ -218,9 +206,9 @@ class Holdings:
             self._tell_of_live(back := answering.keys() - self._nodes.keys())
             self._nodes, self._has_news, self._may_lack_copies = answering, True, True
             self._stop_copies(lambda node: node not in answering)
-            if back and (repair := self._repair) and not repair.digests and self.being_rewritten(repair.series):
+            for repair in (each for each in self.repairs.values() if back and each.rewritten and not each.digests):
                 # Calls wait for its end, so it begins no more items if they have all their values again.
-                self._served = self._served if self._needs(self._served).get(repair.series) else []
+                repair.served = repair.served if self._needs(repair.served).get(repair.series) else []
 
     def heard(self, node: NodeId, holds: Holds) -> None:
         if holds.is_whole:
@@ -247,8 +235,8 @@ class Holdings:
     def _add(self, parcel: Parcel, node: NodeId) -> None:
         if (series := self.kept.get(parcel.series)) and (not series.digests or series.counts(parcel)):
             series.add(parcel, node)
-        elif self._repair and self._repair.series is series and self._repair.digests:
-            self._candidates.append((parcel, node))
+        elif (repair := self.repairs.get(parcel.series)) and repair.digests:
+            repair.candidates.append((parcel, node))
         else:
             self._keeps[node].drop.append(parcel)
 
@@ -278,7 +266,7 @@ class Holdings:
             needs = self._needs([each for each in self._wanted.values() if each.users])
             self._wanted = {key: series for key, series in self._wanted.items() if series.users and needs[series]}
             self.awaiting_holders &= {*self._wanted.values()}
-            commands += self._plan_repair(needs)
+            commands += [*self._cancel_repairs(), *self._begin_repairs(needs)]
             self._keep_only(needs)
         keeps, self._keeps = self._keeps, defaultdict(Keep)
         for keep in keeps.values():
@@ -286,42 +274,35 @@ class Holdings:
             keep.live, keep.newest = [*self.kept], self._last_id
         return [*(SendKeep(node, keep) for node, keep in keeps.items()), *commands]
 
-    def _needs(self, wanted: list[Series], *, counts_the_silent: bool = False) -> dict[Series, Ranges]:
-        """What has to be mapped again for these. It has their parents too, even where nothing of those is lost."""
-        nodes = None if counts_the_silent else self._nodes
-        needs = {series: series.to_repair(nodes) for series in wanted}
-        pending = {series.id: series for series in wanted}
-        while pending:  # A child is younger than its parents.
-            series = pending.pop(max(pending))
-            needs[series] = series.with_a_sound_item(needs[series])
-            for parent in series.parents if needs[series] else ():
-                lost = ranges.intersect(needs[series], parent.to_repair(nodes))
-                needs[parent], pending[parent.id] = ranges.union(needs.get(parent, ()), lost), parent
-        return needs
+    def _needs(self, wanted: list[Series], *, counts_the_silent: bool = False) -> Needs:
+        return needs_of(wanted, lambda series: series.to_repair(None if counts_the_silent else self._nodes))
 
-    def _plan_repair(self, needs: dict[Series, Ranges]) -> list[Command]:
-        """The oldest goes first. One that has lost its own inputs would wait for the repair behind it."""
-        if repair := self._repair:
-            lost = any(ranges.intersect(repair.items, each.to_repair(self._nodes)) for each in repair.series.parents)
-            is_wanted = any(series.users for series in self._served)
-            if self._has_lost_inputs or (not lost and (is_wanted or self.is_repair_cancelled)):
-                return []
-            self.is_repair_cancelled, self._has_lost_inputs = True, lost
-            return [CancelRepair(repair, lost)]
-        served = [*self._wanted.values()]
-        if waiting := self.awaiting_holders:  # They come last.
-            others = [each for each in served if each not in waiting]
-            served = others or [each for each in served if each.to_repair(None)]
-            needs = self._needs(served, counts_the_silent=not others)
-        if not (oldest := min(filter(needs.get, needs), key=lambda series: series.id, default=None)):
-            return []
-        self._repair = Repair(oldest, needs[oldest], None if oldest.is_settled else bytearray(oldest.digests))
-        self._served, self.is_repair_cancelled, self._has_lost_inputs = served, False, False
-        return [self._repair]
+    def _cancel_repairs(self) -> Iterator[CancelRepair]:
+        """One that has lost its own inputs would hold up their repair."""
+        for repair in (each for each in self.repairs.values() if not each.has_lost_inputs):
+            lost = any(ranges.intersect(repair.items, each.to_repair(self._nodes)) for each in repair.inputs)
+            if lost or not (repair.is_cancelled or any(series.users for series in repair.served)):
+                repair.is_cancelled, repair.has_lost_inputs = True, lost
+                yield CancelRepair(repair)
 
-    def _keep_only(self, needs: dict[Series, Ranges]) -> None:
+    def _begin_repairs(self, all_needs: Needs) -> Iterator[Repair]:
+        """Each wanted series has one at a time, for the oldest of its needs. Those that await holders come last."""
+        for is_last in (False, True):
+            wanted = [each for _, each in sorted(self._wanted.items()) if (each in self.awaiting_holders) == is_last]
+            needs = {each: self._needs([each], counts_the_silent=is_last) for each in wanted}
+            for series, own in needs.items():
+                if not own[series] or any(own.get(link) for each in self.repairs.values() for link in each.links):
+                    continue
+                last = (links := first_links(own, all_needs, self.least_memory))[-1]
+                served = [each for each in wanted if needs[each].get(last)]
+                repair = Repair(links, own[last], served, None if last.is_settled else bytearray(last.digests))
+                if not any(each.holds_up(repair) for each in self.repairs.values()):
+                    self.repairs[last.id] = repair
+                    yield repair
+
+    def _keep_only(self, needs: Needs) -> None:
         used = [series for series in self.kept.values() if series.is_used]
-        repaired = [self._repair.series, *self._repair.series.parents] if self._repair else []
+        repaired = [series for repair in self.repairs.values() for series in (*repair.links, *repair.inputs)]
         reached = [*used, *repaired, *(series for series, lost in needs.items() if not lost)]
         may_have_starts = reached if any(series.wants_two for series in self.kept.values()) else ()
         starts = (each for series in may_have_starts for each in series.since_the_last_copies() if each.wants_two)
@@ -422,9 +403,10 @@ class Holdings:
 
     def _forget(self, node: NodeId, but: set[Parcel]) -> None:
         for series in self.kept.values():
-            for parcel in [each for each, holders in series.holders.items() if node in holders and each not in but]:
+            for parcel in [each for each in series.on_node.get(node, ()) if each not in but]:
                 series.remove(parcel, node)
         self._stop_copies(node.__eq__)
-        self._candidates = [each for each in self._candidates if each[1] != node]
+        for repair in self.repairs.values():
+            repair.candidates = [each for each in repair.candidates if each[1] != node]
         self._cut = {ends for ends in self._cut if node not in ends or ends[0] == DRIVER}
         self._has_news = self._may_lack_copies = True

@@ -41,6 +41,18 @@ Evidence = Literal["none", "modules", "files", "unsaved"]
 """What workers tell the driver that they have used, for a checkpoint. Files include modules."""
 
 
+class Link(Struct, frozen=True, array_like=True):
+    """One of the `persist` calls that a repair's tasks take their items through."""
+
+    series: int
+    buffers: tuple[int, int]
+    """Which of the job's are its own."""
+    last_to_read: list[int]
+    """The earlier links whose values no later one needs."""
+    most_items: int
+    """Of a task, so that it has one page of them, and their values fit."""
+
+
 class Admit(Message):
     job: JobId
     count: int
@@ -94,6 +106,8 @@ class Admit(Message):
     """It is a `persist`, or its repair, and this is its series."""
     reads: list[int] = field(default_factory=list)
     """The series whose values are its items. It then has pages, which take no bytes unless the caller adds items."""
+    links: list[Link] = field(default_factory=list)
+    """For a repair of several. Their plain items come as answers."""
     values_an_item: int = 1
     held_bytes: int = 0
     """What those take for an item, on average, or else those that its own are likely to be zipped with."""

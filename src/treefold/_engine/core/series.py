@@ -1,7 +1,7 @@
 """One `persist` call's values as its driver knows them: their digests, where they are, and what they came from."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, NamedTuple
@@ -31,8 +31,13 @@ class Series:
     nbytes: int = 0
     recipe: Any = None
     """What the driver's I/O needs to map its items again."""
+    recipe_bytes: int = 0
+    """What a node is sent for that."""
+    kind: object = None
+    """Unless it is None, a repair's worker can map series of equal kinds one after another."""
     holders: dict[Parcel, list[NodeId]] = field(default_factory=dict)
     """The first to have had each comes first."""
+    on_node: dict[NodeId, dict[Parcel, None]] = field(default_factory=dict)
     crowded: dict[Parcel, None] = field(default_factory=dict)
     """Those that have had more than two holders."""
     stand_ins: Ranges = field(default_factory=list)
@@ -57,6 +62,10 @@ class Series:
     is_loaded: bool = False
     """Workers may keep some of its plain values from call to call."""
     _by_bucket: dict[tuple[int, int], dict[Parcel, None]] = field(default_factory=dict)
+    _nodes: Mapping[NodeId, object] | None = None
+    _missing: Ranges = field(default_factory=list)
+    _changed: list[Span] = field(default_factory=list)
+    """The nodes that `to_repair` was last asked about, what they lacked, and where that may no longer hold."""
 
     def __repr__(self) -> str:
         return f"<series {self.id}, {self.name}>"
@@ -71,6 +80,8 @@ class Series:
     def add(self, parcel: Parcel, node: NodeId) -> None:
         if node not in (holders := self.holders.setdefault(parcel, [])):
             holders.append(node)
+            self.on_node.setdefault(node, {})[parcel] = None
+            self._changed += [parcel.span] * bool(ranges.touching(self._missing, parcel.span))
         self.has_had_irreplaceable |= parcel.is_irreplaceable
         if len(holders) > 2:
             self.crowded[parcel] = None
@@ -80,12 +91,16 @@ class Series:
     def remove(self, parcel: Parcel, node: NodeId) -> None:
         if node in (holders := self.holders.get(parcel, [])):
             holders.remove(node)
+            del self.on_node[node][parcel]
+            self._changed += [parcel.span] * (self._nodes is not None)
             if not holders:
                 level = (parcel.stop - parcel.start).bit_length()
                 bucket = self._by_bucket[key := (level, parcel.start >> level)]
                 del self.holders[parcel], bucket[parcel]
                 if not bucket:
                     del self._by_bucket[key]
+            if not self.holders:  # It may stay for long, as an ancestor.
+                self.on_node, self._nodes, self._missing, self._changed = {}, None, [], []
 
     def touching(self, span: Span) -> Iterator[Parcel]:
         """A parcel of under 2**level values is filed by its start: in the span's buckets, or the one before."""
@@ -94,17 +109,38 @@ class Series:
                 bucket = self._by_bucket.get((level, number), ())
                 yield from (parcel for parcel in bucket if parcel.start < span[1] and span[0] < parcel.stop)
 
-    def missing(self, nodes: Container[NodeId] | None) -> Ranges:
+    def missing(self, nodes: Container[NodeId] | None, among: Ranges | None = None) -> Ranges:
         """The items whose values none of those has, or with None, no node at all."""
-        held = (it.span for it, holders in self.holders.items() if nodes is None or any(n in nodes for n in holders))
-        return ranges.subtract([(0, self.count)], ranges.union(held))
+        parcels = self.holders if among is None else (parcel for span in among for parcel in self.touching(span))
+        held = (it.span for it in parcels if nodes is None or any(node in nodes for node in self.holders[it]))
+        return ranges.subtract([(0, self.count)] if among is None else among, ranges.union(held))
 
     def put_off(self, items: Ranges) -> None:
         """To insist on an irreplaceable value's repair could fail a call that finds it on a node."""
         self.unmended = ranges.union(self.unmended, ranges.subtract(items, self.irreplaceable))
 
-    def to_repair(self, nodes: Container[NodeId] | None) -> Ranges:
-        return ranges.union(self.missing(nodes), self.unmended)
+    def to_repair(self, nodes: Mapping[NodeId, object] | None) -> Ranges:
+        """It looks only at what has changed since the last call. So `nodes` must never change, but be replaced."""
+        if nodes is None:
+            return ranges.union(self.missing(None), self.unmended)
+        if self._nodes is None:
+            self._missing = self.missing(nodes)
+        elif nodes is not self._nodes:
+            moved = (self.on_node.get(node, ()) for node in nodes.keys() ^ self._nodes.keys())
+            self._changed += (parcel.span for parcels in moved for parcel in parcels)
+        if changed := ranges.union(self._changed):
+            self._missing = ranges.union(ranges.subtract(self._missing, changed), self.missing(nodes, changed))
+        self._nodes, self._changed = nodes, []
+        return ranges.union(self._missing, self.unmended) if self.unmended else self._missing
+
+    def comes_from(self, ancestors: Collection["Series"]) -> bool:
+        """From any of those, or is one."""
+        pending, oldest = {self.id: self}, min((each.id for each in ancestors), default=self.id + 1)
+        while pending and max(pending) >= oldest:  # A child is younger than its parents.
+            if (series := pending.pop(max(pending))) in ancestors:
+                return True
+            pending |= {parent.id: parent for parent in series.parents}
+        return False
 
     def with_a_sound_item(self, items: Ranges) -> Ranges:
         """A job in which `fn` returns for no item cannot tell bad items from bad nodes."""

@@ -44,14 +44,14 @@ class Saved:
     """Bytes in the file, for as long as this object lasts."""
 
     def __init__(self, file: IO[bytes], offset: int, nbytes: int, name: bytes, freed: deque[Span]) -> None:
-        self._file, self._offset, self._nbytes, self.name = file, offset, nbytes, name
+        self._file, self._offset, self.nbytes, self.name = file, offset, nbytes, name
         weakref.finalize(self, _free, os.getpid(), file, offset, nbytes, freed).atexit = False
 
     def view(self) -> memoryview:
         """It is valid while this object lasts."""
-        if self._nbytes < 16 * mmap.PAGESIZE:
-            return memoryview(os.pread(self._file.fileno(), self._nbytes, self._offset))
-        return map_file(self._file.fileno(), self._offset, self._nbytes, shared=False)
+        if self.nbytes < 16 * mmap.PAGESIZE:
+            return memoryview(os.pread(self._file.fileno(), self.nbytes, self._offset))
+        return map_file(self._file.fileno(), self._offset, self.nbytes, shared=False)
 
 
 def _free(pid: int, file: IO[bytes], offset: int, nbytes: int, freed: deque[Span]) -> None:

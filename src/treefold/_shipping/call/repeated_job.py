@@ -4,6 +4,7 @@ import operator
 from typing import Any, NoReturn
 
 from treefold._engine.core.job.goals import Verdict
+from treefold._engine.core.parcels import SeriesId
 from treefold._engine.core.tree import Span
 from treefold._errors import JobError
 from treefold._ops import joins
@@ -17,7 +18,7 @@ from treefold._shipping.pack.identity import Originals
 from treefold._shipping.pack.mapped_files import MapContent, MustSendMap, TakesAnyStamp
 from treefold._shipping.pack.moment import Moment
 from treefold._shipping.pack.question import Question
-from treefold._shipping.pack.recipe_questions import GainedByValues, OfRecipe
+from treefold._shipping.pack.recipe_questions import GainedByValues, OfRecipe, RecipesVariables
 from treefold._shipping.pack.settings import capture_variables
 from treefold._system.waiting import Readers
 
@@ -97,3 +98,31 @@ class RepeatedJob:
 
     def reraise(self, exception: bytes, node: str) -> NoReturn:
         raise rebuild(exception, node, Originals())
+
+
+class RepeatedChain(RepeatedJob):
+    """Several links in one job. The last gives the digests, which show whether all were mapped as at first."""
+
+    def __init__(self, links: dict[SeriesId, tuple[Recipe, bytes]], processor: str) -> None:
+        """Each has its `Admit.variables`."""
+        super().__init__([*links.values()][-1][0], processor, is_compared=True)
+        self._links = {series: RepeatedJob(it, processor, is_compared=True) for series, (it, _) in links.items()}
+        self._variables, jobs = {series: it for series, (_, it) in links.items()}, self._links.values()
+        self.blocks, self.digests = [it for job in jobs for it in job.blocks], b"".join(job.digests for job in jobs)
+        self.libraries = frozenset().union(*(job.libraries for job in jobs))
+        self.requirements = {name: version for job in jobs for name, version in job.requirements.items()}
+        self.instructions = LateInstructions(self.libraries)
+        self._recipes_answers = {series: it for job in jobs for series, it in job._recipes_answers.items()}
+
+    def packages_in_use(self) -> set[str]:
+        return super().packages_in_use().union(*(job.packages_in_use() for job in self._links.values()))
+
+    def answer(self, question: Question[Any]) -> list[memoryview]:
+        match question:
+            case OfRecipe(series, RecipesVariables() as inner) if series in self._links:
+                return inner.reply(self._variables[series])
+            case OfRecipe(series, inner) if series in self._links:
+                return self._links[series].answer(inner)
+            case questions.EarlyImports():
+                return self._links[min(self._links)].answer(question)
+        return super().answer(question)
