@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import treefold
-from treefold._driver import admission
+from treefold._driver import admission, shortcuts
 from treefold._engine.core.job.coordinator import Coordinator
 from treefold._engine.core.job.crews import Crews
 
@@ -42,6 +42,22 @@ def test_a_call_of_one_item_goes_to_one_node_and_to_the_others_if_that_fails(har
             crew,
         )
         assert len(cluster.last_report.nodes) == 3
+
+
+def test_a_call_does_not_wait_for_the_verdict_on_a_crew_that_has_gone_silent(monkeypatch):
+    for name in ("crews.CREW_PATIENCE_S", "crews.LAPSE_S", "assignment.ANSWER_S"):
+        monkeypatch.setattr(f"treefold._engine.core.job.{name}", math.inf)
+    monkeypatch.setattr(shortcuts, "LEAST_SPARED", 1)
+    with treefold.Cluster.local(nodes=3, workers=1) as cluster:
+        cluster._session.crews = Crews(least_spared=1)
+        _, crew = (cluster.map_reduce(node_of, max, [0]) for _ in range(2))
+        monkeypatch.setattr("treefold._engine.core.job.crews.CREW_PATIENCE_S", 0.1)
+        os.kill(crew, signal.SIGSTOP)
+        try:
+            assert cluster.map_reduce(lambda _: node_of(_), max, [0]) != crew
+        finally:
+            os.kill(crew, signal.SIGCONT)
+        assert [node.outcome for node in cluster.last_report.nodes] == ["ok"] * 3
 
 
 def test_a_job_of_summaries_and_beats_has_every_items_time(monkeypatch):

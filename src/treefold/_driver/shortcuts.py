@@ -1,15 +1,17 @@
-"""Quicker ways than a broadcast to give a lone node what has changed since the last call of the same code."""
+"""Quicker ways than a broadcast: for tiny inputs, and for what has changed since a lone node's last such call."""
 
 import functools
 
 import numpy as np
 
 from treefold._engine.core.blocks import digest
+from treefold._engine.core.job.crews import LEAST_SPARED
 from treefold._engine.core.messages import Admit
 from treefold._shipping.pack.buffers import AT_ONCE_BYTES, Buffer, memory_of
 
 MOST_KINDS = 16
 SMALL_BYTES = 128 << 10  # of all that rides with a job; a heartbeat may wait behind it
+TINY_BYTES = 16 << 10  # of inputs that each node of a large cluster gets with the job, and so waits for no other
 JOINED_SHARE = 1 / 16  # of the inputs, for blocks that have to be copied before they have an address
 
 
@@ -23,6 +25,8 @@ class Shortcuts:
     def offer(self, admit: Admit, blocks: list[Buffer]) -> None:
         """It may replace blocks by their memory, which has to last as long as the job."""
         admit.small_blocks, admit.addresses = {}, []
+        if admit.cluster_nodes > LEAST_SPARED and not admit.streamed and sum(admit.buffer_sizes) <= TINY_BYTES:
+            admit.small_blocks = {number: bytes(memory_of(block)) for number, block in enumerate(blocks)}
         if admit.cluster_nodes > 1 or admit.streamed:  # Each byte is to leave the driver once.
             return
         sizes = {number: len(block) for number, block in enumerate(blocks)}
