@@ -7,14 +7,14 @@ import pytest
 
 from simulator.node import Node
 from simulator.scale import healthy_job
-from simulator.scenario import MB, Fault, Site
+from simulator.scenario import MB, Fault, SectionsSpec, Site
 from simulator.values import reference
 from simulator.workers import Workers
 from simulator.world import World
 from treefold import OutOfMemory
 from treefold._engine.core.job.standing import Cause
 from treefold._engine.core.messages import Failure
-from treefold._engine.core.timings import NO_NODES_S, PATIENCE_S
+from treefold._engine.core.timings import NO_NODES_S, PATIENCE_S, PROBATION_S
 
 
 def play(scenario, *faults, heal_at=600, **job):
@@ -163,6 +163,34 @@ def test_no_node_waits_for_the_verdict_on_a_gray_relay(monkeypatch):
     lagging(monkeypatch, 0.06)  # which excuses the time-outs
     _, coordinator = play(healthy_job(4, 1, 16, 0.1, "even"), Fault("gray_in", "start", 0.0, None, (0,), 0))
     assert max(first_times(coordinator, host)["map"] for host in (1, 2, 3)) < PATIENCE_S
+
+
+def spells(coordinator, host, activity):
+    (member,) = (member for member in coordinator.members.values() if member.address == f"host{host}")
+    return [(at, until) for (at, doing), (until, _) in pairwise(member.timeline) if doing == activity]
+
+
+def test_false_alarms_long_ago_do_not_hide_a_nodes_death():
+    pauses = [Fault("pause", "map", at, lasts_s, (1,), 0) for at, lasts_s in [(1, 3), (20, 5), (40, 8)]]
+    _, coordinator = play(healthy_job(3, 1, 450, 1.0, "even"), *pauses, Fault("power_off", "map", 120, None, (1,), 0))
+    *alarms, (noticed_at, _) = spells(coordinator, 1, "silent")
+    assert len(alarms) == 3 and 120 < noticed_at < 120 + 2 * PATIENCE_S
+
+
+@pytest.mark.parametrize(
+    ("trouble", "cause", "most_s"),
+    [
+        ([Fault("pause", "start", at, 2.5 + at / 2, (1,), 0) for at in (0.5, 4)], Cause.FLAPPING, 15),
+        ([Fault("stall_round", "start", 0.0, 40, (1,), 0)], Cause.NO_DATA, PROBATION_S + 5),
+    ],
+    ids=["it flapped", "it moved no data"],
+)
+def test_a_node_that_is_sound_again_gets_work_again(trouble, cause, most_s):
+    saves = SectionsSpec([(start, start + 16) for start in range(0, 512, 16)], most_open=4)
+    _, coordinator = play(healthy_job(3, 1, 512, 1.0, "even"), *trouble, sections=saves)
+    assert cause in blamed(coordinator)["host1"]
+    began, ended = spells(coordinator, 1, "silent")[-1]
+    assert ended - began < most_s and spells(coordinator, 1, "map")[-1][0] >= ended
 
 
 def play_a_crash_after_3_s(nodes, *faults):

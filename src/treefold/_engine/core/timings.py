@@ -45,7 +45,7 @@ DRIVER_PAUSE_S = 0.5
 LAPSE_S = 1.0
 """A longer gap in a node's reports is noted."""
 PATIENCE_S = 1.5
-"""How long a node or a transfer may be silent. It doubles after a false alarm."""
+"""How long a node or a transfer may be silent. It doubles after a false alarm, for a node until its probation ends."""
 UNATTENDED_S = 2.5 * PING_S
 """A node that runs out of a section's items goes on with far later ones, if its driver has been silent for so long."""
 ABSENCE_S = 10.0
@@ -71,7 +71,7 @@ ECHO_S = 0.5
 FLAP_S = 10.0
 """A node flaps if two lapses in its reports are this close."""
 PROBATION_S = 60.0
-"""How long a node that flapped or kept restarting has to be steady."""
+"""How long lapses and restarts are remembered, and a node that moved no data is first set aside."""
 NO_DATA_S = 8.0
 """The least time for which a node's transfers have to fail before it is set aside."""
 STILL_S = 10.0
