@@ -7,6 +7,7 @@ import secrets
 import socket
 import ssl
 import subprocess
+import time
 import types
 
 import numpy as np
@@ -130,6 +131,28 @@ def test_its_persisted_values_outlast_a_restart_of_the_head(start, monkeypatch, 
         gates.open_all()
         start(listen=head.address)
         assert job.result() == [*values] == expected
+
+
+@pytest.mark.parametrize("is_behind_it", [False, True], ids=["a direct caller", "one behind the head"])
+def test_a_dead_node_is_seldom_dialled_through_the_head(start, monkeypatch, is_behind_it):  # noqa: F811
+    def noting_refusals(address, *arguments, gateway="", **options):
+        if is_behind_it and not gateway and address != head.address:
+            raise TimeoutError
+        try:
+            return dial(address, *arguments, gateway=gateway, **options)
+        except ConnectionRefusedError:
+            refused_at[bool(gateway)].append(time.monotonic())
+            raise
+
+    node, refused_at = start(head := start()), {False: [], True: []}
+    monkeypatch.setattr(links, "dial_as_driver", noting_refusals)
+    with treefold.Cluster(head.address, min_nodes=1) as cluster:
+        node.kill(), node.wait()
+        killed_at = time.monotonic()
+        wait_until(lambda: len(refused_at[True]) >= 3 or len(refused_at[False]) >= 6)
+        assert refused_at[True][2] > killed_at + 1.5 if is_behind_it else len(refused_at[True]) <= 1
+        start(head, listen=node.address)
+        assert cluster.map_reduce(abs, operator.add, range(4)) == 6
 
 
 def test_a_head_keeps_the_bytes_of_slow_readers_apart_and_passes_on_the_end():

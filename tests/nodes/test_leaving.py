@@ -18,6 +18,7 @@ import pytest
 import treefold
 from treefold._driver.links import Link
 from treefold._engine.core.messages import Ping
+from treefold._engine.core.timings import NO_NODES_S
 
 TREEFOLD = [sys.executable, "-m", "treefold"]
 COUNT = 48
@@ -355,6 +356,28 @@ def test_a_node_with_the_last_releases_protocol_is_not_used(site, caplog):
     with treefold.Cluster(addresses, key=site.key) as cluster:
         assert cluster.map_reduce(abs, operator.add, range(4), timeout=30) == 6
         wait_until(lambda: "of treefold's protocol" in caplog.text)
+
+
+@pytest.mark.filterwarnings("ignore:on_error gave")
+@pytest.mark.parametrize("is_drained", [True, False], ids=["drained", "terminated"])
+def test_a_bad_item_waits_for_a_node_that_may_be_restarting_but_not_for_one_drained_before_the_call(site, is_drained):
+    def migrate(shot):
+        if shot == 13:
+            raise OSError("shot 13 cannot be read")
+        return shot
+
+    first, second = site.start(), site.start()
+    with treefold.Cluster(first, key=site.key, min_nodes=2) as cluster:
+        site.drain(second).wait() if is_drained else site.nodes[second].terminate()
+        wait_until(cluster._session.links.lately_gone)
+        seen, began = [], time.monotonic()
+        job = cluster.submit(migrate, operator.add, range(20), on_error=lambda *_: 0, progress=seen.append)
+        wait_until(lambda: job.done() or (seen and "another node" in seen[-1].waiting_for and not is_drained))
+        if not is_drained:
+            site.start(second)
+        assert job.result() == 190 - 13
+        assert len(job.report.nodes) == 2 - is_drained
+        assert not is_drained or time.monotonic() < began + NO_NODES_S / 2
 
 
 def test_a_node_is_drained_by_any_of_its_names(site):

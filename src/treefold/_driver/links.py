@@ -28,6 +28,7 @@ from treefold._engine.core.timings import (
     CLOSING_S,
     DIAL_S,
     DIRECT_S,
+    EXPIRY_S,
     HANDSHAKE_S,
     HEAD_RESTART_S,
     LEAVE_OUT_S,
@@ -94,7 +95,8 @@ class Link:
     """All the addresses at which it has answered."""
     is_leaving: bool = False
     bug: str = ""
-    """As in `Stopping`."""
+    is_drained: bool = False
+    """Both as in `Stopping`."""
     unconfirmed_bytes: int = 0
     """Of the output that has come."""
     wants_redial: asyncio.Event = field(default_factory=asyncio.Event)
@@ -177,7 +179,7 @@ class Links:
         """The last call's `added_folders`. A node that is dialled counts their libraries among its own."""
         self.kinds: dict[str, tuple[str, Machine]] = {}
         """The processor and machine of each kind that a job has met. Others can imitate it even once it has gone."""
-        self._gone: list[tuple[Welcome, float]] = []
+        self._gone: list[tuple[Link, float]] = []
         self._lost_heads: dict[str, float] = {}
         self._warned_at = -math.inf
         self._left_out: dict[NodeId, Link] = {}
@@ -255,9 +257,9 @@ class Links:
         """Whether one answers, so that nodes may yet join. For any thread."""
         return any(self._loop.time() < head.heard_at + ABSENCE_S for head in [*self.heads.values()])
 
-    def lately_gone(self) -> list[tuple[Welcome, float]]:
+    def lately_gone(self) -> list[tuple[Link, float]]:
         """The nodes that have gone within the last minute, and may be restarting, and when. For any thread."""
-        return [(facts, at) for facts, at in self._gone if self._loop.time() < at + NO_NODES_S]
+        return [(link, at) for link, at in self._gone if self._loop.time() < at + NO_NODES_S]
 
     def unanswered(self) -> dict[str, str]:
         """The addresses that are being dialled and lead to no node, each with the cause."""
@@ -402,18 +404,23 @@ class Links:
     async def _keep_connected(self, address: str) -> None:
         """Until the address has been both out of reach and unlisted for a long time."""
         link: Link | None = None
-        failures, lost_at = 0, self._loop.time()
+        failures, lost_at, asked_at = 0, self._loop.time(), -math.inf
         while True:
-            dialled_at = self._loop.time()
+            dialled_at, gateways = self._loop.time(), self._gateways_to(link, asked_at)
             try:
                 # The name is tried in turn with the numbers, since it may have come to mean another machine.
                 numbers = link and link.dialled == address and failures % 2 == 0 and link.reached
-                connection, facts, reached, gateway = await self._dial(numbers or address, link)
+                connection, facts, reached, gateway = await self._dial(numbers or address, link, gateways)
             except Exception as error:  # such as a lack of threads, which must not end the dialling for good
                 if not self._dial_failed(address, error, lost_at):
                     return
                 # The longer it has been away, the less it matters to find it at once.
-                pause_s = max(min(0.02 * 2 ** min(failures, 10), REDIAL_S), min((dialled_at - lost_at) / 60, 30))
+                away_s = dialled_at - lost_at
+                pause_s = max(min(0.02 * 2 ** min(failures, 10), REDIAL_S), min(away_s / 60, 30))
+                if gateways and link and not link.gateway:
+                    asked_at = dialled_at
+                elif gateways and self.has_head():  # Each try costs the head a handshake, for each of its callers.
+                    pause_s = max(pause_s, REDIAL_S, min(away_s / 2, ABSENCE_S))
                 await asyncio.sleep(dialled_at + pause_s - self._loop.time())
                 failures += 1
                 continue
@@ -443,7 +450,14 @@ class Links:
                     await asyncio.sleep(REDIAL_S)
                 if link.wants_redial.is_set() or link.dialled == address:
                     break
-            failures, lost_at = 0, self._loop.time()
+            failures, lost_at, asked_at = 0, self._loop.time(), -math.inf
+
+    def _gateways_to(self, link: Link | None, asked_at: float) -> list[str]:
+        """A head that has failed to lead to it at `asked_at` is spared until it would have stopped listing it."""
+        is_due = self._loop.time() > asked_at + EXPIRY_S
+        heads = sorted(self.heads.values(), key=lambda head: head.wants_redial.is_set())
+        heads = [head for head in heads if head.control and not head.gateway and head is not link]
+        return [head.reached for head in heads if is_due or head.opened_at > asked_at]
 
     def _seek_another_way(self, link: Link) -> None:
         """From any thread. A firewall may spare the connection that is open, and stop all new ones."""
@@ -451,12 +465,10 @@ class Links:
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 self._loop.call_soon_threadsafe(link.wants_redial.set)
 
-    async def _dial(self, address: str, link: Link | None) -> tuple[Connection, Welcome, str, str]:
+    async def _dial(self, address: str, link: Link | None, gateways: list[str]) -> tuple[Connection, Welcome, str, str]:
         """A node that has accepted gets longer to answer, since dialling it again would only add to its load."""
         timeout_s = max(DIAL_S, patience_under(self.lag.seconds))
         who = (self.driver, self._owner, [*map(os.fsencode, self.folders)])
-        heads = sorted(self.heads.values(), key=lambda head: head.wants_redial.is_set())
-        gateways = [head.reached for head in heads if head.control and not head.gateway and head is not link]
         is_known = link and (link.facts.node in self.by_node or link.facts.node in self.heads)
         listed = link.facts.address if link and is_known else address  # A head knows it by no other name.
         last, brief_s = link.gateway if link else None, min(max(DIRECT_S, self._quickest_dial_s), timeout_s)
@@ -567,7 +579,7 @@ class Links:
             elif isinstance(message, Outrun):
                 os._exit(1)  # The script could catch an exception, and write on beside its successor.
             elif isinstance(message, Stopping):
-                link.bug = message.bug
+                link.bug, link.is_drained = message.bug, message.is_drained
                 self._forget_nodes_at(link.dialled, but=None)
                 link.wants_redial.set()
             else:
@@ -601,7 +613,7 @@ class Links:
             self._drop(node)
         for node in [node for node, link in self.by_node.items() if link.dialled == address and node != but]:
             now = self._loop.time()
-            self._gone = [*(each for each in self._gone if now < each[1] + NO_NODES_S), (self.by_node[node].facts, now)]
+            self._gone = [*(each for each in self._gone if now < each[1] + NO_NODES_S), (self.by_node[node], now)]
             self._ended |= {node} & self._outputs.keys()
             self._listener.disconnected(self._drop(node), gone=True)
         for node in [node for node, link in self._left_out.items() if link.dialled == address and node != but]:

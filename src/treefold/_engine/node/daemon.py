@@ -127,9 +127,10 @@ class Node(Presence):
     def close(self) -> None:
         """Drivers are refused first, so that they give this node's work to others at once."""
         self._listener.close()
+        departure = self._runtime.scheduler.departure
         for client in self._runtime.clients.values():
             client.send(self._membership.everyone(0))  # It may know no other node.
-            client.send(Stopping(self.bug))
+            client.send(Stopping(self.bug, is_drained=bool(departure and departure.is_a_drain)))
             client.close()
         self._membership.close(signs_off=bool(self._on_demand))
         self._peers.close()

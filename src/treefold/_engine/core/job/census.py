@@ -33,7 +33,7 @@ class Census:
         # A node that has succeeded where others failed is waited for, however long it is silent.
         hoped_for = {*self.available, *(member for member, record in self.records.items() if record.has_stood_in)}
         self.missed = [member for member in hoped_for if member.cause is Cause.SILENT and not member.is_failing]
-        self._restarting = self.roster.lately_away(now) - {member.address for member in self.present}
+        self._restarting = self.roster.lately_away(now) - self.roster.drained - {m.address for m in self.present}
         self.spare_patience_s = max([BLIND_OVERDUE_S, *(2 * member.heard.longest_task_s for member in self.present)])
 
     def recall_the_unasked(self, work: WorkRecord, now: float) -> bool:

@@ -24,6 +24,8 @@ class Policy:
     """Whether the call has an `on_error`."""
     away_since: dict[str, float] = field(default_factory=dict, compare=False)
     """When the nodes that have lately gone did so, by their addresses. They may be restarting."""
+    drained: frozenset[str] = frozenset()
+    """Those of them that were taken out on purpose. A job may wait for one to run at all, but no verdict does."""
     agenda: Agenda | None = None
     """None for a plain job."""
     cadence: Cadence | None = None

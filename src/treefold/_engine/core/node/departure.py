@@ -22,6 +22,10 @@ class Departure:
         """From now on neither running items nor other nodes are waited for without limit."""
         self._terminated_at, self._items_until = now, min(self._items_until, now + LAST_ITEMS_S)
 
+    @property
+    def is_a_drain(self) -> bool:
+        return self._items_until == inf
+
     def explains_a_crash(self, task: Task, now: float) -> bool:
         """A batch system sends its SIGTERM to the workers as well, and one that is in a system call may die late.
 
