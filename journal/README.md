@@ -56,6 +56,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 
 - [Health by progress](health.md)
 - [Overload is not a fault](overload.md)
+- [Timing a silence without guessing from the caller's lag](silence.md)
 - [Recovery](recovery.md)
 - [Attempts and blame](attempts.md)
 - [Second opinions](second-opinions.md)

@@ -63,7 +63,7 @@ Each dial of a node that has gone was tried through the head too, in case the re
 A first run on the test bed, whose load alone was too much, never recovered. In the two and a half minutes before we stopped it, the head logged over 4,000 broken handshakes, and living nodes counted as silent.
 
 The remedy asks the head once, for the verdict. A node that was reached directly and has gone is then dialled only directly, for 40 s, by when no head lists it unless it is back.
-The price is that a successor at the same address, behind a new firewall, is found up to 40 s later. **The remedy was measured in a copy of the source, and is not in the product yet.**
+The price is that a successor at the same address, behind a new firewall, is found up to 40 s later. The remedy was measured in a copy of the source. The product has it with 30 s, and asks a head again that has reconnected; that form was tested, and not timed again.
 
 Each row is a pair of runs with one seed. Cells are the median call and the slowest 1%, in seconds.
 
@@ -86,7 +86,7 @@ But when all were killed 15 s after all had been drained, it still used 11.5 s f
 
 - When all nodes go, the four cores are full. The callers take two of them, while they dial the old nodes each second and greet the new ones, and ten nodes start on the rest. Separate machines would not share those costs, so these tails are no forecast.
 - A kill still costs the head one handshake for each caller and node, and the verdict waits for it. For 100 callers that lose 100 nodes, that is about 50 s of processor time. The question could travel on the control connection instead.
-- Callers behind the gateway still dial a lost node through it each second.
+- Callers behind the gateway still dial a lost node through it, with pauses of half the time that it has been away, from 1 to 10 s. That is about 10 handshakes until its entry expires.
 
 A drain of a job that only winds down was [mended before](late-losses.md#a-drain-and-a-job-that-winds-down), and has a test in the simulator.
 The drains above took 4 to 31 s. A job has to wait for the successors to take its work.
