@@ -4,7 +4,7 @@ from collections.abc import Callable, Container, Iterable
 
 from treefold._engine.core import ranges
 from treefold._engine.core.job.coordinator import Coordinator
-from treefold._engine.core.job.goals import Agenda, Goal, Goals
+from treefold._engine.core.job.goals import Agenda, Goals
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.messages import NodeId, Orders, Status
 from treefold._engine.core.tree import Span, tile
@@ -63,11 +63,11 @@ class Sections:
         for goal in self._due_goals(goals.needs_more):
             goals.add(goal)
 
-    def _due_goals(self, least: int) -> Iterable[Goal]:
+    def _due_goals(self, least: int) -> list[Span]:
         count = max(self._plan.most_open - len(self._open), least)
         spans, self._to_add = self._to_add[:count], self._to_add[count:]
         self._added += spans
-        return map(Goal, spans)
+        return spans
 
     def deliver(self, span: Span, bits: set[int], bad_items: Container[int], now: float) -> None:
         if ranges.intersect([span], self._delivered):

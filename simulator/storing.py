@@ -83,7 +83,7 @@ class Storer:
         if self._bits and storing.is_complete:
             self._check()
             bits, self._bits = self._bits, {}
-            self._on_root(tree(bits, self._plan.goal.span))
+            self._on_root(tree(bits, self._plan.goal))
 
     def _stage(self, route: Route, box: BoxId) -> Generator:
         node, writers = route.source, self._writers

@@ -70,7 +70,7 @@ def play(scenario: Scenario) -> tuple[float, list[Delivery]]:
                     sum(job.strip_of(flow.span)[1] * flow.phases.bit_count() / part.period for flow in part.inbound)
                     for part in parts
                 ]
-                deliveries.append(Delivery(collect.goal.span, now, len(self.reduction.holders), received))
+                deliveries.append(Delivery(collect.goal, now, len(self.reduction.holders), received))
             return commands
 
     (world := World(scenario, coordinator_type=Watched)).run_jobs()

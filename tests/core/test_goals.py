@@ -12,7 +12,7 @@ from simulator.values import Violation
 from simulator.world import World
 from treefold._engine.core.job.assignment import Assignment
 from treefold._engine.core.job.coordinator import Coordinator
-from treefold._engine.core.job.goals import Agenda, Goal, Goals
+from treefold._engine.core.job.goals import Agenda, Goals
 from treefold._engine.core.job.kinds import Kind
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.pieces import Pieces
@@ -62,9 +62,9 @@ def test_items_that_move_in_sections_without_rebalance_are_caught(monkeypatch):
 
 @pytest.mark.parametrize("span", [(1, 3), (0, 3), (8, 16), (4, 4), (-4, 0), (0, 8), (5, 6), (8, 10)])
 def test_a_goal_must_be_a_subtree_with_items_of_its_own(span):
-    goals = Goals(10, Agenda([Goal((4, 8))], [(9, 10)]))
+    goals = Goals(10, Agenda([(4, 8)], [(9, 10)]))
     with pytest.raises(ValueError, match="the goal"):
-        goals.add(Goal(span))
+        goals.add(span)
     assert [*goals.open] == [(4, 8)]
 
 

@@ -12,14 +12,14 @@ import treefold
 from tests.nodes.test_leaving import COUNT, KINDS, check_result, site, wait_until  # noqa: F401
 from treefold._driver.collector import Collector
 from treefold._driver.receiver import Receiver
-from treefold._engine.core.job.goals import Agenda, Goal
+from treefold._engine.core.job.goals import Agenda
 from treefold._engine.core.job.policy import Policy
 from treefold._engine.core.job.sections import Cadence
 from treefold._engine.core.tree import cover
 from treefold._shipping.call.dense_sections import DenseSection
 from treefold._shipping.call.parts import Parts
 
-GOALS = [Goal(span) for span in cover(0, COUNT, COUNT, 8)]
+GOALS = [*cover(0, COUNT, COUNT, 8)]
 
 
 @pytest.fixture
@@ -85,14 +85,14 @@ def test_nodes_are_killed_in_a_sections_map_and_in_its_round(site, use_agenda, m
 @pytest.mark.parametrize("most", [1, 4, 32])
 @pytest.mark.parametrize("kind", KINDS)
 def test_sections_of_any_length_give_the_same_bits(cluster, use_agenda, monkeypatch, kind, most):
-    use_agenda(goals := [Goal(span) for span in cover(0, 43, 43, most)])
+    use_agenda(goals := [*cover(0, 43, 43, most)])
     taken, take = [], Receiver.take
     monkeypatch.setattr(
         Receiver, "take", lambda receiver, span, *rest: taken.append(span) or take(receiver, span, *rest)
     )
     total = cluster.map_reduce(*KINDS[kind], range(43), timeout=90)
     np.testing.assert_equal(total, treefold.serial_map_reduce(*KINDS[kind], range(43)))
-    assert sorted(taken) == [goal.span for goal in goals]
+    assert sorted(taken) == goals
 
 
 def test_sections_are_merged_under_what_setup_has_set(cluster, use_agenda):
@@ -141,7 +141,7 @@ def test_a_running_job_can_be_given_a_cadence(cluster, monkeypatch, tmp_path, ki
 def test_an_op_that_is_not_associative_is_refused_however_short_the_sections(cluster, use_agenda, most):
     with pytest.raises(treefold.NotAssociative):
         cluster.map_reduce(float, lambda a, b: a - b, range(20))
-    use_agenda([Goal(span) for span in cover(0, 20, 20, most)])
+    use_agenda([*cover(0, 20, 20, most)])
     with pytest.raises(treefold.NotAssociative):
         cluster.map_reduce(float, lambda a, b: a - b, range(20), timeout=90)
 
@@ -153,7 +153,7 @@ def test_initial_and_the_stand_ins_of_all_sections_count(cluster, use_agenda):
     def stand_in(item, error):
         return "?"
 
-    use_agenda([Goal(span) for span in cover(0, 20, 20, 4)])
+    use_agenda([*cover(0, 20, 20, 4)])
     with pytest.warns(UserWarning, match="on_error"):
         text = cluster.map_reduce(name, operator.add, range(20), initial=">", on_error=stand_in, timeout=90)
     assert text == ">" + "".join(name(item) if item % 7 else "?" for item in range(20))
@@ -171,7 +171,7 @@ def test_large_sections_are_added_in_place(cluster, use_agenda, monkeypatch, cou
     expected = cluster.map_reduce(shot, treefold.add, range(count))
     plus, sums = DenseSection.plus, []
     monkeypatch.setattr(DenseSection, "plus", lambda *pair: sums.append(None) or plus(*pair))
-    use_agenda([Goal(span) for span in cover(0, count, count, 8)])
+    use_agenda([*cover(0, count, count, 8)])
     misfit, image = cluster.map_reduce(shot, treefold.add, range(count))
     assert (misfit, image.tobytes()) == (expected[0], expected[1].tobytes())
     assert image.flags.writeable
@@ -193,6 +193,6 @@ def test_sections_that_wait_for_their_siblings_leave_the_callers_memory(cluster,
     monkeypatch.setattr(Parts, "merge_siblings", note)
     monkeypatch.setattr(DenseSection, "plus", lambda *pair: on_disk.append(pair[0]._is_set_aside) or plus(*pair))
     monkeypatch.setattr("treefold._shipping.call.dense_sections.is_in_memory", lambda _: False)
-    use_agenda([Goal((0, 8)), Goal((8, 16))])
+    use_agenda([(0, 8), (8, 16)])
     assert np.array_equal(cluster.map_reduce(shot, np.add, range(16)), np.full(300_000, 120))
     assert on_disk == [True]

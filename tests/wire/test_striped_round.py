@@ -14,7 +14,6 @@ import pytest
 import treefold
 from tests.values.samples import rule
 from treefold._driver.collector import Collector
-from treefold._engine.core.job.goals import Goal
 from treefold._engine.core.job.reduction import CollectRoot
 from treefold._engine.core.job.rounds import plan_round
 from treefold._engine.core.messages import DRIVER, Peer, Round, Traffic
@@ -113,7 +112,7 @@ def run_round(fn, count, nodes, period, buffer_bytes, breaks):
             "job", network.pool, lambda _, root, __: outcome.put(root), lambda *why: outcome.put(why), outcome.put
         )
         stack.callback(collector.close)
-        collector.collect(CollectRoot(Goal((0, count)), parts[DRIVER], next(iter(forms.values())), {}, []), b"")
+        collector.collect(CollectRoot((0, count), parts[DRIVER], next(iter(forms.values())), {}, []), b"")
         root = outcome.get(timeout=60)
     assert isinstance(root, memoryview), root
     return np.asarray(decode(root, Originals())), traffic

@@ -19,7 +19,7 @@ class DigestCheck(Taker):
 
     def agenda(self) -> Agenda:
         count = self._series.count
-        agenda = Agenda.for_the_rest(count, ranges.subtract([(0, count)], self._left), self.destination)
+        agenda = Agenda.for_the_rest(count, ranges.subtract([(0, count)], self._left))
         return agenda._replace(verdicts=self._series.recipe.recipe.verdicts, first_processor=self._source.processor)
 
     def run(self, job: RunningJob) -> None:

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Protocol
 
 from treefold._driver.reporting import Tally
 from treefold._driver.source import Recipient
-from treefold._engine.core.job.goals import Agenda, Destination
+from treefold._engine.core.job.goals import Agenda
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.messages import NodeId
 from treefold._engine.core.ranges import Ranges
@@ -49,8 +49,6 @@ class RunningJob(Protocol):
 class Taker:
     """What a job's sections go to. `run` has a thread of its own."""
 
-    destination = Destination.CALLER
-
     def __init__(self) -> None:
         self.inbox: queue.SimpleQueue[News] = queue.SimpleQueue()
         """An error ends the thread, once it has dealt with what came before."""
@@ -87,7 +85,7 @@ class Merger(Taker):
         self._added, self._lock = 0, threading.Lock()
 
     def agenda(self) -> Agenda:
-        agenda = Agenda.for_the_rest(self._recipient.count, self._parts.done, self.destination)
+        agenda = Agenda.for_the_rest(self._recipient.count, self._parts.done)
         return agenda._replace(processor=self._parts.processor)
 
     def run(self, job: RunningJob) -> Any:
@@ -154,7 +152,7 @@ class Merger(Taker):
     def _add_news(self, job: RunningJob) -> int:
         """It says how many were sections."""
         news, self._news, values = self._news, [], self._recipient.sections
-        value_of = values.to_use_up if self.destination is Destination.CALLER else values.decode
+        value_of = values.to_use_up if self.saved is None else values.decode
         for each in news:
             if isinstance(each, Delivered):
                 self._recipient.note_bad_items(each.span, each.bad_items)

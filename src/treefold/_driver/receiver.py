@@ -23,9 +23,10 @@ from treefold._engine.core.stand_ins import Makers
 from treefold._engine.core.timings import DRIVER_PATIENCE_S
 from treefold._engine.core.tree import Span
 from treefold._engine.wire.channel import Channel
+from treefold._engine.wire.laters import saying_later
 from treefold._engine.wire.pool import Cancelled, Pool, Scope, in_background
 from treefold._engine.wire.protocol import PullPiece
-from treefold._engine.wire.streams import pull_value, saying_later, send_value
+from treefold._engine.wire.streams import pull_value, send_value
 from treefold._shipping.call.parts import Held
 
 LAST_SAVE_S = 2.0  # a failed job's error waits so long for the sections that had come
@@ -195,7 +196,7 @@ class Receiver:
     def map_again(self, items: ranges.Ranges) -> None:
         def go_on() -> None:
             goals = self._coordinator.goals
-            agenda = Agenda.for_the_rest(goals.count, ranges.subtract(goals.delivered, items), self.merger.destination)
+            agenda = Agenda.for_the_rest(goals.count, ranges.subtract(goals.delivered, items))
             self._coordinator.start_again(agenda, time.monotonic())
 
         self._post(go_on)

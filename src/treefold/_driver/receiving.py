@@ -154,10 +154,10 @@ class Receiving:
             sections.end(self._tally)
 
     def _collected(self, plan: CollectRoot, value: memoryview, makers: Makers) -> None:
-        if plan.goal.span == self._coordinator.goals.whole and not self.sections:
+        if plan.goal == self._coordinator.goals.whole and not self.sections:
             self._take_root(value, makers, self._storer if plan.storing else None)
         else:
-            self._take_section(plan.goal.span, value, makers, functools.partial(self._coordinator.accepts, plan))
+            self._take_section(plan.goal, value, makers, functools.partial(self._coordinator.accepts, plan))
 
     def _pulled(self, pull: PullRun, value: memoryview, makers: Makers) -> None:
         def accepts(now: float) -> bool:

@@ -100,7 +100,7 @@ class Storer:
         if not self._storing.is_complete:
             raise ConnectionError("the round ended with boxes missing")
         root = new_root(aligned(remainder.nbytes) + side_bytes if side_bytes else remainder.nbytes)
-        header = _sum_of_headers(remainder.layout, headers, plan.goal.span, self._plan.holders)
+        header = _sum_of_headers(remainder.layout, headers, plan.goal, self._plan.holders)
         assert header is not None
         for _, flags in self._staged.values():
             add_flags(header, flags)
@@ -161,7 +161,7 @@ class Storer:
         sources = [(span, self._plan.reach(node, holder)) for span, holder in pieces]
 
         def request(part: Box) -> SumBox:
-            return SumBox(self._job, plan.part.id, plan.goal.span, like, array, part, sources, absent)
+            return SumBox(self._job, plan.part.id, plan.goal, like, array, part, sources, absent)
 
         def have_it_staged(stage: Stage, channel: Channel) -> Summed:
             channel.send(replace(request(box), stage=stage, write_s=self._writers.patience_s))

@@ -16,9 +16,10 @@ from treefold._engine.node.disk import BadReadBack, NoRoom
 from treefold._engine.node.owners import Owners
 from treefold._engine.wire.channel import Channel
 from treefold._engine.wire.frames import BadFrame
+from treefold._engine.wire.laters import saying_later
 from treefold._engine.wire.pool import Cancelled, Scope, in_background
 from treefold._engine.wire.protocol import Done, Later, Locate, Located, PullParcel
-from treefold._engine.wire.streams import pull_value, saying_later, send_value
+from treefold._engine.wire.streams import pull_value, send_value
 from treefold._system.libc import prefault
 
 

@@ -20,9 +20,10 @@ from treefold._engine.partials.runs import Runs
 from treefold._engine.partials.staging import stage_box
 from treefold._engine.wire.box_frames import pull_runs, send_bytes
 from treefold._engine.wire.channel import Channel
+from treefold._engine.wire.laters import saying_later
 from treefold._engine.wire.pool import Cancelled, Pool, Scope, in_background
 from treefold._engine.wire.protocol import BoxRequest, Later, PullRuns, SumBox, Summed, Survey, Surveyed, Working
-from treefold._engine.wire.streams import keeping_alive, saying_later
+from treefold._engine.wire.streams import keeping_alive
 from treefold._values.arrays import Array
 
 ROOM_AGAIN_S = 0.02

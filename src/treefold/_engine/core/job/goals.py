@@ -6,7 +6,6 @@ Each goal is a subtree, so no choice of goals changes a bit. Items that lie in n
 from bisect import bisect_left, insort
 from collections import deque
 from collections.abc import Sequence
-from enum import Enum, auto
 from itertools import count, dropwhile
 from math import inf
 from typing import NamedTuple
@@ -14,18 +13,6 @@ from typing import NamedTuple
 from treefold._engine.core import ranges
 from treefold._engine.core.ranges import Ranges
 from treefold._engine.core.tree import Span, children, cover, first_span, length, parent
-
-
-class Destination(Enum):
-    """Where a goal's value goes. The driver's I/O acts on it."""
-
-    CALLER = auto()
-    SAVER = auto()
-
-
-class Goal(NamedTuple):
-    span: Span
-    destination: Destination = Destination.CALLER
 
 
 class Verdict(NamedTuple):
@@ -40,7 +27,7 @@ class Verdict(NamedTuple):
 class Agenda(NamedTuple):
     """What a job in sections starts with. More goals can be added as it runs."""
 
-    goals: Sequence[Goal] = ()
+    goals: Sequence[Span] = ()
     done: Sequence[Span] = ()
     """What an earlier run has delivered."""
     sound_item: int | None = None
@@ -53,9 +40,9 @@ class Agenda(NamedTuple):
     """For a repair, that of the first run. Nodes imitate it if they can, and only otherwise compute as themselves."""
 
     @classmethod
-    def for_the_rest(cls, items: int, done: Ranges, destination: Destination) -> "Agenda":
+    def for_the_rest(cls, items: int, done: Ranges) -> "Agenda":
         gaps = ranges.subtract([(0, items)], done)
-        return cls([Goal(span, destination) for gap in gaps for span in cover(*gap, items)], done)
+        return cls([span for gap in gaps for span in cover(*gap, items)], done)
 
 
 class Goals:
@@ -69,12 +56,12 @@ class Goals:
         self.merging: Span | None = None
         """Delivered items whose values a node is to merge."""
         self._serials = count()
-        self.start(agenda or Agenda([Goal(self.whole)]))
+        self.start(agenda or Agenda([self.whole]))
 
     def start(self, agenda: Agenda) -> None:
         """Or start again."""
         goals, done, sound_item, self.verdicts = agenda.goals, agenda.done, agenda.sound_item, agenda.verdicts
-        self.open: dict[Span, Goal] = {}
+        self.open: dict[Span, None] = {}
         """Those that have yet to be delivered, the oldest first."""
         self.ages: dict[Span, tuple[int, int]] = {}
         """The lower is the older. Of the parts of a goal that was cut, the first items are."""
@@ -117,13 +104,13 @@ class Goals:
             self._behind = front, ranges.union([*dropwhile(front.__ne__, self.open)][1:])
         return self._behind[1]
 
-    def add(self, goal: Goal) -> None:
-        start, stop = span = goal.span
+    def add(self, span: Span) -> None:
+        start, stop = span
         if not 0 <= start < stop <= self.count or first_span(start, stop, self.count, self.count) != span:
             raise ValueError(f"the goal {span} is not a subtree of {self.count} items")
         if ranges.intersect([span], self.scope):
             raise ValueError(f"the goal {span} has items of an earlier one")
-        self.open[span], self.ages[span] = goal, (next(self._serials), start)
+        self.open[span], self.ages[span] = None, (next(self._serials), start)
         self._behind = None, []
         self.scope, self.size, self.needs_more = ranges.union(self.scope, [span]), self.size + length(span), False
         self.undealt.append(span)
@@ -131,10 +118,11 @@ class Goals:
 
     def cut(self, span: Span) -> None:
         """Its halves take its place. If a node has a piece of all of it, that is mapped again."""
-        goal, (age, _), at = self.open.pop(span), self.ages.pop(span), bisect_left(self._in_order, span)
+        del self.open[span]
+        (age, _), at = self.ages.pop(span), bisect_left(self._in_order, span)
         self._in_order[at : at + 1] = halves = children(span)
         for half in halves:
-            self.open[half], self.ages[half] = goal._replace(span=half), (age, half[0])
+            self.open[half], self.ages[half] = None, (age, half[0])
         self.has_sections = True
         self._sort_by_age()
 
@@ -143,7 +131,7 @@ class Goals:
         self._sort_by_age()
 
     def _sort_by_age(self) -> None:
-        self.open = {each: self.open[each] for each in sorted(self.open, key=self.ages.__getitem__)}
+        self.open = dict.fromkeys(sorted(self.open, key=self.ages.__getitem__))
         self._behind = None, []
         self._set_dealt(self.dealt)
 

@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 from treefold._engine.core import ranges
 from treefold._engine.core.job.direct_runs import DirectRuns, PullRun
-from treefold._engine.core.job.goals import Goal
 from treefold._engine.core.job.pieces import Pieces
 from treefold._engine.core.job.records import Attempt
 from treefold._engine.core.job.reduction import Reduction
@@ -69,7 +68,7 @@ class InOrder:
         while (run := goals.around((item, item + 1)))[0] < item:
             self._cut(run)
         for span in cover(goals.size, goals.count, goals.count):
-            goals.add(Goal(span))
+            goals.add(span)
         for run in goals.touching([(item, goals.count)]):
             self._reduction.close(run)
             self._pieces.release(run, now)
@@ -139,4 +138,4 @@ class InOrder:
             run = first_span(goals.size, goals.count, goals.count, floor_power_of_two(most))
             if (run[1] > self.taken + ahead or len(goals.open) >= MOST_RUNS) and not goals.needs_more:
                 return
-            goals.add(Goal(run))
+            goals.add(run)

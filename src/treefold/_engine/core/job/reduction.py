@@ -13,7 +13,6 @@ from statistics import median_low
 from treefold._engine.core import ranges
 from treefold._engine.core.form import Form, remade
 from treefold._engine.core.job.assignment import OVERDUE_TIMES
-from treefold._engine.core.job.goals import Goal
 from treefold._engine.core.job.member import Member
 from treefold._engine.core.job.peak_rate import PeakRate
 from treefold._engine.core.job.pieces import Pieces
@@ -54,7 +53,7 @@ START_S, START_S_PER_NODE = 0.25, 2e-3  # about what a round takes to bring its 
 class CollectRoot:
     """Stop any earlier collection, and pull a goal's value as `part.inbound` says."""
 
-    goal: Goal
+    goal: Span
     part: Round
     form: Form
     sizes: dict[Span, int]
@@ -367,7 +366,7 @@ class Reduction:
         sides = [(Flow(span, 1, reach(DRIVER, holders[span])), pieces[span].side_bytes) for span in with_sides]
         sizes = {span: each.nbytes for span, each in pieces.items() if joined}
         makers = in_a_row(each.makers for each in made_of.values())
-        return CollectRoot(self._goals.open[goal], parts[DRIVER], form, sizes, sides, makers, self.arrivals, storing)
+        return CollectRoot(goal, parts[DRIVER], form, sizes, sides, makers, self.arrivals, storing)
 
     def _still_right(self, made_of: dict[Span, Form]) -> Ranges:
         """What the driver has of the root that these pieces would make too.
