@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 _HEAP_GROWTH, _OBJECT_BYTES = 1.25, 64
+_RARE_FULL_COLLECTIONS = 300  # one for so many of the middle generation, which is about two minutes of 1,000 nodes
 _RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _SUSPENDED = (types.GeneratorType, types.CoroutineType)
 _due_at_bytes = 0
@@ -91,6 +92,13 @@ def no_collections() -> Iterator[None]:
 def resuming_collections() -> Callable[[], None]:
     """What turns the collector on, if it is on now. Ctrl-C may come just as `no_collections` begins or ends."""
     return gc.enable if gc.isenabled() else lambda: None
+
+
+def put_off_full_collections() -> Callable[[], None]:
+    """Gives what ends that. Young objects are collected as ever, and thresholds that others set meanwhile stay."""
+    usual = gc.get_threshold()
+    gc.set_threshold(*(rare := (*usual[:2], max(usual[2], _RARE_FULL_COLLECTIONS))))
+    return lambda: gc.set_threshold(*usual) if gc.get_threshold() == rare != usual else None
 
 
 class _MallocCounts(ctypes.Structure):

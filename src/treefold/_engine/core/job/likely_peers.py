@@ -14,6 +14,7 @@ from treefold._engine.core.messages import DRIVER, NodeId, Peer, Round
 from treefold._engine.core.tree import Span, tile
 
 AHEAD_S = 2.0  # enough for a lost SYN; any sooner, and more items would yet move
+MOST_TOLD = 150  # in one decision, since the last moves of the map wait behind those orders
 
 
 class DialAhead(NamedTuple):
@@ -26,9 +27,11 @@ class LikelyPeers:
     def __init__(self, count: int, roster: Roster) -> None:
         self._count, self._roster = count, roster
         self._next_look_at = float("-inf")
+        self._untold: list[tuple[Member, Round]] = []
 
     def plan(self, live: list[Member], link_rate: float, now: float) -> DialAhead | None:
         """Once in a job. A wrong guess costs only a few handshakes."""
+        self._tell_some()
         if now < self._next_look_at:
             return None
         self._next_look_at = now + LOOK_S_PER_NODE * len(live)
@@ -37,11 +40,15 @@ class LikelyPeers:
             return None
         self._next_look_at = float("inf")
         parts = self._likely_round(live, dense_bytes)
-        for member in live:
-            if part := parts.get(member.id):
-                member.ordered.likely_peers = [peer for peer in _connections(part) if peer.id not in member.cut_from]
-                self._roster.touched.add(member.id)
+        self._untold = [(member, parts[member.id]) for member in live if member.id in parts]
+        self._tell_some()
         return DialAhead(_connections(parts[DRIVER])) if parts else None
+
+    def _tell_some(self) -> None:
+        some, self._untold = self._untold[:MOST_TOLD], self._untold[MOST_TOLD:]
+        for member, part in some:
+            member.ordered.likely_peers = [peer for peer in _connections(part) if peer.id not in member.cut_from]
+            self._roster.touched.add(member.id)
 
     def _likely_round(self, live: list[Member], dense_bytes: int) -> dict[NodeId, Round]:
         held: dict[Span, tuple[Member, Form]] = {}
