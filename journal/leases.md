@@ -26,7 +26,7 @@ Workers check it against `CLOCK_BOOTTIME`, since the monotonic clock stands stil
 Under a lease the tracer lets every call pass unseen. It stops at calls only once the lease has lapsed, and in a repeat. So it can let go, and it also holds writes to files that are open already, which the prototype did not.
 It begins 0.1 s into a job. Until then it is a bare Python that has loaded nothing, and it ends after 10 s of short calls. Python's own calls are held by an audit hook, which is added at the first open for writing, since any hook slows `id`.
 
-A pure job thus pays for one dormant process a worker, and for a tracer during its first items if those are long. Local nodes have neither.
+A pure job thus pays for one dormant process a worker, and for a tracer during its first items if those are long. A lone local node has neither.
 
 On a loaded machine with one worker, a small pure call took 42 and 46 ms at best, against 49 and 42 ms before. The node used 89 MB against 84 and 87. No quiet machine was timed.
 

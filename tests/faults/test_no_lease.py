@@ -145,6 +145,28 @@ def test_an_attempt_that_is_back_adds_no_rows_to_its_repeats_file(cluster, tmp_p
     assert shot.read_text() == "header,row"
 
 
+def test_compiled_code_on_a_paused_local_node_waits_too(tmp_path):
+    def migrate(item):
+        if mark(tmp_path / "first", os.getpid()):
+            until(is_traced)
+            node_of(os.getpid()).suspend()
+            until((tmp_path / "over").is_symlink)
+            in_c("creat", shot, 0o666)
+        shot.write_text("rows")
+        return item
+
+    shot = tmp_path / "shot"
+    with treefold.Cluster.local(2, 1) as local:
+        local.map_reduce(migrate, max, [0])
+        worker = int(os.readlink(tmp_path / "first"))
+        try:
+            mark(tmp_path / "over")
+            until(lambda: is_at_the_fence(worker) or not shot.read_text())
+            assert shot.read_text() == "rows"
+        finally:
+            node_of(worker).resume()
+
+
 def test_nor_to_one_that_its_repeat_has_finished(start_node, tmp_path):  # noqa: F811
     def migrate(item):
         if item:

@@ -10,7 +10,7 @@ from treefold._launch.launch import Launch
 from treefold._launch.resources import available_cores, available_memory
 from treefold._launch.supervised import LOOPBACK, NodeOptions, under_env
 from treefold._sizes import parse_size
-from treefold._system.environment import LOCAL_NODE, private_to
+from treefold._system.environment import LOCAL_NODE, LONE_NODE, private_to
 from treefold._system.gpus import NODES_GPUS, visible_gpus
 
 
@@ -38,7 +38,8 @@ def local_launches(
     command = NodeOptions(sys.executable, workers, memory_bytes, ports).command(LOOPBACK)
     gpus = visible_gpus() if nodes > 1 else []
     shares = ([f"{NODES_GPUS}={','.join(gpus[index::nodes])}"] for index in range(nodes))
-    commands = (under_env([f"{LOCAL_NODE}={mark}", *(share if gpus else ())], command) for share in shares)
+    marks = [f"{LOCAL_NODE}={mark}", *[f"{LONE_NODE}=1"] * (nodes == 1)]
+    commands = (under_env([*marks, *(share if gpus else ())], command) for share in shares)
     return [Launch(f"local node {index}", each) for index, each in enumerate(commands)]
 
 

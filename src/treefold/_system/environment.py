@@ -7,6 +7,8 @@ from pathlib import Path
 
 LOCAL_NODE = "TREEFOLD_LOCAL_NODE"
 """It is set for a node that has its caller's machine and variables, as have all others of its cluster."""
+LONE_NODE = "TREEFOLD_LONE_NODE"
+"""It is set for a local node that has no other, and so cannot lose an item to one."""
 
 
 def private_to(pid: int) -> str:

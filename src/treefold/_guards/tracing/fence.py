@@ -33,7 +33,7 @@ from treefold._guards.tracing.system_calls import (
     path_of,
     width_of_a_path,
 )
-from treefold._system.environment import LOCAL_NODE, VARIABLES_AT_START
+from treefold._system.environment import LONE_NODE, VARIABLES_AT_START
 from treefold._system.memory_maps import MemoryMap
 
 
@@ -42,8 +42,8 @@ class Fence:
         """`position` is a descriptor of the worker's."""
         self.worker, self._position = worker, memoryview(mmap.mmap(position, POSITION_BYTES)).cast("q")
         self._lease, self._is_for_good = Lease(self._position, folder, plainly_opened), is_for_good
-        self._needs_a_lease = is_for_good or LOCAL_NODE.encode() not in VARIABLES_AT_START
-        """A local node shares its caller's fate, and asks for none. A checkpoint's worker may outlive both."""
+        self._needs_a_lease = is_for_good or LONE_NODE.encode() not in VARIABLES_AT_START
+        """A lone local node shares its caller's fate, and asks for none. A checkpoint's worker may outlive both."""
         self.held: dict[int, int] = {}
         """With the status of each one's stop."""
         self.follows_the_worker = self.sees_every_call = self._has_lapsed = False
