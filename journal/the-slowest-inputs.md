@@ -69,3 +69,41 @@ In the same turns, `benchmarks.untuned` ran in four groups of eight cores. Five 
 | `numbered-dicts` | 1.18, 1.06 | 1.48, 1.41 | Not profiled. It has the same kind of items. |
 
 Both checks end wrong answers, so they stay. `sparse-result` is a quarter slower too (0.59, 0.54 against 0.73, 0.67), probably as frames are. The others are within about a fifth, or differ between the turns.
+
+## What won the time back
+
+Every check is still made. These are four changes, each measured by itself on a busy machine:
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Only the methods that store an attribute are disassembled, and each once | Processor seconds to learn a DataFrame's fields, in each new process | 0.29 | 0.06 |
+| C reads a pickle's opcodes, where three patterns searched its bytes | The search's share of the caller's samples in pickling pages, for `dicts` | 46% | 7% |
+| A rebuilt set takes its members' references from an array, all at once | The caller's samples in loading `set-result`, in one profile each | 57 | 23 |
+| The fence's audit hook is a plain function, where it was a method | Nanoseconds for an `id`, which takes 55 with no hook | 1,100 | 335 |
+
+- **The search** read texts of 20 MB byte by byte. And one integer in 65,536 has the bytes of a set's opcode, so most pages of numbers had their whole memo searched. A longer pattern cannot tell them apart, since anything may come before or after a frozenset's opcode. An opcode that the C does not know counts as a find.
+- **The derived fields** are the same as before for all 2,571 classes that pandas, scipy, scikit-learn, astropy and ObsPy had loaded.
+- **The hook** was meant to come with a job's first write, and [we had not found](whole-inversions.md#each-call) why pure jobs had it. The worker's own note in its temporary folder, before its first task, was that write.
+  Python asks a hook for `__cantrace__` at each event, and a method makes and drops an exception to say that it has none. That was two thirds of the cost, and most of what slowed `numbered-dicts`, whose check takes three ids an item.
+
+| For the hook | An `id`, ns | Verdict |
+|---|---|---|
+| Let the worker's note go unheard, so that pure jobs have no hook | 55 | Not built. All tests of the lease have run with the hook on. It alone sees `io.FileIO`, `chmod`, locks and reads before the tracer comes, so this would weaken a check. |
+| A hook in C | 250, for a builtin that does nothing | Not built: too little gain |
+| The method in a `functools.partial` | 440 to 560 | Lost |
+| **A function, from the worker's start** | 335 | The ten wrappers of `os` that were to add the hook late are gone. |
+
+So a pure `fn` still pays 0.3 microseconds for each `id`.
+
+Three versions then took turns three times on an idle machine, with two groups of eight cores for these cases. These are seconds. Only `map_reduce` ran, so the benchmark had no second answer to compare.
+
+| Case | `e7ff702b`, before the checks | `9f12bb3f` | `7ef1f898` | Medians, over the first |
+|---|---|---|---|---|
+| `frame-result` | 1.19, 1.14, 1.18 | 2.13, 1.90, 2.30 | 1.38, 1.26, 1.43 | 1.17, from 1.82 |
+| `set-result` | 1.29, 1.23, 1.24 | 1.82, 1.75, 2.37 | 1.28, 1.24, 1.56 | 1.03, from 1.47 |
+| `uneven-sizes` | 0.69, 0.74, 0.80 | 1.06, 0.94, 1.05 | 0.50, 0.53, 0.57 | 0.72, from 1.42 |
+| `dicts` | 1.58, 1.71, 1.62 | 2.09, 1.82, 2.21 | 1.79, 1.35, 1.72 | 1.06, from 1.29 |
+| `numbered-dicts` | 1.07, 1.03, 1.06 | 1.57, 1.78, 1.97 | 1.28, 1.19, 1.21 | 1.14, from 1.68 |
+| `sparse-result` | 0.56, 0.56, 0.60 | 0.62, 0.54, 0.63 | 0.59, 0.62, 0.61 | 1.09, from 1.10 |
+
+`uneven-sizes` gains more, since the older search for NaNs read its texts too. In `numbered-dicts` the ids are still a seventh of the samples, and frames still pay for the reading of their methods and for ids as they are copied.

@@ -145,3 +145,71 @@ A profile put two thirds of the time on the loop's `id(item)`. That raises an au
 The loop now uses `object.__hash__`, which raises none. In turn on a third machine, the call took 129, 124 and 103 ms, against the release's 136, 103 and 101.
 
 On that machine, a repeated call of eight numbers on 16 workers took 15.0, 14.4 and 14.4 ms, against the release's 20.9, 18.5 and 19.8. `multiprocessing` took 2.1, 1.7 and 1.9, and Dask 40.7, 42.0 and 47.4. Ray did not run.
+
+## After a round of fixes
+
+The fixes from `9f12bb3f` to `dd314aff` had not been timed. They took turns three times on an idle machine, and **cost nothing that shows.** Cells are each turn's median.
+
+| | `9f12bb3f` | `dd314aff` |
+|---|---|---|
+| The main job with noise, s | 5.26 (the machine's first run), 4.47, 4.65 | 4.48, 4.51, 4.47 |
+| A repeated call of 16 numbers, ms | 20, 24, 26 | 25, 26, 25 |
+| A million numbers, ms | 111, 113, 108 | 108, 115, 89 |
+| Twelve million, s | 1.39, 1.26, 1.02 | 1.49, 1.35, 1.17 |
+| 10,000 arrays of 80 kB, ms | 62, 65, 62 | 76, 74, 64 |
+| `persist` of those, ms | 539, 524, 543 | 559, 592, 569 |
+
+The last three rows lean towards a loss, of up to a fifth. The arrays' did not recur at `7ef1f898`: 57, 59 and 52 ms for 59, 52 and 68, and 493, 486 and 505 for 507, 495 and 531. We did not time the twelve million again.
+
+On another idle machine, with the same digests from the last two versions:
+
+| Seconds | Version | Turn 1 | Turn 2 | Turn 3 |
+|---|---|---|---|---|
+| The main job, noise | `a295d4d`, by its own benchmark | 5.54, 4.58, 4.61 | 4.64, 4.51, 4.53 | 4.79, 4.53, 4.57 |
+| | `9f12bb3f` | 4.65, 4.43, 4.42 | 4.60, 4.41, 4.41 | 4.61, 4.45, 4.43 |
+| | `7ef1f898` | 4.49, 4.42, 4.41 | 4.52, 4.39, 4.41 | 4.55, 4.43, 4.42 |
+| Smooth | `9f12bb3f` | 3.68, 3.43, 3.36 | 3.63, 3.43, 3.38 | 3.72, 3.37, 3.38 |
+| | `7ef1f898` | 3.46, 3.35, 3.37 | 3.59, 3.35, 3.37 | 3.61, 3.42, 3.38 |
+| The whole inversion, smooth | `9f12bb3f` | 4.49, 3.59, 3.62, 3.52 | 4.45, 3.49, 3.58, 3.47 | 4.55, 3.62, 3.56, 3.52 |
+| | `7ef1f898` | 4.43, 3.60, 3.58, 3.54 | 4.32, 3.57, 3.51, 3.56 | 4.40, 3.67, 3.70, 3.49 |
+
+A cluster's first call is about 0.1 s quicker, and the others are level.
+
+### What stands in the way of 14.2 s
+
+**The inversion takes 15.15 s, and its aim is still missed.** These are medians from `benchmarks.timeline` on three clusters at `dd314aff`, in milliseconds. With its timers the job took 15.9 s.
+
+| Step | Limit | First call | Each later call | Beyond the limit, in all four |
+|---|---|---|---|---|
+| Packing, and the first request | 0 | 189 | 34 | 290 |
+| The broadcast | 552 | 1,222 | 887 | 1,680 |
+| Loading | 0 | 126 | 11 | 160 |
+| `fn` beyond its sleep | 0 | 332 | 226 | 1,010 |
+| Between items, for the results' pages | 0 | 246 | 10 | 280 |
+| Storing and adding | 0 | 88 | 77 | 320 |
+| The round | 320 | 459 | 438 | 490 |
+
+The aim allows 2,700 beyond the limit. `fn`'s own products and the adding take half of that, in any system. New pages, in the first call's broadcast and for its results, take about 600 more.
+
+So we tried the broadcast again, in "Try changes to a smooth broadcast at 10 Gbit/s, behind switches". Each of six clusters ran the switches in a shuffled order, after two calls that do not count.
+
+| Switch | The broadcast, ms |
+|---|---|
+| None | 831 (768-870) |
+| 4 MiB unsent in a socket | 805 (769-831) |
+| Six frames encoded ahead, for three | 819 (787-869) |
+| Names in seven instalments | 814 (788-899) |
+| Twice the window | 792 (786-894) |
+| Both of the last | 835 (800-900) |
+| Four times the relay's store | 832 (779-899) |
+| All five | 835 (740-899), and 1,801 once, on the machine's first use of its memory |
+| No hash on the nodes, only to see its cost | 790 (736-848) |
+
+None is outside the range of the first row, so we took them back. An earlier set on a busy host had seemed to show a tenth for all five. It also had two lanes, which showed no gain.
+
+- **The link is full for nine tenths of the model.** The middle half leaves the caller in 312 ms, where the link with its headers needs about 290.
+- **The first tenth** leaves after 185 ms, for 60. Packing has 30 of those, and the caller hashes the whole model meanwhile. Finer instalments of names do not help, so nodes are not waiting for those. We have not found what holds it up.
+- **The last node** ends about 90 ms after the caller. Half of that lag is there by the first tenth, and a relay with a full link never makes it up.
+- **The five hosts use 16.5 s of processor** in such a call, with its short map and the probe. At the link's 0.55 s that would be 30 of the machine's 32 virtual cores.
+
+A perfect start and no lag would give back 0.75 s in four calls, and leave 14.4. So on this machine the aim needs a first call without new pages as well.
