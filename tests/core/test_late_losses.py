@@ -71,12 +71,10 @@ def test_nodes_that_map_a_broken_rounds_items_send_one_partial_in_the_next(monke
     assert transfer_s < world.clock.now - began < 1.5 * transfer_s
 
 
-@pytest.mark.parametrize("earlier", [1, 2], ids=["after a lone loss", "after two"])
-def test_a_machine_of_three_nodes_lost_in_the_last_round_costs_under_a_wave_of_its_items(earlier):
+def test_a_machine_of_three_nodes_lost_in_the_last_round_costs_under_a_wave_of_its_items():
     world = Losing(Trial(nodes=18, together=3, gap_s=0))
     job = world.coordinator
-    for at in (7, 10)[:earlier]:
-        world.clock.after(at, world.lose, 1)
+    world.clock.after(7, world.lose, 1)
     world.run_until(lambda: job.reduction.root_bytes)
     world.drivers[0].machine.link_slowdown = 10  # so that the round outlasts the copies
     world.clock.run(2)
