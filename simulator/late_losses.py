@@ -19,7 +19,7 @@ from treefold._engine.core import ranges
 
 from . import faults, stripes
 from . import node as node_module
-from .scenario import MB, Fault, JobSpec, NodeSpec, Scenario, Site
+from .scenario import MB, Fault, JobSpec, NodeSpec, Scenario
 from .world import World
 
 
@@ -35,8 +35,8 @@ class Trial:
     until_s: float = math.inf
     earlier: int = 1
     """Whether nodes go before the last round."""
-    notice_s: float = 2.0
-    """How long a busy caller excuses silence."""
+    lag_s: float = 0.0
+    """Of the nodes' loops. It puts off the moment at which a silent one is counted lost."""
     latency_s: float = 1e-4
     stream: int = 0
     dense: int = 0
@@ -60,8 +60,8 @@ def _scenario(trial: Trial) -> Scenario:
     if trial.stream:
         job = replace(job, aperture=aperture, had_waves=True)
     never = Fault("power_off", "map", 1e6, None, (0,), 0)  # or the world would allow no item to be mapped twice
-    nodes, site = [NodeSpec(4, 1 << 38)] * trial.nodes, Site(False, trial.notice_s / 50, 0.0)
-    return Scenario(trial.seed, nodes, [job], rate, trial.latency_s, [never], heal_at=1e5, site=site)
+    nodes = [NodeSpec(4, 1 << 38, lag_s=trial.lag_s)] * trial.nodes
+    return Scenario(trial.seed, nodes, [job], rate, trial.latency_s, [never], heal_at=1e5)
 
 
 class Losing(World):
