@@ -22,11 +22,11 @@ from treefold._engine.core.job.rounds import (
     buffer_bytes,
     plan_gathering,
     plan_round,
-    plan_without,
     scale,
     stripe_bytes,
     stripe_period,
     why_whole,
+    with_zeros_for,
 )
 from treefold._engine.core.job.standing import Cause
 from treefold._engine.core.job.storing import PART_BYTES, StoringPlan, is_too_small, lane_bytes, lanes_of
@@ -337,8 +337,11 @@ class Reduction:
             parts = plan_gathering({span: holders[span] for span in pieces} if stores else holders, new_part, reach)
         else:
             stand_ins = dict.fromkeys(self._passed_over, stand_in) if stand_in else {}
-            plan = functools.partial(plan_round, goal, new_part=new_part, peer=reach, stand_ins=stand_ins)
-            parts = plan_without(lost, holders, pieces, plan) if lost else plan(holders=holders, forms=pieces)
+            places, operands = with_zeros_for(lost, holders, pieces) if lost else (holders, pieces)
+            parts = plan_round(goal, places, new_part, reach, stand_ins, operands)
+            for span in lost:
+                parts[places[span]].pieces.remove(span)
+                parts[places[span]].zeros.append(span)
         relayed = sum(flow.peer.via_driver for part in parts.values() for flow in part.inbound)
         if relayed > MOST_RELAYED_ON_TRUST and self._flow_patience_s < PROOF_OF_CUTS_S:
             # So many time-outs at once are likelier a stall than cut links, and relaying them would swamp the driver.

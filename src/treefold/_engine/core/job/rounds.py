@@ -110,26 +110,16 @@ def plan_round(
     return dict(planner.parts)
 
 
-def plan_without(
-    lost: Collection[Span],
-    holders: dict[Span, NodeId],
-    forms: dict[Span, Form],
-    plan: Callable[..., dict[NodeId, Round]],
-) -> dict[NodeId, Round]:
-    """For chunks in which the lost pieces were blank. Their zeros are still added, since -0.0 + 0.0 is not -0.0.
-
-    So each is planned as a piece of zeros that lies with its neighbour.
-    """
+def with_zeros_for(
+    lost: Collection[Span], holders: dict[Span, NodeId], forms: dict[Span, Form]
+) -> tuple[dict[Span, NodeId], dict[Span, Form]]:
+    """A piece of zeros lies with each lost one's neighbour. It is really added, since -0.0 + 0.0 is not -0.0."""
     holders, forms, node = {**holders}, {**forms}, next(holders[span] for span in forms if span in holders)
     for span, form in forms.items():
         node = holders.setdefault(span, node)
         if span in lost:
             forms[span] = Form(0, dense_bytes=form.dense_bytes, sparse=True, blank=((0, form.dense_bytes),))
-    parts = plan(holders=holders, forms=forms)
-    for span in lost:
-        parts[holders[span]].pieces.remove(span)
-        parts[holders[span]].zeros.append(span)
-    return parts
+    return holders, forms
 
 
 class _Value(NamedTuple):
