@@ -1,9 +1,7 @@
 """Most calls of a cached function that touches no file are not followed. One is from its first change of Python's."""
 
 import contextlib
-import functools
 import os
-import sys
 import threading
 from collections.abc import Callable
 from types import TracebackType
@@ -11,9 +9,6 @@ from typing import Any
 
 from treefold._shipping.loading.other_files import this_thread
 from treefold._system.lifetimes import Lifetime, State
-
-_FAMILIES = ("os.", "shutil.", "subprocess.", "sqlite3.connect")
-_ONLY_LOOK = frozenset({"os.listdir", "os.scandir", "os.walk", "os.fwalk", "os.getxattr", "os.listxattr"})
 
 
 class _Innermost(threading.local, State):
@@ -29,7 +24,6 @@ class UnfollowedCall:
     def __init__(self, following: Callable[[], contextlib.AbstractContextManager[None]]) -> None:
         self._following = following
         self._begun: contextlib.AbstractContextManager[None] | None = None
-        _listen()
 
     def __enter__(self) -> None:
         self._outer, _innermost.call = _innermost.call, self
@@ -51,16 +45,3 @@ def follow_it_now() -> None:
     """The call that this thread is in, if any."""
     if _innermost.call and not this_thread.is_unnoticed:
         _innermost.call.follow()
-
-
-@functools.cache
-def _listen() -> None:
-    sys.addaudithook(_hear)
-
-
-def _hear(event: str, arguments: tuple[Any, ...]) -> None:
-    if event == "open":
-        if arguments[2] & (os.O_ACCMODE | os.O_TRUNC | os.O_CREAT):
-            follow_it_now()
-    elif event.startswith(_FAMILIES) and event not in _ONLY_LOOK:
-        follow_it_now()

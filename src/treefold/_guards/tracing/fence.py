@@ -34,7 +34,6 @@ from treefold._guards.tracing.system_calls import (
     width_of_a_path,
 )
 from treefold._system.environment import LONE_NODE, VARIABLES_AT_START
-from treefold._system.memory_maps import MemoryMap
 
 
 class Fence:
@@ -42,6 +41,7 @@ class Fence:
         """`position` is a descriptor of the worker's."""
         self.worker, self._position = worker, memoryview(mmap.mmap(position, POSITION_BYTES)).cast("q")
         self._lease, self._is_for_good = Lease(self._position, folder, plainly_opened), is_for_good
+        self.take_lost_maps = self._lease.take_lost_maps
         self._needs_a_lease = is_for_good or LONE_NODE.encode() not in VARIABLES_AT_START
         """A lone local node shares its caller's fate, and asks for none. A checkpoint's worker may outlive both."""
         self.held: dict[int, int] = {}
@@ -116,9 +116,6 @@ class Fence:
             self._without_maps.update([key] * (not paths))
             return not all(map(self._lease.allows, paths))
         return False
-
-    def take_lost_maps(self, thread: int) -> list[MemoryMap]:
-        return self._lease.take_lost_maps(thread)
 
 
 def _locks_others_out(thread: int, call: str, arguments: Sequence[int]) -> bool:
