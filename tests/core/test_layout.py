@@ -170,3 +170,12 @@ def test_noise_in_the_costs_does_not_change_the_first_layout():
 def test_orphans_are_shared_out_whatever_their_pace():
     shares = spread([(0, 16)], Costs(16), [Load("a", 2, -1.0), Load("b", 2, -1.0)], -1.0, 0.1)
     assert ranges.union(*shares.values()) == [(0, 16)]
+
+
+def test_the_least_span_is_fewer_items_where_they_are_costly_even_among_many_cheap_orphans():
+    hint = np.ones(1 << 14)
+    hint[:32] = 10
+    loads = [Load(f"node{index}", 8, 10.0, least_items=32) for index in range(200)]
+    spans = flat(spread([(0, 32), (1024, 2048)], Costs(len(hint), hint), loads, 10.0, 0.01))
+    assert {length(span) for span in spans if span[0] < 32} == {8}
+    assert min(length(span) for span in spans if span[0] >= 32) >= 32

@@ -117,6 +117,10 @@ class Costs:
     def of(self, span: Span) -> float:
         return self.sums[span[1]] - self.sums[span[0]]
 
+    def in_items(self, span: Span) -> float:
+        """Its length, or more if they are costly. The least span is so many seconds' work, and may be fewer items."""
+        return max(length(span), self.of(span) / self.mean)
+
     def has_long_items(self, slots: int) -> bool:
         """Whether much of the work is in items so long that one which began last would delay the job."""
         if not self.is_known:

@@ -173,8 +173,8 @@ def _deal(
         load = loads[at]
         items, work_s = items + length(span), work_s + costs.of(span) * (load.unit_s if costs.is_known else unit_s)
         finish_s = load.finish_s(items, work_s)
-        least = max(load.slots_free_in_s.count(0) or load.slots, load.least_items)
-        is_too_long = finish_s > limit_s and length(span) > least
+        is_too_long = finish_s > limit_s and length(span) > max(load.slots_free_in_s.count(0) or load.slots, 1)
+        is_too_long = is_too_long and costs.in_items(span) > load.least_items
         if is_too_long and cuts:
             cuts -= 1
             for half in children(span):
