@@ -47,6 +47,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [What a repeated call need not do again](a-repeated-calls-cost.md)
 - [A node's own processor time](a-nodes-own-time.md)
 - [One driver for 64,000 workers](the-drivers-load.md)
+- [The caller's loop on 1,000 nodes](the-callers-loop.md)
 - [Plain inputs, after the checks](plain-inputs.md)
 - [The slowest ordinary inputs, beside their limits](the-slowest-inputs.md)
 - [Inputs that the engine was not tuned to](untuned-inputs.md)
