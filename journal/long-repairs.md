@@ -46,6 +46,8 @@ Thirty links of 12 values that take 10 ms, all lost, on three nodes of one worke
 | With an input that descends from an earlier link that writes files | That input would wait for this very job's end. |
 
 If such a job fails, its links are mapped one by one, which names the one at fault. So sharing a job never decides an outcome.
+With 300,000 lost numbers and ten links, the first version took 18 to 24 s, against 9.0 for a job a link. Each stop threw away the earlier links' work on all but one item, and the next tasks began again at one.
+Now only the first link stops (7 and 13 s), and the links' fixed cost makes tasks longer (4.1 and 4.3 s with both; alone it gained nothing).
 The first design left out links that write files or read live values, and so would have missed the soak's. If links write, a task maps one item, or a stop would leave an older link's files for the rest.
 
 ## Hundreds of waiting nodes

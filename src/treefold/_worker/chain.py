@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from treefold._engine.core.form import Checking
 from treefold._engine.core.messages import Link
 from treefold._engine.core.parcels import Parcel, SeriesId
+from treefold._engine.core.position import new_position
 from treefold._engine.core.tree import Span
 from treefold._engine.partials.encoding import Encoded
 from treefold._shipping.loading.guard import Task
@@ -31,6 +32,8 @@ class Chain(Executor):
         self._parcels: dict[Parcel, memoryview] = {}
         self._notes, self.bad_items = NO_NOTES, {}
         self._last = self._runner(links[0])
+        self._fixed_s: list[float] = []
+        """What the last two tasks' earlier links took beside their items. The first task has loaded them too."""
 
     def run(self, task: Task, data: TaskData, on_loaded: Callable[[], None]) -> dict[Span, Encoded]:
         if task.order.spans:
@@ -40,14 +43,15 @@ class Chain(Executor):
         *earlier, last = self._links
         start, stop = task.order.span
         span = start, min(stop, start + min(link.most_items for link in self._links))
-        began, self._notes = time.perf_counter(), NO_NOTES
+        began, items_s, self._notes = time.perf_counter(), 0.0, NO_NOTES
         try:
             for link in earlier:
                 span = min(self._map(link, span, task, data, data.before_building))  # It may have had to stop.
-                notes = self._last.take_notes()[0]
+                items_s += (notes := self._last.take_notes()[0]).items_s
                 self._notes = together(self._notes, data.live.add_notes(notes) if data.live else notes)
                 self._parcels = {it: view for it, view in self._parcels.items() if it.series not in link.last_to_read}
             self.earlier_s = time.perf_counter() - began
+            self._fixed_s = [*self._fixed_s[-1:], self.earlier_s - items_s]
             return self._map(last, span, task, data, on_loaded)
         finally:
             self._parcels = {}
@@ -67,7 +71,9 @@ class Chain(Executor):
         if link.series not in self._runners:
             buffers, variables = self._buffers[slice(*link.buffers)], ask(RecipesVariables())
             keep = self._keep if link is self._links[-1] else self._hold
-            self._runners[link.series] = Runner(buffers, ask, self._position, variables, keep=keep)
+            # A stop in a later link would waste the earlier ones' work on the task's other items.
+            position = self._position if link is self._links[0] or link.most_items == 1 else new_position()
+            self._runners[link.series] = Runner(buffers, ask, position, variables, keep=keep)
         return self._runners[link.series]
 
     def _hold(self, parcel: Parcel, write: Callable[[memoryview], None]) -> None:
@@ -77,7 +83,10 @@ class Chain(Executor):
     def take_notes(self) -> tuple[Checking, tuple[bytes, ...]]:
         checking, fills = self._last.take_notes()
         notes, self._notes = self._notes, NO_NOTES
-        return together(checking, notes), fills
+        if notes is not NO_NOTES and self._fixed_s[1:]:  # As a look's cost does, it makes tasks longer.
+            fixed_s = min(self._fixed_s)
+            checking = replace(checking, seconds=checking.seconds + fixed_s, look_s=checking.look_s + fixed_s)
+        return together(replace(checking, items_s=0.0), notes), fills
 
     def items_cut_short(self, error: BaseException | None) -> list[int]:
         return self._last.items_cut_short(error)
