@@ -1,5 +1,6 @@
 """Sizes and limits of a site at which a job that a loop can do once failed."""
 
+import os
 import subprocess
 import sys
 
@@ -36,6 +37,43 @@ with treefold.Cluster.local(workers=1) as cluster:
         del values
         gc.collect()
 """,
+    "a generator of maps under ulimit -n": """
+for shot in range(400):
+    np.save(f"{shot}.npy", np.full(10, shot))
+resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+records = (np.load(f"{shot}.npy", mmap_mode="r") for shot in range(400))
+assert call(lambda record: [(int(record[0]), record.flags.writeable)], records) == [(it, False) for it in range(400)]
+""",
+    "a list of large maps under ulimit -n": """
+import os
+from treefold._shipping.pack import mapped_files
+resource.setrlimit(resource.RLIMIT_NOFILE, (400, 400))
+for shot in range(250):
+    np.lib.format.open_memmap(f"{shot}.npy", "w+", "i8", (2_200_000,))[0] = shot
+shots, read, tables = [np.load(f"{shot}.npy", mmap_mode="r") for shot in range(250)], mapped_files.memory_maps, []
+mapped_files.memory_maps = lambda **options: tables.append(1) or read(**options)
+assert call(lambda record: [int(record[0])], shots) == [*range(250)]
+assert len(tables) < 10
+try:
+    call(len, (np.load(f"{shot}.npy", mmap_mode="r") for shot in range(250)))
+except OSError as error:
+    shots.clear()
+    assert "ulimit -n" in error.__notes__[0]
+assert not shots
+""",
+    "live values that are built again": """
+import os, signal
+from treefold._shipping.call.live_recipe import LiveRecipe
+for shot in range(512):
+    open(str(shot), "w").write(str(shot))
+sent, answer = [], LiveRecipe._first_states
+LiveRecipe._first_states = lambda *asked: sent.append(answer(*asked)) or sent[-1]
+with treefold.Cluster.local(workers=1) as cluster:
+    values = cluster.persist(lambda shot: int(open(str(shot)).read()), range(512), live=True)
+    os.kill(cluster.map_reduce(lambda value: os.getpid(), max, values), signal.SIGKILL)
+    assert cluster.map_reduce(int, operator.add, values) == sum(range(512))
+assert 512 <= sum(len(states) for states, _ in sent) <= 3 * 512
+""",
     "the caller's threads under ulimit -v": """
 import threading
 resource.setrlimit(resource.RLIMIT_AS, (64 << 30, 64 << 30))
@@ -56,4 +94,28 @@ assert addresses() - before < 200 << 20
 def test_it_gives_the_loops_answer(name, tmp_path):
     (tmp_path / "job.py").write_text(HEAD + PROGRAMS[name])
     done = subprocess.run([sys.executable, "job.py"], cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+
+
+NO_ROOM = """
+import os
+with treefold.Cluster.local(workers=1) as cluster:
+    first = cluster.map_reduce(lambda _: resource.setrlimit(resource.RLIMIT_NPROC, (0, 0)) or os.getpid(), max, [0])
+    values = cluster.persist(lambda shot: (shot, os.getpid()), range(4), live=True)
+    built = cluster.map_reduce(lambda value: [value], operator.add, values)
+assert [shot for shot, worker in built if worker != first] == [0, 1, 2, 3]
+"""
+
+
+def test_a_worker_with_no_room_for_a_tracer_is_replaced(tmp_path):
+    (tmp_path / "job.py").write_text(HEAD + NO_ROOM)
+    become = []
+    if not os.geteuid():  # `ulimit -u` does not hold root.
+        os.chown(tmp_path, uid := 54_321, uid)
+        rights = [f"--{kind}-caps=+dac_read_search" for kind in ("inh", "ambient")]
+        become = ["setpriv", f"--reuid={uid}", f"--regid={uid}", "--clear-groups", *rights]
+    variables = os.environ | dict.fromkeys(["HOME", "TMPDIR", "XDG_STATE_HOME"], str(tmp_path))
+    done = subprocess.run(
+        [*become, sys.executable, "job.py"], cwd=tmp_path, env=variables, capture_output=True, text=True
+    )
     assert done.returncode == 0, done.stderr

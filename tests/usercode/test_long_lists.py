@@ -144,6 +144,72 @@ RECORDS = {
 }
 
 
+def refilled():
+    buffer = np.empty(50_000)
+    for buffer[:] in range(400):
+        yield buffer
+
+
+def frames():
+    pandas = pytest.importorskip("pandas")
+    for shot in range(400):
+        frame = pandas.DataFrame({"data": np.full(50_000, shot)})
+        frame.shot = shot
+        yield frame
+
+
+GEOMETRY = {"dx": 12.5}
+SHARING = {
+    "from bytes": (
+        lambda: (np.frombuffer(np.full(50_000, 1.0 * it).tobytes()) for it in range(400)),
+        lambda it: it[-1],
+    ),
+    "refilled": (refilled, lambda it: it[-1]),
+    "frames": (frames, lambda it: it["data"][7] * (it.shot == it["data"][7])),
+    "one geometry": (
+        lambda: ((np.full(50_000, shot), GEOMETRY) for shot in range(400)),
+        lambda it: it[0][-1] * (it[1] is GEOMETRY),
+    ),
+    "rows of blocks": (
+        lambda: (row for at in range(0, 400, 8) for row in np.arange(at, at + 8)[:, None] * np.ones(50_000)),
+        lambda it: it[-1],
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", SHARING)
+def test_nor_are_records_that_share_parts(cluster, monkeypatch, kind):
+    monkeypatch.setattr(iterators, "_MOST_HELD_BYTES", 4_000_000)
+    monkeypatch.setattr(spool, "_SPOOLED_IN_MEMORY_BYTES", 1)
+    records, number_of = SHARING[kind]
+    next(records())  # It may import a library.
+    tracemalloc.start()
+    try:
+        assert cluster.map_reduce(lambda it: [int(number_of(it))], operator.add, records()) == [*range(400)]
+        assert tracemalloc.get_traced_memory()[1] < 110e6
+    finally:
+        tracemalloc.stop()
+
+
+@pytest.mark.parametrize("is_captured", [False, True])
+def test_a_write_to_records_that_share_memory_is_still_refused(cluster, monkeypatch, is_captured):
+    monkeypatch.setattr(iterators, "_MOST_HELD_BYTES", 0)
+    survey = np.zeros(40_000)
+
+    def windows():
+        traces, step = (survey, 1000) if is_captured else (np.zeros(40_000), 500)
+        for start in range(0, 20_000, step):
+            yield traces[start : start + 1000]
+        yield from (np.zeros(1000) for _ in range(4))
+
+    def fn(window):
+        window += 1
+        return window[0] + survey[0]
+
+    with pytest.raises(treefold.ImpureFunction):
+        cluster.map_reduce(fn, operator.add, windows())
+
+
 @pytest.mark.parametrize("kind", RECORDS)
 @pytest.mark.parametrize("wrap", [lambda data: data, lambda data: {"data": data}], ids=["bare", "in a dict"])
 def test_a_generators_records_are_not_all_held(packed, cluster, monkeypatch, kind, wrap):

@@ -1,6 +1,6 @@
-"""Under `ulimit -n 1024`, a generator of 1,500 memory-mapped shots of 8 kB gives the sum that a loop over it gives.
+"""Under `ulimit -n 1024`, a generator of 1,500 memory-mapped shots of 17.6 MB gives the sum that a loop over it gives.
 
-With --control the generator reads each file instead.
+With --control the generator yields a copy of each one's start instead.
 """
 
 import operator
@@ -17,15 +17,15 @@ node, work = Node(), tempfile.mkdtemp(dir=".")
 resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
 paths = [f"{work}/{shot}.npy" for shot in range(1500)]
 for shot, path in enumerate(paths):
-    np.save(path, np.full(1000, shot))
+    np.lib.format.open_memmap(path, "w+", "i8", (2_200_000,))[0] = shot  # nearly all a hole
 
 
 def records():
-    return (np.load(path, mmap_mode=None if CONTROL else "r") for path in paths)
+    return ((np.array if CONTROL else np.asarray)(np.load(path, mmap_mode="r")[:9]) for path in paths)
 
 
 def energy(record):
-    return int(record.sum())
+    return int(record[0])
 
 
 right = sum(map(energy, records()))

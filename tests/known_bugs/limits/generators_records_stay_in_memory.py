@@ -8,8 +8,8 @@ import subprocess
 from _limits_rig import CONTROL, Node, caller, verdict
 
 JOB = """
-import io, operator, resource, sys
-import numpy as np, pandas as pd, treefold
+import operator, resource, sys
+import numpy as np, treefold
 
 address, kind, count, SAMPLES = sys.argv[1], sys.argv[2], int(sys.argv[3]), 125_000
 
@@ -17,28 +17,9 @@ def arrays():
     for shot in range(count):
         yield np.full(SAMPLES, float(shot))
 
-def from_bytes():  # as `np.frombuffer(file.read(n))`
+def over_bytearrays():
     for record in arrays():
-        yield np.frombuffer(io.BytesIO(record.tobytes()).read())
-
-def refilled():  # as segyio's iterators
-    buffer = np.empty(SAMPLES)
-    for shot in range(count):
-        buffer[:] = shot
-        yield buffer
-
-def frames():  # as `pd.read_csv(path, chunksize=n)`
-    for record in arrays():
-        yield pd.DataFrame({"data": record})
-
-def with_one_geometry():
-    geometry = {"dx": 12.5, "dt": 0.004}
-    for record in arrays():
-        yield {"data": record, "geometry": geometry}
-
-def rows_of_blocks():
-    for first in range(0, count, 10):
-        yield from np.arange(first, first + 10.0)[:, None] * np.ones(SAMPLES)
+        yield np.frombuffer(bytearray(record))
 
 def first_sample(record):
     return int((record if isinstance(record, np.ndarray) else record["data"])[0])
@@ -48,7 +29,7 @@ assert got == count * (count - 1) // 2
 print(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000)
 """
 node = Node()
-kinds = ["arrays"] if CONTROL else ["from_bytes", "refilled", "frames", "with_one_geometry", "rows_of_blocks"]
+kinds = ["arrays"] if CONTROL else ["over_bytearrays"]
 peaks = {}
 for kind in kinds:
     both = [

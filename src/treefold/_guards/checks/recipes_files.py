@@ -15,6 +15,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
+from treefold._engine.core import ranges
 from treefold._engine.core.tree import Span
 from treefold._errors import InputChanged, JobError
 from treefold._guards.tracing import tracing, write_guard
@@ -55,6 +56,8 @@ class RecipesFiles(Guard):
         self._name, self._ignored, self._ask, self._pid = name, ignored, ask, os.getpid()
         self._states: dict[tuple[str, str], FileState] = {}
         self._opened: dict[str, str] = {}
+        self._compared: ranges.Ranges = []
+        """The items whose first build's files it has found unchanged. A rebuild's tasks may be far shorter."""
         self._watched: threading.Thread | None = None
 
     def setting_up(self) -> Check:
@@ -148,7 +151,9 @@ class RecipesFiles(Guard):
                 self._ask(OpenedAtFirst(None, files))
             return ""
         began_ns, has_files = first_built
-        first = self._ask(FirstStates(span, tuple(found))) if has_files else {}
+        among = tuple(map(path_of_key, opened)) if ranges.contains(self._compared, span) else None
+        first, together = self._ask(FirstStates(span, tuple(found), among)) if has_files else ({}, [])
+        self._compared = ranges.union(self._compared, together)  # After a difference, the builder builds no more.
         inputs = {key for key, state in first.items() if not state.is_written} | found.keys()
         for key in sorted(each for each in inputs if opened.get(each) not in (WRITTEN, REWRITTEN)):
             now, path = found.get(key) or self._now(key), path_of_key(key)

@@ -100,8 +100,11 @@ def become_the_tracer(
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        if not was_dormant and os.fork():
-            os._exit(0)
+        try:
+            if not was_dormant and os.fork():
+                os._exit(0)
+        except BlockingIOError as error:
+            os._exit(error.errno or 1)
         for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, arrivals, replies, *kept}:
             with contextlib.suppress(OSError):
                 os.close(descriptor)

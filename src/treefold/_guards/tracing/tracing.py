@@ -28,8 +28,11 @@ _LEAKS, _NO_LEAK_CHECK = "LSAN_OPTIONS", "detect_leaks=0"
 _PROGRAM = """
 import posix, sys
 _, path, dormant, worker, folder = sys.argv
-if not dormant and posix.fork():  # Before it grows, since a child counts as the worker's memory.
-    posix._exit(0)
+try:
+    if not dormant and posix.fork():  # Before it grows, since a child counts as the worker's memory.
+        posix._exit(0)
+except BlockingIOError:
+    posix._exit(11)
 package = sys.modules["treefold"] = type(sys)("treefold")  # Its own text would import numpy.
 package.__path__ = [path]
 if dormant:
@@ -57,8 +60,8 @@ class _Link(State):
     def __init__(self) -> None:
         self._lock, self._refusal = threading.RLock(), ""
         self._pipes: dict[int, os.stat_result] = {}
-        self._was_asked = self._is_a_followed_fork = False
         self.position, self.leader = new_position(), 0
+        self._was_asked = self._is_a_followed_fork = self.lacks_room = False
         self.fence: tuple[int, os.stat_result, str] | None = None
         """A descriptor of the worker's position, its status, and the worker's temporary folder."""
 
@@ -72,10 +75,18 @@ class _Link(State):
             os.close(arrivals)
             os.close(replies)
         with contextlib.suppress(ChildProcessError):
-            os.waitpid(child, 0)
+            if os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == errno.EAGAIN:
+                raise BlockingIOError(errno.EAGAIN, "no process is left for a tracer: see `ulimit -u`")
         tracer = self.position[TRACER] = int(os.read(from_tracer, 64) or 0)
         _libc.prctl(_PR_SET_PTRACER, *map(_long, (self.leader or tracer, 0, 0, 0)))
         return tracer
+
+    def start_a_needed_one(self, launch: Callable[[int, int], int]) -> None:
+        try:
+            self.start(launch)
+        except BlockingIOError:
+            self.lacks_room = True
+            raise
 
     def keep_one_ready(self) -> None:
         with self._lock:
@@ -96,7 +107,7 @@ class _Link(State):
             if not self._refusal:
                 try:
                     if (code := self._arrive()) == errno.ECHILD:  # An idle tracer ends.
-                        self.start(_spawn)
+                        self.start_a_needed_one(_spawn)
                         code = self._arrive()
                 except BaseException:  # After Ctrl-C, a reply may be left in the pipe.
                     self._close()
@@ -144,6 +155,11 @@ def ask(*request: Any) -> Any:
     """Calls a method of `Tracer`, which is given its name and its arguments."""
     _check_the_machine()
     return answer[0] if (answer := _send(request)) else _link.ask(request)
+
+
+def lacks_room() -> bool:
+    """Whether the system has refused a process for a tracer. That is no ban, so no task may count without it."""
+    return _link.lacks_room
 
 
 def end_an_idle_tracer() -> None:
@@ -213,7 +229,7 @@ def watch_from_birth(make_observer: Callable[[], Observer], kept: int) -> None:
         _libc.prctl(_PR_SET_NAME, FORKED_TRACER)
         become_the_tracer(arrivals, replies, make_fence, [kept], make_observer)
 
-    _link.start(lambda arrivals, replies: os.fork() or become_it(arrivals, replies))
+    _link.start_a_needed_one(lambda arrivals, replies: os.fork() or become_it(arrivals, replies))
     watch()
     stop_at_closes()
 

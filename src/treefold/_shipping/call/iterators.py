@@ -1,9 +1,10 @@
 """Reads an iterator into a list of what each item was when it was drawn. segyio's iterators refill one buffer.
 
 An item that anything else can reach is saved as it is drawn. If it has changed by the end, the saved one is used.
-Large items that nothing else can reach move to a temporary file, so a generator may yield more than memory holds.
+Large items move to a temporary file, so a generator may yield more than memory holds. What they share stays.
 """
 
+import errno
 import functools
 import itertools
 import time
@@ -19,7 +20,7 @@ from treefold._python.iterators import STORED, code_of, names_in, rest_of, runs_
 from treefold._python.objects import ATOMS, CODE, CONSTANTS, is_immutable, is_larger, referents, walk
 from treefold._python.references import other_references
 from treefold._shipping.call.common import NEAR_OBJECTS, SHORT_TUPLE, objects_in, shared_parts
-from treefold._shipping.call.restoring import Saved, is_drawn_from, restore
+from treefold._shipping.call.restoring import Saved, Whole, is_drawn_from, restorers
 from treefold._shipping.call.spool import Spool, within_limit
 from treefold._shipping.call.surroundings import PICKLING_COST, Surroundings
 from treefold._shipping.pack.arrays import LARGE_BYTES
@@ -31,6 +32,7 @@ from treefold._values.trees import TreeProver
 
 _MOST_HELD_BYTES, _LEAST_SPOOLED_BYTES = 256 << 20, 4096
 """Once the caller holds so much in records, which are items of at least this size, further ones move to the file."""
+_MOST_HELD_MAPS = 64
 _SEEDING = frozenset({"seed", "manual_seed", "set_state", "setstate", "state"})
 _LAG, _SMALL_ITEMS_STEP = 2, 64
 """A generator's variables still hold its last items. Between records, only one item in so many is weighed."""
@@ -52,7 +54,15 @@ def as_sequence(items: Iterable[Any], code: dict[str, Any], deadline: float | No
     if is_stored:
         with no_collections():
             return list(rest)
-    return _Drawing(Spool()).draw(iterator, rest, code)
+    try:
+        return _Drawing(Spool()).draw(iterator, rest, code)
+    except OSError as error:
+        if error.errno == errno.EMFILE:
+            error.add_note(
+                "treefold: all items are drawn before fn runs, and each open file or large memory map among them takes "
+                "a descriptor. Yield their paths, or raise `ulimit -n`."
+            )
+        raise
 
 
 def in_blocks(items: Sequence[Any], length: int) -> Sequence[Any]:
@@ -119,6 +129,8 @@ class _Drawing:
     def __init__(self, spool: Spool) -> None:
         self._spool = spool
         self._saved: dict[int, Saved] = {}
+        self._loose: set[int] = set()
+        """The items that are only saved, with those of their parts that something else holds."""
         self._held_bytes, self._weigh_at = 0, _LAG
         self._long_constants: dict[int, Any] = {}
         self._searched: set[int] = set()
@@ -146,13 +158,32 @@ class _Drawing:
                 surroundings.note_code(its_code)
             if len(items) > self._weigh_at:
                 self._weigh_at += 1 if self._let_go(items, len(items) - 1 - _LAG) else _SMALL_ITEMS_STEP
+            is_saved = (index := len(items) - 1 - _LAG) in self._saved
+            if is_saved and (self._is_too_much(index) or len(self._spool.small_maps) > _MOST_HELD_MAPS):
+                self._loosen(items, index)
             surroundings.after_item(len(items))
         surroundings.check()
         self._spool.maps.check()
-        digests = ((index, each, self._final_digest(items[index], each.trusted)) for index, each in self._saved.items())
-        if changed := [index for index, each, digest in digests if digest != each.digest]:
-            restore(items, self._saved, changed, functools.partial(_refuse_sources, iterator))
-        return _Drawn(items) if self._held_bytes > _MOST_HELD_BYTES else items
+        held = ((index, each) for index, each in self._saved.items() if index not in self._loose)
+        changed = {index for index, each in held if self._final_digest(items[index], each.trusted) != each.digest}
+        if due := changed | self._loose:
+            for index, restore in restorers(self._saved, due, functools.partial(_refuse_sources, iterator)).items():
+                items[index] = _Stored(restore) if self._is_too_much(index) else restore()
+        is_in_the_file = self._held_bytes > _MOST_HELD_BYTES or (due and _Stored in map(type, items))
+        return _Drawn(items) if is_in_the_file else items
+
+    def _is_too_much(self, index: int) -> bool:
+        return self._spool.nbytes > _MOST_HELD_BYTES and self._saved[index].nbytes >= _LEAST_SPOOLED_BYTES
+
+    def _loosen(self, items: list[Any], index: int) -> None:
+        """For one that has parts in common with others, or may have. Whatever only it holds is then freed."""
+        trusted, digest = self._saved[index].trusted, self._saved[index].digest
+        is_held = other_references(items, index) > self._saved[index].holds_any({id(items[index]): None})
+        if not is_held and Snapshot(items[index], trusted).digest() == digest:
+            saved = Saved(items[index], Whole(items[index], trusted), trusted, digest, self._spool.store_weakly)
+            self._saved[index], items[index] = saved, None
+            self._loose.add(index)
+            saved.drop_temporaries()
 
     def _save_if_it_can_change(self, items: list[Any]) -> list[Any]:
         """It can if anything else can reach a part of it that is not constant. This gives the last item's code."""

@@ -4,10 +4,13 @@ import contextlib
 import threading
 import time
 import types
+from bisect import bisect_left
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from treefold._engine.core.tree import Span
+from treefold._engine.core import ranges
+from treefold._engine.core.ranges import Ranges
+from treefold._engine.core.tree import Span, length
 from treefold._errors import InputChanged
 from treefold._python.mentions import all_code
 from treefold._shipping.call.recipes import Recipe, RecordedJob
@@ -43,6 +46,7 @@ class LiveRecipe:
         self._lock, self._files = threading.Lock(), dict[str, FileState]()
         self._paths: dict[Span | None, set[str]] = {}
         """Those that several spans have opened count for all."""
+        self._spans, self._longest = list[Span](), 0
         self._followed: list[tuple[dict[Name, Any], State]] = []
         """The user's code in the values, with what it read when they got it."""
         self._filled: dict[bytes, bytes] = {}
@@ -114,9 +118,9 @@ class LiveRecipe:
                             self._files.setdefault(path, state)
                             self._paths.setdefault(span, set()).add(path)
                     return question.reply(span)
-                case FirstStates(span, paths):
+                case FirstStates():
                     with self._lock:
-                        return question.reply(self._first_states(span, paths))
+                        return question.reply(self._first_states(question))
                 case ReadThroughValues():
                     with self._lock:
                         return question.reply(self._first_doubtful(question))
@@ -145,9 +149,21 @@ class LiveRecipe:
         self._for_scratch.update(found if reads.is_scratch else ())
         return ""
 
-    def _first_states(self, span: Span, opened: tuple[str, ...]) -> dict[str, FileState]:
-        near = (paths for it, paths in self._paths.items() if not it or (it[0] < span[1] and span[0] < it[1]))
-        return {path: self._files[path] for path in {*opened}.union(*near) if path in self._files}
+    def _first_states(self, asked: FirstStates) -> tuple[dict[str, FileState], Ranges]:
+        near = self._first_spans(asked.span)
+        groups = [self._paths.get(None, set()), *(self._paths[span] for span in near)]
+        paths = {*asked.paths}.union(*(each if asked.among is None else each & {*asked.among} for each in groups))
+        together = ranges.union(near) if asked.among is None else []
+        others = ranges.union(it for span in together for it in self._first_spans(span) if it not in near)
+        return {path: self._files[path] for path in paths if path in self._files}, ranges.subtract(together, others)
+
+    def _first_spans(self, items: Span) -> set[Span]:
+        """Those that have any of the items."""
+        if len(self._spans) != len(self._paths) - (None in self._paths):
+            self._spans = sorted(filter(None, self._paths))
+            self._longest = max(map(length, self._spans))
+        first, last = (bisect_left(self._spans, (at, 0)) for at in (items[0] - self._longest, items[1]))
+        return {span for span in self._spans[first:last] if items[0] < span[1]}
 
 
 def _as_reloaded(code: dict[Name, Any]) -> dict[Name, Any]:

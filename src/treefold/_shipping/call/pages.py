@@ -277,10 +277,12 @@ class ItemPages:
         self._are_aliases &= not pandas_managers(noted.values())
         del pickler, items
         # What pickling made must not be kept, since it may be a copy of all that an item holds.
-        passing = [key for key in noted if not other_references(noted, key)]
-        pickling = next(_picklings) << _ADDRESS_BITS  # Their addresses will be used again.
-        renamed = {key: pickling | key for key in passing}
-        self.originals |= {key: noted[key] for key in noted if key not in renamed}
+        pickling, renamed = next(_picklings) << _ADDRESS_BITS, dict[int, int]()  # Their addresses will be used again.
+        while passing := [key for key in noted if not other_references(noted, key)]:  # They may hold each other.
+            for key in passing:
+                renamed[key] = pickling | key
+                del noted[key]
+        self.originals |= noted
         return *dumped, renamed
 
     def _pickler_with(self, items: Sequence[Any], reach: Reach) -> InputPickler:

@@ -19,20 +19,29 @@ from treefold._values.sameness import are_same
 Store = Callable[[Array], Callable[[], Array]]
 
 
+class Whole(Snapshot):
+    """What is rebuilt from it can be sent in the value's place."""
+
+    carries_lost_fields = True
+
+
 class Saved:
     """An item as it was drawn, and the caller's objects that it held then."""
 
     def __init__(self, item: Any, snapshot: Snapshot, trusted: Sequence[Any], digest: bytes, store: Store) -> None:
         self.trusted, self.digest = trusted, digest
+        self.nbytes = snapshot.stream_bytes + sum(each.nbytes for each in snapshot.held_arrays())
         snapshot, self.rebuild = _save(item, snapshot, trusted, store)
         self._parts = {place: part for place, part in snapshot.memo.copy().values() if _may_be_kept(part)}
         """By their places in the pickle."""
 
     def drop_temporaries(self) -> None:
         """Call it once the snapshot has gone."""
-        for place in sorted(self._parts):
-            if not other_references(self._parts, place):
-                del self._parts[place]
+        count = 0
+        while count != (count := len(self._parts)):  # An object comes after its arguments.
+            for place in sorted(self._parts):
+                if not other_references(self._parts, place):
+                    del self._parts[place]
 
     def let_go_if(self, items: list[Any], index: int, is_private: Callable[[], bool]) -> bool:
         """`is_private` is asked while nothing here holds a part of the item. If it says so, nothing will."""
@@ -47,6 +56,9 @@ class Saved:
 
     def holds_any(self, ids: dict[int, Any]) -> bool:
         return not ids.keys().isdisjoint(map(id, self._parts.values()))
+
+    def changed_parts(self) -> list[Any]:
+        return self.load().changed_parts() if self._parts else []
 
     def load(self) -> "Rebuilt":
         copy = self.rebuild(memo := dict[int, Any]())
@@ -76,7 +88,7 @@ class Rebuilt:
         if not (kept := self._outermost(lambda _, live: is_intact(live))):
             return self._copy
         copies, lives = zip(*kept, strict=True)
-        _, rebuild = _save(self._copy, Snapshot(self._copy, copies), copies, lambda array: lambda: array)
+        _, rebuild = _save(self._copy, Whole(self._copy, copies), copies, lambda array: lambda: array)
         return rebuild(primed=lives)
 
     def _outermost(self, is_wanted: Callable[[Any, Any], bool]) -> list[tuple[Any, Any]]:
@@ -96,17 +108,14 @@ class Rebuilt:
         return found
 
 
-def restore(items: list[Any], saved: dict[int, Saved], changed: list[int], refuse: Callable[[list[Any]], None]) -> None:
-    """`refuse` is shown the parts of each item that have changed, and may raise."""
-    rebuilt, refilled = {index: saved[index].load() for index in changed}, dict[int, Any]()
-    for each in rebuilt.values():
-        refuse(parts := each.changed_parts())
+def restorers(
+    saved: dict[int, Saved], changed: set[int], refuse: Callable[[list[Any]], None]
+) -> dict[int, Callable[[], Any]]:
+    """By index, what gives an item as it was. `refuse` is shown the parts of each that have changed, and may raise."""
+    refilled, intact = dict[int, Any](), dict[int, Any]()
+    for index in sorted(changed):
+        refuse(parts := saved[index].changed_parts())
         refilled |= {id(part): part for part in parts}
-    # Two fillings may be equal. Those items would share one object, and the second would see `fn`'s change.
-    rebuilt |= {
-        index: each.load() for index, each in saved.items() if index not in rebuilt and each.holds_any(refilled)
-    }
-    intact: dict[int, Any] = {}
 
     def is_intact(live: Any) -> bool:
         """Whether nothing that it reaches is replaced by a copy."""
@@ -115,8 +124,12 @@ def restore(items: list[Any], saved: dict[int, Saved], changed: list[int], refus
             intact.update(reached)
         return answer
 
-    for index, each in rebuilt.items():
-        items[index] = each.item(is_intact)
+    def restore(each: Saved) -> Any:
+        return each.load().item(is_intact)
+
+    # Two fillings may be equal. Those items would share one object, and the second would see `fn`'s change.
+    due = (index for index, each in saved.items() if index in changed or each.holds_any(refilled))
+    return {index: functools.partial(restore, saved[index]) for index in due}
 
 
 def is_drawn_from(parts: list[Any]) -> Any:
@@ -138,7 +151,7 @@ def _save(value: Any, snapshot: Snapshot, primed: Sequence[Any], store: Store) -
     """The snapshot that was saved, and what rebuilds the value. A NaN equals only itself, and so stays itself."""
     nans: dict[int, float] = {}
     if snapshot.may_hold_a_nan():
-        snapshot = Snapshot(value, primed, leave_out=functools.partial(_name_a_nan, nans))
+        snapshot = type(snapshot)(value, primed, leave_out=functools.partial(_name_a_nan, nans))
     return snapshot, snapshot.save(store, nans)
 
 

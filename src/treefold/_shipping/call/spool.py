@@ -10,6 +10,7 @@ import weakref
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
@@ -18,8 +19,9 @@ from treefold._shipping.pack.arrays import LARGE_BYTES, large_read_only_map
 from treefold._shipping.pack.mapped_files import place_in_its_file, watch_writes
 from treefold._shipping.pack.snapshot import digest_of
 from treefold._system.file_stamps import opened, times_at
-from treefold._values.arrays import Array, bases_of
-from treefold._values.forms import ArrayForm, view_key
+from treefold._values.arrays import Array, Index, bases_of, owner_of
+from treefold._values.forms import ArrayForm, extent_of, view_key
+from treefold._values.sameness import are_same
 
 _SPOOLED_IN_MEMORY_BYTES = 32 << 20
 MOST_REREAD_BYTES = 8 << 30
@@ -48,19 +50,27 @@ class Spool:
         weakref.finalize(self, self._file.close)
         self._lock = threading.Lock()
         self.maps = MappedWhileDrawn()
+        self.nbytes, self.small_maps = 0, weakref.WeakSet[mmap.mmap]()
+        """Those of drawn items that still exist, each with its descriptor."""
+        self._viewed: dict[int, tuple[Callable[[], Array | None], int, int]] = {}
+        """By id, the arrays of which items that were let go had views, with the bounds of those."""
+        self._shared: dict[int, Array] = {}
+        """Those in which such views may overlap, so that copies would hide a write to one from the other."""
         self._versions: dict[object, _Version] = {}
         self._final: dict[object, tuple[Callable[[], Array | None], bytes]] = {}
 
-    def digest(self, array: Array) -> bytes:
+    def digest(self, array: Array, *, is_drawn: bool = True) -> bytes:
         if whole := large_read_only_map(array):
             self.maps.note(whole)
+        elif array.base is not None and isinstance(owner := owner_of(array), mmap.mmap):
+            self.small_maps.add(owner)
         if array.nbytes < LARGE_BYTES or whole:
             return digest_of(array)
         last, digest = self._version_of(array), digest_of(array)
         if last is None or last.digest != digest:
-            *_, owner = (each for each in bases_of(array) if isinstance(each, np.ndarray))
-            self._versions[view_key(array)] = _Version(digest, weakref.ref(owner))
-        else:
+            *_, outermost = (each for each in bases_of(array) if isinstance(each, np.ndarray))
+            self._versions[view_key(array)] = _Version(digest, weakref.ref(outermost))
+        elif is_drawn:
             last.reread_bytes = within_limit(last.reread_bytes + array.nbytes)
         return digest
 
@@ -82,10 +92,31 @@ class Spool:
         form = ArrayForm.of(array)
         data = form.bytes_of(array).data
         fetch = functools.partial(self._read, self._file.seek(0, 2), zlib.crc32(data), form)
-        self._file.write(data)
+        self.nbytes += self._file.write(data)
         if version:
             version.live, version.fetch = weakref.ref(array), functools.partial(self._unless_unchanged, version, fetch)
         return version.fetch if version and version.fetch else fetch
+
+    def store_weakly(self, array: Array) -> Callable[[], Array]:
+        """It gives a copy only if the array's memory has been freed or changed. Otherwise others may share that."""
+        self.digest(array, is_drawn=False)
+        fetch, owner, is_writable = self.store(array), owner_of(array), array.flags.writeable
+        if large_read_only_map(array):
+            return fetch
+        if _never_changes(owner):
+            return lambda: _with_flag(fetch(), is_writable)
+        if not (isinstance(owner, np.ndarray) and owner.flags.owndata):  # Nothing would show that it has been freed.
+            self._shared[id(array)] = array
+            owner = array
+        low, high, first = extent_of(array)
+        alive, lowest, highest = self._viewed.get(id(owner), (lambda: None, low, low))
+        if alive() is not owner:
+            alive, lowest, highest = weakref.ref(owner), low, low
+        if low < highest and lowest < high:
+            self._shared[id(owner)] = owner
+        self._viewed[id(owner)] = alive, min(low, lowest), max(high, highest)
+        place = None if owner is array else (array.shape, array.dtype, first - extent_of(owner)[0], array.strides)
+        return _View(fetch, alive, place, is_writable).get
 
     def forget(self, array: Array) -> int:
         """Drop the weak references to an array, which would count as holders. It gives the array's size."""
@@ -111,6 +142,43 @@ class Spool:
         if zlib.crc32(memory.data) != checksum:  # Pages whose write-back has failed read as zeros.
             raise JobError("the disk of the caller's $TMPDIR gave back other bytes than an item had")
         return form.over(memory)
+
+
+@dataclass
+class _View:
+    fetch: Callable[[], Array]
+    owner: Callable[[], Array | None]
+    place: tuple[Index, np.dtype[Any], int, Index] | None
+    """None if it is that whole array."""
+    is_writable: bool
+    unchanged: Array | None = None
+
+    def get(self) -> Array:
+        """Only once the iterator has ended."""
+        if self.unchanged is not None:
+            return self.unchanged
+        copy = self.fetch()
+        if (view := self.owner()) is not None:
+            if owner_of(copy) is view:  # The very array that was drawn is still there.
+                return copy
+            if self.place:
+                shape, dtype, offset, strides = self.place
+                memory = view.ravel("K").view(np.uint8)
+                view = _with_flag(np.ndarray(shape, dtype, memory, offset, strides), self.is_writable)
+            if are_same(view, copy):
+                self.unchanged = view
+                return view
+        return _with_flag(copy, self.is_writable)
+
+
+def _never_changes(owner: object) -> bool:
+    return type(owner) is bytes or (isinstance(owner, mmap.mmap) and memoryview(owner).readonly)
+
+
+def _with_flag(array: Array, is_writable: bool) -> Array:
+    if not is_writable:
+        array.flags.writeable = False
+    return array
 
 
 def within_limit(reread_bytes: int) -> int:

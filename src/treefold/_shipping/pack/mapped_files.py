@@ -25,6 +25,7 @@ from treefold._values.arrays import Array
 _CLOCK_TICK_S = 0.02
 """A file's times are this coarse, so a write that follows another more closely leaves the stamp as it was."""
 _TOGETHER_S = 1.0
+_last_lines: dict[int, MemoryMap] = {}
 
 
 class MappedFiles:
@@ -37,6 +38,7 @@ class MappedFiles:
         self._maps: dict[mmap.mmap, tuple[DeferredCall, int] | None] = {}
         self._versions = FileVersions()
         self._unshared_devices: set[bytes] = set()
+        self._same_devices: set[tuple[bytes, int]] = set()
         self._by_address: dict[int, tuple[mmap.mmap, bytes]] = {}
         self._watches: dict[int, Callable[[], bool]] = {}
         self._most_sent_bytes = memory // 4  # The node holds it once, and each worker has a copy.
@@ -79,8 +81,8 @@ class MappedFiles:
         # A submitted job's caller goes on, and a write through another map need not change the stamp.
         if line.device in self._unshared_devices or (self._is_submitted and _is_also_writable(line)):
             return None
-        with opened(path) as descriptor, mmap.mmap(descriptor, 1, access=mmap.ACCESS_READ) as again:
-            if _file_of(_line_of(again)) != _file_of(line):  # Another file has taken its place.
+        with opened(path) as descriptor:
+            if not self._is_its_file(descriptor, line):  # Another has taken its place.
                 return None
             is_written = watch_writes(descriptor, whole)
             stamp = stamp_of(status := os.fstat(descriptor))
@@ -91,10 +93,20 @@ class MappedFiles:
             self._unshared_devices.add(line.device)
             return None
         if path not in self._versions.stamps:
-            self._versions.add(path, stamp, status.st_size)
+            self._versions.add(path, status)
         self._by_address[address := _address(whole)] = whole, path
         self._watches[address] = is_written
         return DeferredCall(map_again, path, stamp, line.offset, len(whole), address), address
+
+    def _is_its_file(self, descriptor: int, line: MemoryMap) -> bool:
+        """A map's device may not be what `stat` gives, so the first file of each is mapped again."""
+        devices, inode = (line.device, (status := os.fstat(descriptor)).st_dev), b"%d" % status.st_ino
+        if devices in self._same_devices and inode == line.inode:
+            return True
+        with mmap.mmap(descriptor, 1, access=mmap.ACCESS_READ) as again:
+            if is_same := _file_of(_line_of(again)) == _file_of(line):
+                self._same_devices.add(devices)
+        return is_same
 
 
 def _outwait_its_tick(status: os.stat_result) -> None:
@@ -178,10 +190,24 @@ def _address(whole: Any) -> int:
 
 
 def _line_of(whole: mmap.mmap) -> MemoryMap:
-    for each in memory_maps(only_shared=True):
-        if _address(whole) in each.addresses and not each.is_writable:
-            return each
+    """Reading the table costs time for every map. So the last one serves, if its line is shown to be this map's."""
+    global _last_lines
+    if (line := _last_lines.get(address := _address(whole))) and _is_still(line, whole):
+        return line
+    lines = [each for each in memory_maps(only_shared=True) if not each.is_writable]
+    _last_lines = {each.addresses.start: each for each in lines}
+    if line := next((each for each in lines if address in each.addresses), None):
+        return line
     raise ValueError("a private map need not hold what its file does")
+
+
+def _is_still(line: MemoryMap, whole: mmap.mmap) -> bool:
+    """Another map may have got its addresses. Only `repr` tells how one was made."""
+    with contextlib.suppress(OSError):
+        is_alike = "ACCESS_READ" in (text := repr(whole)) and text.endswith(f"offset={line.offset}>")
+        path = os.readlink(f"/proc/self/map_files/{line.addresses.start:x}-{line.addresses.stop:x}")
+        return is_alike and path == line.path and str(os.stat(path).st_ino).encode() == line.inode
+    return False
 
 
 def _file_of(line: MemoryMap) -> tuple[bytes, bytes]:

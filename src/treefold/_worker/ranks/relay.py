@@ -41,7 +41,7 @@ class Relay:
         self._has_succeeded = True
         self._unfinished = dict.fromkeys(self._ranks, "")
         self._with_open_files: set[int] = set()
-        self.spent: set[int] = set()
+        self.spent, self.lacks_a_tracer = set[int](), False
 
     @property
     def is_closing_files(self) -> bool:
@@ -71,6 +71,7 @@ class Relay:
             self._to_node(message)
         elif isinstance(message, Spent):
             self.spent.add(rank)
+            self.lacks_a_tracer |= message.lacks_a_tracer
         elif isinstance(message, Raised):  # `left_files` has the node end the worker.
             has_open_files = message.has_open_files or bool(self._with_open_files)
             self._to_node(replace(message, left_files=True, has_open_files=has_open_files))

@@ -13,7 +13,7 @@ from treefold._engine.core.node.job import NodeJob
 from treefold._engine.core.node.sizing import OVERRUN, TURN_S
 from treefold._engine.core.node.workers import WorkerState, WorkerTable
 from treefold._engine.core.ranges import Ranges
-from treefold._engine.core.tree import Span, length
+from treefold._engine.core.tree import Span, ceil_power_of_two, length
 
 
 class Choice(NamedTuple):
@@ -47,7 +47,8 @@ def choose(job: NodeJob, workers: WorkerTable, now: float) -> Choice | None:
             return Choice(owner.span, workers.warm_for(job))
     if not free:
         return None
-    most = ceil(TURN_S / max(owners[0].building_s, 1e-6))  # A task that overran would have built others in vain.
+    # A task that overran would have built others in vain.
+    most = ceil_power_of_two(ceil(TURN_S / max(min(job.building_s, owners[0].building_s), 1e-6)))
     return Choice((free[0], min(free[1], free[0] + most)), workers.warm_for(job))
 
 
