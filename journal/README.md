@@ -88,6 +88,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [On a resume, whatever might count does](whatever-might-count.md)
 - [No lease, no overwriting, and `treefold.output`](leases.md)
 - [No lease, no change](no-lease-no-change.md)
+- [Lost data: what was tried, and what stays](lost-data-that-stays.md)
 - [imap: values in order, in bounded memory](imap.md)
 - [Calls other than the plain one, on 300 nodes](kinds-of-call.md)
 - [persist: values that stay on the nodes](persist.md)

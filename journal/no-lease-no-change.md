@@ -22,7 +22,7 @@ Afterwards six minutes on four nodes and a new seed had 119 faults, and all 50 p
 
 - Items that write stop at their next change while the caller is paused, also in a job with a checkpoint. They give up their cores to other jobs.
 - A job's first write waits for its first lease. On one node of a busy machine, a cluster's first small call that makes a file took 74 to 81 ms against 24 to 28 (three runs each, in turn). Later ones took 18 to 22 ms against 20 to 22, and pure ones 18 to 22 against 20 to 24.
-- An item that holds a lock as its node is cut off now waits at its append, and so blocks the others that need the lock. Before, it could append to an old file and let go. To allow that again would let stale rows into a table that the script has begun anew.
+- An item that holds a lock as its node is cut off now waits at its append, and so blocks the others that need the lock. Before, it could append to an old file and let go. To allow that again would let stale rows into a table that the script has begun anew. Such an item is [now stopped](bugs/cut-off-item-kept-a-shared-lock.md).
 - A stop in mid-item costs one more map of that item, if items write. An `fn` that cannot run twice then fails where it might have finished.
 
 ## Wrong guesses
