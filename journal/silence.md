@@ -26,6 +26,10 @@ A node is lost once all of these hold:
 Its patience is 1.5 s and ten times its *own* lag. That much is still a guess, since nothing tells a starved process from a paused one.
 The old rule remains for a node that talks and takes no orders, has no connection, or has no other to be judged against. It too now waits while bytes are unread, for up to 30 s.
 
+## On separate machines
+
+One run each. On 1,000 nodes that lost a machine every 8 s, progress showed each loss after 3 to 4 s, and no node beyond those. On 300 machines the call with `out=` lost none, though its round had also become much shorter.
+
 ## False losses
 
 Sound nodes on three cores, in calls of 20 ms items with 8 MB of new inputs. One run each, of 15 to 30 s. The last column is the nearest that any node came to its allowance.
