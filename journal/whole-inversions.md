@@ -159,7 +159,7 @@ The fixes from `9f12bb3f` to `dd314aff` had not been timed. They took turns thre
 | 10,000 arrays of 80 kB, ms | 62, 65, 62 | 76, 74, 64 |
 | `persist` of those, ms | 539, 524, 543 | 559, 592, 569 |
 
-The last three rows lean towards a loss, of up to a fifth. The arrays' did not recur at `7ef1f898`: 57, 59 and 52 ms for 59, 52 and 68, and 493, 486 and 505 for 507, 495 and 531. We did not time the twelve million again.
+The last three rows lean towards a loss, of up to a fifth. The arrays' did not recur at `7ef1f898`: 57, 59 and 52 ms for 59, 52 and 68, and 493, 486 and 505 for 507, 495 and 531. Nor did the twelve million's at `1d5b0749`, on a third machine: 1.17, 0.96 and 0.98 s for 1.09, 1.11 and 0.98.
 
 On another idle machine, with the same digests from the last two versions:
 
@@ -174,6 +174,9 @@ On another idle machine, with the same digests from the last two versions:
 | | `7ef1f898` | 4.43, 3.60, 3.58, 3.54 | 4.32, 3.57, 3.51, 3.56 | 4.40, 3.67, 3.70, 3.49 |
 
 A cluster's first call is about 0.1 s quicker, and the others are level.
+
+`1d5b0749` has the changes for large clusters too. On the third machine its main job took 4.46 s (4.38-4.55), and the release's 4.61 (4.40-5.50) with its first use of the memory.
+[Its calls](../docs/performance.md#each-call) are within the noise of the release's or a little quicker, but for those with `checkpoint=`: 122 ms for 165 with 16 numbers, 447 for 983 with a million, and 248 for 392 with 10,000 arrays.
 
 ### What stands in the way of 14.2 s
 
