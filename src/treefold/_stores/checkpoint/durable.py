@@ -31,7 +31,7 @@ from treefold._libraries.tensor_bits import bits_of, tensor_of_bits
 from treefold._libraries.torch import has_a_graph, is_tensor, numbers_of, numpy_type, tensor_over
 from treefold._python.containers import attributes
 from treefold._python.objects import shows_all_its_state
-from treefold._python.reductions import fill, reduction_of
+from treefold._python.reductions import fill, reduction_of, set_attributes
 from treefold._python.set_order import slots_to_keep, with_saved_slots
 from treefold._shipping.pack.arrays import extent_of
 from treefold._shipping.pack.identity import globals_of
@@ -413,14 +413,8 @@ def _named_tuple(*fields: str) -> Any:
 
 def _object(kind: type, held: dict[str, Any], recipes: dict[str, Any] | None = None) -> Any:
     """It calls no constructor and no property."""
-    value = _with_fields(object.__new__(kind), held)
-    return _with_fields(value, hashes_from(value, recipes)) if recipes else value
-
-
-def _with_fields(value: Any, held: dict[str, Any]) -> Any:
-    for name, part in held.items():
-        if type(getattr(type(value), name, None)) is types.MemberDescriptorType:
-            object.__setattr__(value, name, part)
-        else:
-            vars(value)[name] = part
+    value: Any = object.__new__(kind)
+    set_attributes(value, held)
+    if recipes:
+        set_attributes(value, hashes_from(value, recipes))
     return value
