@@ -151,7 +151,7 @@ class ChainWorld(World):
         if (repeats := run.coordinator.repeats).is_put_off:
             repair.put_off(repeats.unmended())
         has_failed = isinstance(outcome, Exception) and type(outcome) is not Cancelled
-        if self._driver.holdings.repaired(repair, has_failed=has_failed):
+        if self._driver.holdings.repaired(repair, has_failed=has_failed, is_final=len(repair.links) == 1):
             self.errors.append(outcome)
             for reader in [*self._driver.runs.values()]:
                 reader.end(Cancelled())

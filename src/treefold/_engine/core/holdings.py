@@ -162,15 +162,10 @@ class Holdings:
             self._cut.add((asker, source.id))
 
     def repaired(self, repair: Repair, *, has_failed: bool, is_final: bool = True) -> list[Series]:
-        """It gives those that a final failure is for. They are tried again when they are next asked for.
-
-        That of several links is never final. They are then mapped one by one, which shows the one that fails.
-        """
+        """It gives those that a final failure is for. They are tried again when they are next asked for."""
         series, served = self.repairs.pop(repair.series.id).series, repair.served
-        if has_failed and len(repair.links) > 1:
-            is_final = False
-            for link in repair.links:
-                link.kind = None
+        for link in repair.links if has_failed else ():  # Mapped one by one, they show which fails.
+            link.kind = None
         if not (has_failed or repair.is_cancelled):
             for link in repair.links:
                 link.unmended = ranges.subtract(link.unmended, repair.items)
