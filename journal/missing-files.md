@@ -39,4 +39,7 @@ Two nodes of two workers, on four cores that other tests shared. One run each, a
 The sum of 16 MB images ends with 13 to 17 partials a node, where it had about 130. Those are from the items that failed before the first verdict.
 Any other retried error still costs 0.1 s an item for new workers, but leaves no hole: 100 took 10 s, and 386 took 40.
 
+In the simulator, 300 nodes of 4 workers with 145 missing among 14,401 items of 5 s end after 91 s, for 60 of math. Twenty-one items moved. Each decision of the table goes through all nodes, which took 13 ms on a busy machine: a third of the caller's loop.
+The brief's job has not been run so on separate machines.
+
 A task tells 256 different messages, and only the kind of the rest. In the first row that cut 3,288 of the 12,000 short.
