@@ -35,6 +35,13 @@ def test_a_known_bug(script, tmp_path):
 
 
 @pytest.mark.known_bug
+@pytest.mark.xfail(reason="a known bug", strict=False)
+@pytest.mark.parametrize("seed", [275002682, 900071105], ids=["faults-strike-a-repeat", "worker-cannot-be-killed"])
+def test_a_seed_of_the_simulator(seed):
+    assert subprocess.run([sys.executable, "-m", "simulator", f"--seed={seed}"], cwd=HERE.parents[1]).returncode == 0
+
+
+@pytest.mark.known_bug
 @pytest.mark.xfail(reason="some calls are late, and a failed call keeps its persisted values", strict=False)
 @pytest.mark.timeout(2400)
 def test_the_long_soak_keeps_every_promise(tmp_path):
