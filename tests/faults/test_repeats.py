@@ -18,6 +18,7 @@ from tests.answers.test_imap import wait_until
 from tests.patience import long_patience
 from treefold._engine.core.job import coordinator
 from treefold._engine.supervision.protocol import CLOSE_FILES
+from treefold._system.environment import LONE_NODE
 
 
 def attempt(folder, item):
@@ -44,6 +45,12 @@ def from_the_caller(name):
 
 
 TEXT = "whole"
+
+
+@pytest.fixture(autouse=True)
+def without_tracers(monkeypatch):
+    """So that no lease holds a change to a file that is open already, and a repeat has something to mend."""
+    monkeypatch.setenv(LONE_NODE, "1")
 
 
 @pytest.fixture
