@@ -67,6 +67,7 @@ Each file has one decision: the problem, what was tried and what it measured, an
 - [A job that writes nothing pays nothing for those that do](pure-jobs.md)
 - [Nodes that keep failing](churn.md)
 - [Losses in the broadcast and in the last round](late-losses.md)
+- [Lasting progress between two losses](lasting-progress.md)
 - [A slow link in a round](slow-links.md)
 - [Nodes that leave, and a batch system's signals](leaving.md)
 - [A job's fault ends that job, and never a node](jobs-and-nodes.md)

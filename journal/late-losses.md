@@ -54,7 +54,7 @@ That job ran on the test bed at 5e973518, with a healthy round of 1.04 s and two
 | One paused | 3.9 | 3.5 to 3.6 | 2.5 |
 | A tenth lost silently | 4.0 to 6.0 | 4.7 to 5.1 | 3.0 |
 
-Two designs were not built:
+Two designs were not built. The second [was later](lasting-progress.md#a-round-without-the-lost-pieces).
 
 - **Keeping chunks that the lost piece has touched.** A second attempt may have other bits, and nothing is left of the first to compare it with. Every piece would need a hash before its round.
 - **Going on with the chunks where the lost piece was blank.** It would save up to a round for Windows. The collector would need a round that ends without a value, and a merge with a blank operand that no node holds.
