@@ -45,6 +45,7 @@ ON_THE_TEST_BED = [
     "fast_links A --systems treefold bare --turns 1 --layout 3x1 --model-mb 4 --result-mb 3 --items 5 --runs 1",
     "gateway --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
     "imap --layout 2x1 --records 3 --values 1000 --seconds 0 --runs 1",
+    "late_losses last --machines 2 --image-mb 2 --waves 1 --item-s 0.01 --long-s 0 --gap-s 0",
     "main_job --layout 2x1 --model-mb 4 --result-mb 1 --items 8 --seconds 0.01 --runs 1",
     "one_machine --systems treefold --workers 2 --most-items 2 --runs 1",
     "persist --nodes 2 --shots 2 --aperture 1 --iterations 2 --kill-in 1 --ways persist --values 1000 --runs 1",
