@@ -1,6 +1,7 @@
 """A repair, or another build of a live value, spoils no file that a call is using."""
 
 import contextlib
+import functools
 import importlib
 import operator
 import os
@@ -119,7 +120,9 @@ def test_what_a_silent_node_has_read_of_such_a_file_does_not_count(cluster, tmp_
             shot.write("whole")
         return tmp_path / "shot"
 
-    def read(path):
+    def read(holder, path):
+        if node_of(os.getpid()).pid != holder and not (tmp_path / "reader").is_symlink():
+            return "moved"
         if mark(tmp_path / "reader", os.getpid()):
             node_of(os.getpid()).suspend()
             until((tmp_path / "emptied").is_symlink)
@@ -132,7 +135,12 @@ def test_what_a_silent_node_has_read_of_such_a_file_does_not_count(cluster, tmp_
     def is_back():
         return len([row for row in cluster.status() if row.get("jobs")]) == 2
 
-    job = cluster.submit(read, operator.add, cluster.persist(model, range(1)))
+    while not (tmp_path / "reader").is_symlink():  # A value that has moved is on both nodes, and needs no repair.
+        (tmp_path / "first").unlink(missing_ok=True)
+        paths = cluster.persist(model, range(1))
+        holder = node_of(int(os.readlink(tmp_path / "first"))).pid
+        job = cluster.submit(functools.partial(read, holder), operator.add, paths)
+        until(lambda job=job: (tmp_path / "reader").is_symlink() or job.done())
     until(lambda: (tmp_path / "emptied").is_symlink() and is_back())
     mark(tmp_path / "may end")
     until(lambda: not cluster._session.custody.is_repairing)

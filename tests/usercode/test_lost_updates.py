@@ -130,6 +130,17 @@ def test_items_may_add_only_to_their_own_parts_of_a_map(cluster, tmp_path, part,
     assert (np.load(path) == expected).all()
 
 
+def test_a_masked_product_of_a_map_is_the_items_own(cluster, tmp_path):
+    def fn(shot):
+        meet(tmp_path)
+        product = np.ma.masked_less(np.load(path, "r+"), 0) * shot
+        product -= 1
+        return product.sum()
+
+    np.save(path := tmp_path / "model.npy", np.ones(8))
+    assert cluster.map_reduce(fn, max, range(8)) == 48
+
+
 def test_unless_the_file_is_listed(cluster, path):
     assert cluster.map_reduce(at_once(in_place, path), max, range(2), ignore_files=[path]) == 1
 

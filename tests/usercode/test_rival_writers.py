@@ -307,6 +307,26 @@ def test_a_result_may_not_empty_its_file_as_it_is_unpickled(one_worker, tmp_path
     assert {each.read_text() for each in tmp_path.iterdir()} == {"pick"}
 
 
+def test_but_it_may_use_up_a_file_or_go_through_a_temporary_one(one_worker, tmp_path):
+    class Spilled:
+        def __init__(self, path):
+            self.path = path
+
+        def __setstate__(self, state):
+            try:
+                with tempfile.NamedTemporaryFile() as draft, open(draft.name, "w") as file:
+                    file.write(text := state["path"].read_text())
+                self.text = text
+            finally:
+                state["path"].unlink()
+
+    def pick(shot):
+        (tmp_path / str(shot)).write_text("pick")
+        return Spilled(tmp_path / str(shot))
+
+    assert [each.text for each in one_worker.imap(pick, range(2))] == ["pick"] * 2
+
+
 @pytest.mark.parametrize("is_an_item", [False, True])
 def test_an_object_may_not_empty_its_file_as_it_is_unpickled(cluster, tmp_path, is_an_item):
     class Volume:

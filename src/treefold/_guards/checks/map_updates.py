@@ -58,7 +58,9 @@ class MapUpdates:
     def has_a_rival(self, array: Any, writer: Writer) -> bool:
         """If this worker's own items share bytes, so may another's."""
         mapped_from = array.offset - array.offset % mmap.ALLOCATIONGRANULARITY
-        start = np.frombuffer(array._mmap, np.uint8).ctypes.data - mapped_from
+        start = (mapped := np.frombuffer(array._mmap, np.uint8)).ctypes.data - mapped_from
+        if not np.may_share_memory(mapped, array):  # `np.ma` gives a map's fields to what it computes from one.
+            return False
         path = os.fspath(array.filename)
         update = _Update(writer, path, array.ctypes.data - start, array.shape, array.strides, array.itemsize)
         earlier = [each for each in self._latest if each.path == path and each.writer != writer]

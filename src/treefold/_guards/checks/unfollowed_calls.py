@@ -37,7 +37,11 @@ class UnfollowedCall:
 
     def follow(self) -> None:
         _innermost.call = None
-        (following := self._following()).__enter__()
+        try:
+            (following := self._following()).__enter__()
+        except BaseException:  # The change is not made, and nor is the next.
+            _innermost.call = self
+            raise
         self._begun = following
 
 

@@ -97,8 +97,8 @@ class Originals:
         """Whether an object had that state at the call, in a caller that has gone on since."""
         self.before_copying: Callable[[Any, Reduced], None] = lambda obj, state: None
         """It is told of an object that is to arrive as a copy with that state, and may raise."""
-        self.tries_results: Callable[[], bool] = lambda: False
-        """Whether a result that runs code of its own as it is loaded has to be loaded here first, under the guards."""
+        self.trial_of_results: Callable[[], contextlib.AbstractContextManager[None] | None] = lambda: None
+        """The guard, if any, under which a result that runs code of its own as it is loaded is loaded here first."""
         self.filled: set[Place] | None = set()
         """The cached values that these objects have gained since the call. None if they may have gained any."""
         self.pinned: Mapping[Any, Any] = {}
@@ -128,8 +128,8 @@ class Originals:
         views, leaves = Views(pickler.met_arrays), pickler.met_leaves * pickler.has_met_a_graph
         if views or leaves:
             pickler = dump(lambda: self.pickler(views).with_leaves(leaves), value)
-        if self.tries_results() and any(map(_loads_itself, pickler.met_kinds)):
-            with contextlib.suppress(Exception):  # A guard keeps its refusal. To dump the copy disarms its finalizers.
+        if (trial := self.trial_of_results()) and any(map(_loads_itself, pickler.met_kinds)):
+            with trial, contextlib.suppress(Exception):  # It keeps its refusal. To dump the copy disarms finalizers.
                 dump(self.pickler, self._arrival(pickler.frames, pickler.arrays))
         return pickler.frames, pickler.arrays
 

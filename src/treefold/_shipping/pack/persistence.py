@@ -126,7 +126,7 @@ class ValueCodec(Originals):
         self._named: set[Name] = set()
         self._code: set[tuple[Space, types.CodeType]] = set()
         self.objects, self.spaces, self.local = job.objects, job.spaces, dict(job.local)
-        self.pinned, self.tries_results = job.pinned, job.tries_results
+        self.pinned, self.trial_of_results = job.pinned, job.trial_of_results
 
     @property
     def origins(self) -> Origins | None:
