@@ -231,7 +231,7 @@ def test_a_worker_that_is_ending_finishes_its_log_and_changes_no_other_file(clus
         with open(path, "r+b") as file:
             record = mmap.mmap(file.fileno(), 0) if by != "a write" else None
         if log.cache_info().currsize and mark(tmp_path / "first", f"{os.getpid()} {item}"):
-            until(is_traced)
+            until(lambda: by != "a kernel" or is_traced())
             node_of(os.getpid()).suspend()
             if by == "a kernel":  # It stores as soon as it sees what the loop has written.
                 ctypes.PyDLL(tmp_path / "kernel.so").store(ctypes.byref(ctypes.c_char.from_buffer(record)))

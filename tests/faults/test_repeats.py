@@ -47,7 +47,7 @@ def from_the_caller(name):
 TEXT = "whole"
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def without_tracers(monkeypatch):
     """So that no lease holds a change to a file that is open already, and a repeat has something to mend."""
     monkeypatch.setenv(LONE_NODE, "1")
@@ -144,7 +144,7 @@ def test_two_that_write_nothing_do_not_both_go_on_after_a_pause(cluster, tmp_pat
     assert not (tmp_path / "attempt 0 3").is_symlink()  # The one that was stopped costs at most one more.
 
 
-def test_nor_do_two_that_overwrite_one_file(cluster, tmp_path):
+def test_nor_do_two_that_overwrite_one_file(without_tracers, cluster, tmp_path):
     def fn(item):
         with open(tmp_path / "shot", "w") as file:
             fcntl.flock(file, fcntl.LOCK_SH)
