@@ -43,12 +43,12 @@ Thirty links of 12 values that take 10 ms, all lost, on three nodes of one worke
 | Beyond 300 s of the first calls' time | An item through them all must not pass for a stuck one, and a loss costs it all. |
 | That follows one which the program or another wanted series still reads | Only the last link's values are kept. |
 | With other workers or other lost items, `on_error`, ranks or a stream | Those belong to a job. |
-| With an input that descends from an earlier link that writes files | That input would wait for this very job's end. |
+| That writes files or starts programs | No digest vouches for a file. See below. |
 
 If such a job fails, its links are mapped one by one, which names the one at fault. So sharing a job never decides an outcome.
 With 300,000 lost numbers and ten links, the first version took 18 to 24 s, against 9.0 for a job a link. Each stop threw away the earlier links' work on all but one item, and the next tasks began again at one.
 Now only the first link stops (7 and 13 s), and the links' fixed cost makes tasks longer (4.1 and 4.3 s with both; alone it gained nothing).
-The first design left out links that write files or read live values, and so would have missed the soak's. If links write, a task maps one item, or a stop would leave an older link's files for the rest.
+The first version also took in links that write, since the soak's do, and ran unrelated writers side by side. A tester got [three wrong answers](bugs/repairs-that-write-gave-wrong-files.md) from that within half an hour. So the soak's chains are still repaired a link at a time.
 
 ## Hundreds of waiting nodes
 

@@ -74,14 +74,14 @@ class Custodian(Driver):
 
 
 class PersistingRun(Run):
-    def __init__(self, driver: Custodian, job: JobId, read: list[Series], made: Series | None, written=()) -> None:
-        self.read, self.made, self._written, self.began_at = read, made, [*written], driver.clock.now
+    def __init__(self, driver: Custodian, job: JobId, read: list[Series], made: Series | None) -> None:
+        self.read, self.made, self.began_at = read, made, driver.clock.now
         super().__init__(driver, job)
 
     def _adapt(self, admit: Admit, policy: Policy) -> Policy:
         admit.keeps, admit.reads = self.made.id if self.made else 0, [series.id for series in self.read]
         admit.held_bytes = sum(series.nbytes // series.count for series in self.read)
-        policy = replace(policy, written=self._written)
+        policy = replace(policy, written=self.made.written) if self.made else policy
         return replace(policy, homes=self._driver.holdings.homes(self.read, 1)) if policy.rebalance else policy
 
     def call_off(self, *, is_put_off: bool) -> None:
@@ -140,7 +140,7 @@ class ChainWorld(World):
         self.specs[job] = spec
         self.sections[job] = self._sections_of(job)
         self.repairs.append((job, repair))
-        PersistingRun(self._driver, job, repair.inputs, series, repair.written)
+        PersistingRun(self._driver, job, repair.inputs, series)
 
     def job_ended(self, run: PersistingRun, outcome: set[int] | Exception) -> None:
         super().job_ended(run, outcome)
@@ -149,7 +149,7 @@ class ChainWorld(World):
     def _repaired(self, run: PersistingRun, outcome: set[int] | Exception) -> None:
         repair = dict(self.repairs)[run.id]
         if (repeats := run.coordinator.repeats).is_put_off:
-            repair.put_off(repeats.unmended())
+            repair.series.put_off(repeats.unmended())
         has_failed = isinstance(outcome, Exception) and type(outcome) is not Cancelled
         if self._driver.holdings.repaired(repair, has_failed=has_failed, is_final=len(repair.links) == 1):
             self.errors.append(outcome)

@@ -123,7 +123,7 @@ def test_one_survivor_goes_back_to_the_start():
     ("options", "lengths"),
     [
         ({}, [9]),
-        ({"writes": True}, [9]),
+        ({"writes": True}, [1] * 9),
         ({"memory": 800 * MB, "model_bytes": 22 * MB}, [4, 4, 1]),
         ({"item_s": 30}, [2, 2, 2, 2, 1]),
     ],

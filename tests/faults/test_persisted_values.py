@@ -417,7 +417,7 @@ def test_one_job_takes_lost_items_through_their_whole_chain(cluster, monkeypatch
         path.unlink()
     lose_all_values(cluster)
     assert total(cluster, values) == serial_total(expected)
-    assert lengths == [9 if way == "forked" else 5]
+    assert lengths == {"forked": [9], "writes": [1] * 5}.get(way, [5])  # No digest vouches for a file.
     assert [path.read_text() for path in tmp_path.iterdir()] == ["0.9"] * count * (way == "writes")
 
 
@@ -450,3 +450,18 @@ def test_a_repair_does_not_wait_for_an_unrelated_one(cluster, tmp_path):
     assert not job.done()
     (tmp_path / "gate").touch()
     assert job.result() == 0
+
+
+def test_repairs_that_write_take_turns_in_the_order_of_their_calls(cluster, tmp_path, monkeypatch):
+    def solve(velocity, shot):
+        (tmp_path / f"deck{shot}").write_text(str(velocity))
+        return int((tmp_path / f"deck{shot}").read_text()) + shot
+
+    slow, fast = (cluster.persist(functools.partial(solve, velocity), range(4)) for velocity in (1000, 2000))
+    keeper, begun = cluster._session.custody, []
+    start = keeper.start_repair
+    monkeypatch.setattr(keeper, "start_repair", lambda *it: (begun.append([*keeper.holdings.repairs]), start(*it)))
+    lose_all_values(cluster)
+    pairs = cluster.map_reduce(lambda pair: [pair], operator.add, fast.zip(slow))
+    assert pairs == [(2000 + shot, 1000 + shot) for shot in range(4)]
+    assert begun == [[slow._series.id], [fast._series.id]]

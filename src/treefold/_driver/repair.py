@@ -46,7 +46,7 @@ class FirstRun(NamedTuple):
     def kind(self) -> object:
         """See `Series.kind`."""
         admit, recipe = self.admit, self.recipe
-        if admit.has_on_error or admit.ranks or admit.streamed:
+        if admit.has_on_error or admit.ranks or admit.streamed or self.policy.rebuilds_rewrite:
             return None
         return admit.environment, admit.python, admit.threads, admit.gpus, recipe.folder, recipe.processor
 
@@ -82,7 +82,6 @@ def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, pr
         links = {series: (run.recipe, run.admit.variables) for series, run in runs.items()}
         source: RepeatedJob = RepeatedChain(links, kind)
         admit = _admit_of_all(repair, [run.admit for run in runs.values()])
-        policy = replace(policy, rebuilds_rewrite=any(run.policy.rebuilds_rewrite for run in runs.values()))
     else:
         source = RepeatedJob(recipe, kind, is_compared=repair.digests is None)
     check = DigestCheck(repair, source)
@@ -93,12 +92,12 @@ def _launch(session: Session, launch: Launcher, repair: Repair, homes: Homes, pr
     need = CallsNeed(job.id, job.name, priority, admit.threads, admit.gpus, admit.count, admit.items_resumed)
     session.heads.add(job, need)
     session.witnesses.add(job, need, call.tally.called_at)
-    policy = replace(policy, agenda=check.agenda(), homes=homes, away_since={}, written=repair.written)
+    policy = replace(policy, agenda=check.agenda(), homes=homes, away_since={}, written=repair.series.written)
     launch(call, Launch(source, admit, policy, check))
 
 
 def _admit_of_all(repair: Repair, admits: list[Admit]) -> Admit:
-    """The links' buffers lie in a row. If they write, an item goes through all before the next begins."""
+    """The links' buffers lie in a row."""
     last_reader = {parent.id: link for link in repair.links for parent in link.parents}
     all_ = msgspec.structs.replace(admits[-1], buffer_sizes=[], links=[], live={}, samples={}, kind=0, page_bytes=0)
     for link, admit in zip(repair.links, admits, strict=True):
@@ -106,7 +105,7 @@ def _admit_of_all(repair: Repair, admits: list[Admit]) -> Admit:
         all_.buffer_sizes += admit.buffer_sizes
         all_.live |= {series: (blocks + start, blocks + stop) for series, (start, stop) in admit.live.items()}
         read = [parent.id for parent in link.parents if last_reader[parent.id] is link]
-        most_items = 1 if repair.rewritten else admit.page_items or ceil_power_of_two(admit.count)
+        most_items = admit.page_items or ceil_power_of_two(admit.count)
         all_.links.append(Link(link.id, (first, len(all_.buffer_sizes)), read, most_items))
     all_.reads = [series.id for series in repair.inputs]
     all_.page_items = min(admit.page_items for admit in admits if admit.reads) if all_.reads else 0

@@ -72,7 +72,7 @@ class Chain(Executor):
             buffers, variables = self._buffers[slice(*link.buffers)], ask(RecipesVariables())
             keep = self._keep if link is self._links[-1] else self._hold
             # A stop in a later link would waste the earlier ones' work on the task's other items.
-            position = self._position if link is self._links[0] or link.most_items == 1 else new_position()
+            position = self._position if link is self._links[0] else new_position()
             self._runners[link.series] = Runner(buffers, ask, position, variables, keep=keep)
         return self._runners[link.series]
 

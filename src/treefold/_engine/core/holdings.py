@@ -149,8 +149,8 @@ class Holdings:
         return any(ranges.touching(each, span) for each in (lost, self.being_rewritten(series)) for span in items)
 
     def being_rewritten(self, series: Series) -> Ranges:
-        """The items whose files a repair is writing again."""
-        return ranges.union(*(repair.rewrites_for(series) for repair in self.repairs.values()))
+        """The items whose files a repair is writing again. A value may name an ancestor's."""
+        return next((it.rewritten for it in self.repairs.values() if it.rewritten and series.comes_from(it.series)), [])
 
     def not_fetched(self, asker: NodeId, parcel: Parcel, source: Peer) -> None:
         """The next try goes through the driver. After that the copy counts as lost, unless its node is silent."""
@@ -167,8 +167,7 @@ class Holdings:
         for link in repair.links if has_failed else ():  # Mapped one by one, they show which fails.
             link.kind = None
         if not (has_failed or repair.is_cancelled):
-            for link in repair.links:
-                link.unmended = ranges.subtract(link.unmended, repair.items)
+            series.unmended = ranges.subtract(series.unmended, repair.items)
             if repair.digests:
                 self._go_by(series, bytes(repair.digests))
             series.wants_two |= any(link.wants_two for link in repair.links)  # It takes over from those before it.
@@ -283,17 +282,19 @@ class Holdings:
     def _begin_repairs(self, all_needs: Needs) -> Iterator[Repair]:
         """Each wanted series has one at a time, for the oldest of its needs. Those that await holders come last."""
         for is_last in (False, True):
-            wanted = [each for _, each in sorted(self._wanted.items()) if (each in self.awaiting_holders) == is_last]
+            wanted = [each for each in self._wanted.values() if (each in self.awaiting_holders) == is_last]
             needs = {each: self._needs([each], counts_the_silent=is_last) for each in wanted}
-            for series, own in needs.items():
-                if not own[series] or any(own.get(link) for each in self.repairs.values() for link in each.links):
+            due = [(first_links(own, all_needs, self.least_memory), own) for it, own in needs.items() if own[it]]
+            for links, own in sorted(due, key=lambda each: each[0][0].id):
+                if any(own.get(link) for each in self.repairs.values() for link in each.links):
                     continue
-                last = (links := first_links(own, all_needs, self.least_memory))[-1]
-                served = [each for each in wanted if needs[each].get(last)]
-                repair = Repair(links, own[last], served, None if last.is_settled else bytearray(last.digests))
-                if not any(each.holds_up(repair) for each in self.repairs.values()):
-                    self.repairs[last.id] = repair
-                    yield repair
+                served = [each for each in wanted if needs[each].get(links[-1])]
+                digests = None if links[-1].is_settled else bytearray(links[-1].digests)
+                repair = Repair(links, own[links[-1]], served, digests)
+                if self.repairs and any(each.rewritten for each in (repair, *self.repairs.values())):
+                    return
+                self.repairs[repair.series.id] = repair
+                yield repair
 
     def _keep_only(self, needs: Needs) -> None:
         used = [series for series in self.kept.values() if series.is_used]

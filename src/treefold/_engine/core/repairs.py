@@ -44,29 +44,9 @@ class Repair:
         return [*dict.fromkeys(parent for link in self.links for parent in link.parents if parent not in links)]
 
     @property
-    def written(self) -> Ranges:
-        return ranges.union(*(link.written for link in self.links))
-
-    @cached_property
     def rewritten(self) -> Ranges:
-        """The items whose files it writes again."""
-        return ranges.intersect(self.items, self.written)
-
-    @cached_property
-    def _writers(self) -> set[Series]:
-        return {link for link in self.links if ranges.intersect(self.items, link.written)}
-
-    def rewrites_for(self, series: Series) -> Ranges:
-        """A value may name an ancestor's file."""
-        return self.rewritten if series.comes_from(self._writers) else []
-
-    def put_off(self, items: Ranges) -> None:
-        for link in self.links:
-            link.put_off(items)
-
-    def holds_up(self, later: "Repair") -> bool:
-        """Only if one would use the files that the other is writing."""
-        return bool(self.rewrites_for(later.series) or later.rewrites_for(self.series))
+        """The items whose files it writes again. No digest vouches for those, so it has one link, and runs alone."""
+        return ranges.intersect(self.items, self.series.written)
 
 
 def needs_of(wanted: Iterable[Series], lost: Callable[[Series], Ranges]) -> Needs:
@@ -88,15 +68,13 @@ def first_links(needs: Needs, all_needs: Needs, memory: int) -> list[Series]:
     readers = sorted(filter(all_needs.get, all_needs), key=lambda series: series.id)
     last_reader = {parent: child.id for child in readers for parent in child.parents}
     first, length, nbytes, seconds, needed_until = chain[0], 1, 0, 0.0, 0
-    writers: set[Series] = set()
     for count, link in enumerate(chain[:MOST_LINKS], 1):
         nbytes, seconds = nbytes + link.recipe_bytes, seconds + link.seconds
         is_alike = link.kind is not None and link.kind == first.kind and needs[link] == needs[first]
-        if not (is_alike and link.is_settled) or nbytes > RECIPES_SHARE * memory or seconds > MOST_LINKS_S:
+        if link.written or not (is_alike and link.is_settled):
             break
-        if any(parent.comes_from(writers) for parent in link.parents if not needs.get(parent)):
-            break  # That input would wait for this very repair's end.
-        writers |= {link} if link.written else set()
+        if nbytes > RECIPES_SHARE * memory or seconds > MOST_LINKS_S:
+            break
         length = count if needed_until <= link.id else length
         if link.is_used or link not in last_reader:
             break

@@ -1,7 +1,7 @@
 """One `persist` call's values as its driver knows them: their digests, where they are, and what they came from."""
 
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, NamedTuple
@@ -133,14 +133,12 @@ class Series:
         self._nodes, self._changed = nodes, []
         return ranges.union(self._missing, self.unmended) if self.unmended else self._missing
 
-    def comes_from(self, ancestors: Collection["Series"]) -> bool:
-        """From any of those, or is one."""
-        pending, oldest = {self.id: self}, min((each.id for each in ancestors), default=self.id + 1)
-        while pending and max(pending) >= oldest:  # A child is younger than its parents.
-            if (series := pending.pop(max(pending))) in ancestors:
-                return True
-            pending |= {parent.id: parent for parent in series.parents}
-        return False
+    def comes_from(self, ancestor: "Series") -> bool:
+        """Or is that one."""
+        pending = {self.id: self}
+        while pending and max(pending) > ancestor.id:  # A child is younger than its parents.
+            pending |= {parent.id: parent for parent in pending.pop(max(pending)).parents}
+        return ancestor.id in pending
 
     def with_a_sound_item(self, items: Ranges) -> Ranges:
         """A job in which `fn` returns for no item cannot tell bad items from bad nodes."""
