@@ -378,15 +378,21 @@ def repairs_of(cluster, monkeypatch):
     return lengths
 
 
-def lose_all_values(cluster):
+def lose_all_values(cluster, *, writes=False):
+    """A task may be taken for one that writes, which would only cost time. No copy may come after the loss."""
     holdings = cluster._session.custody.holdings
 
     def lose():
-        for series in holdings.kept.values():
+        if holdings.copiers:
+            return False
+        for series in (pending := [*holdings.kept.values()]):
+            pending += series.parents
+            series.written *= writes
             for parcel in [*series.holders]:
                 holdings._drop(series, parcel, series.holders[parcel])
+        return True
 
-    cluster._loop.call(lose)
+    wait_until(lambda: cluster._loop.call(lose))
 
 
 @pytest.mark.parametrize("way", ["plain", "many", "large", "zipped", "writes", "live", "forked"])
@@ -415,7 +421,7 @@ def test_one_job_takes_lost_items_through_their_whole_chain(cluster, monkeypatch
     lengths = repairs_of(cluster, monkeypatch)
     for path in tmp_path.iterdir():
         path.unlink()
-    lose_all_values(cluster)
+    lose_all_values(cluster, writes=way == "writes")
     assert total(cluster, values) == serial_total(expected)
     assert lengths == {"forked": [9], "writes": [1] * 5}.get(way, [5])  # No digest vouches for a file.
     assert [path.read_text() for path in tmp_path.iterdir()] == ["0.9"] * count * (way == "writes")
@@ -461,7 +467,7 @@ def test_repairs_that_write_take_turns_in_the_order_of_their_calls(cluster, tmp_
     keeper, begun = cluster._session.custody, []
     start = keeper.start_repair
     monkeypatch.setattr(keeper, "start_repair", lambda *it: (begun.append([*keeper.holdings.repairs]), start(*it)))
-    lose_all_values(cluster)
+    lose_all_values(cluster, writes=True)
     pairs = cluster.map_reduce(lambda pair: [pair], operator.add, fast.zip(slow))
     assert pairs == [(2000 + shot, 1000 + shot) for shot in range(4)]
     assert begun == [[slow._series.id], [fast._series.id]]
