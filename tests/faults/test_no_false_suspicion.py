@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import glob
 import os
+import threading
 import time
 from unittest import mock
 
@@ -14,6 +15,7 @@ from traced_job import TracedJob, wait_until
 
 from testbed.cluster import connection
 from treefold._driver.session import Session
+from treefold._engine.core.job.health import Health
 from treefold._engine.core.timings import MOST_PATIENCE_S, PATIENCE_S
 
 
@@ -89,6 +91,36 @@ def test_a_busy_driver_soon_notices_the_silent_node_and_no_other(stage):
     report = stage.finish()
     assert time.monotonic() - paused_at < MOST_PATIENCE_S / 2
     assert [node.address for node in report.nodes if node.outcome != "ok"] == [stage.cluster.address(victim)]
+
+
+def test_so_does_one_that_stays_busy_until_it_has_noticed(stage):
+    trace = stage.trace
+
+    def become_busy():
+        noticed = threading.Event()
+
+        def count_as_silent(*arguments, real=Health._count_as_silent):
+            noticed.set()
+            trace.note("noticed")
+            real(*arguments)
+
+        def hog():
+            while not noticed.is_set():
+                ctypes.PyDLL(None).usleep(200_000)
+
+        mock.patch.object(Health, "_count_as_silent", count_as_silent).start()
+        threading.Thread(target=hog, daemon=True).start()
+        time.sleep(3 * PATIENCE_S)  # It measures its lag.
+
+    excuse_stalls(stage)
+    with PHASES["map"](stage, rebalance=False) as victim:
+        stage.cluster.driver.run(become_busy)
+        trace.note("struck", victim)
+        stage.pause(victim)
+        paused_at = time.monotonic()
+        wait_until(lambda: trace.has("noticed"))
+        assert time.monotonic() - paused_at < 12
+    assert [node.address for node in stage.finish().nodes if node.outcome != "ok"] == [stage.cluster.address(victim)]
 
 
 def test_saturated_cores_and_links(new_stage):
