@@ -38,7 +38,8 @@ So if the caller has started MPI, every entry is treated as those without arrays
 
 `_python/by_rank` follows assignments in the user's files from a communicator's rank or size. A collective's result counts as clean. The call is refused if such a variable travels.
 It only refuses, but it is a guess: it misses what a library has asked for, which still gives every rank the caller's value.
-It later came to follow an `if rank == 0:` that changes an earlier value, and arguments that the top level or `main` passes. No rule can be whole: after `mine = library.rank()` the process is just as after `mine = 0`.
+It later came to follow an `if rank == 0:` that changes an earlier value. To follow a rank into a function's parameters was built and undone: an independent model tester showed that one `ceil_div(100, comm.size)` got all that helper's results refused, and `Grid(100)` beside `Grid(100 // comm.size)` too. So a rank that reaches a closure only through a parameter is still missed.
+No rule can be whole: after `mine = library.rank()` the process is just as after `mine = 0`.
 To catch the question as it is asked, and blame the user's line, would refuse `observed = forward(true_model)`, since a solver asks too.
 
 A Devito `Function` that the caller had made under `DEVITO_MPI=1` gave 384 for 192, since its pickle leaves the communicator out. So a library's object that holds a communicator of the caller's making is refused too.

@@ -15,5 +15,5 @@ A module that came before treefold, and whose file is younger than the process, 
 
 **Test.** `tests/answers/test_edits_and_libraries.py`.
 
-**Later.** A module in `site-packages` has its file's ctime noted at its import, for one `stat`. If it proves to be the user's and that has moved, the call raises. One with a loader of its own raises if its functions differ and its file is younger than the process.
+**Later.** A module in `site-packages` has its file's inode, size and mtime noted at its import, for one `stat`. If it proves to be the user's and those have changed, the call raises. The first version went by the ctime, and an independent model tester showed that it refused a file for a new hard link. One with a loader of its own raises if its functions differ and its file is younger than the process.
 An edit of only the top level is left for those and for early modules (`tests/known_bugs/code/edit_of_an_early_modules_top_level_is_run.py`). The process then holds nothing of the old text, and no time of the import. To refuse every young file would refuse scripts that write a module and then import it.

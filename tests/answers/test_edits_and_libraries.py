@@ -55,13 +55,14 @@ PROGRAMS = {
     pathlib.Path("site-packages/picks-1.dist-info/METADATA").write_text("Name: picks\\nVersion: 1")
     sys.path.append(os.path.abspath("site-packages"))
     import picks
-    imported_at = os.stat(picks.__file__).st_ctime_ns
+    imported_at = os.stat(picks.__file__).st_mtime_ns
     edit(picks.__file__, "4000", "1000")
-    while os.stat(picks.__file__).st_ctime_ns == imported_at:
+    while os.stat(picks.__file__).st_mtime_ns == imported_at:
         os.utime(picks.__file__)
     with raises(treefold.InputChanged, "Reload the module"):
         cluster.map_reduce(picks.limit, max, range(2))
-    assert cluster.map_reduce(importlib.reload(picks).limit, max, range(2)) == 1000
+    importlib.reload(picks), os.link(picks.__file__, "in another environment")
+    assert cluster.map_reduce(picks.limit, max, range(2)) == 1000
     """,
     "a module with a loader of its own": """
     # file: picks.py

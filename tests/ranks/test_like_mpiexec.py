@@ -66,9 +66,6 @@ FROM_A_WORLD_OF_ONE = {
     "place": "def make():\n    place = comm.rank\n    return lambda shot: place\nfn = make()",
     "lo": "if comm.rank == 0:\n    lo = 0\nelse:\n    lo = 5\nfn = lambda shot: lo",
     "is_root": "is_root = False\nif comm.rank == 0:\n    is_root = True\nfn = lambda shot: is_root",
-    "given": "def run(shots, given):\n    global fn\n    fn = lambda shot: given\nrun(4, comm.rank)",
-    "Solver.me": "class Solver:\n    def __init__(self, *, me):\n        self.me = me\n        made.append(self)\n"
-    "made = []\nSolver(me=comm.rank)\nfn = lambda shot: made[0].me",
     "asked": "asked = getattr(comm, 'Get_rank')()\nfn = lambda shot: asked",
     "rows": "rows = []\nfor row in model[comm.rank :]:\n    rows.append(row)\nfn = lambda shot: sum(rows)",
     "fn": "def fn(shot, rank=comm.rank):\n    return rank",
@@ -107,8 +104,13 @@ factor = whole()
 if rank == 0:
     unit = 1
 
+def share(count, parts):
+    return count // parts
+
+rows, one = share(10, comm.size), share(10, 10)
+
 def fn(shot):
-    return real().reduce(sum(Solver().slab) * weight * size * factor * unit)
+    return real().reduce(sum(Solver().slab) * weight * size * factor * unit * one)
 """
 
 

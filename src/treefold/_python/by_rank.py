@@ -5,7 +5,6 @@ import contextlib
 import linecache
 import re
 from collections.abc import Iterable
-from math import inf
 from pathlib import PurePath
 
 Scope = tuple[str, ...]
@@ -17,7 +16,6 @@ _COLLECTIVE = re.compile(r"(all|data_)?(gatherv?|reduce)|bcast", re.IGNORECASE)
 _FILLS = ("append", "extend", "add", "update")
 GIVEN = "<given>"
 """As a variable's name: a default of the scope's function, or the `fn` of a call that it makes with ranks."""
-_RUN_BY_THE_CALLER = ((), ("main",))
 _MAKE_AN_OBJECT = ("__init__", "__post_init__")
 
 
@@ -28,8 +26,6 @@ class ByRank:
         """A class's scope has its own, and its objects' attributes and properties."""
         self._calls, self._communicators, self._has_setup = set[str](), set[str](), has_setup
         self._locals: dict[Scope, set[str]] = {}
-        self._given: set[tuple[str, int | str | None]] = set()
-        """The arguments that come from a rank: a function's or a class's name, and a place or a keyword."""
         self._first_set: dict[tuple[Scope, str], int] = {}
         """By its scope and its text, the line that first gives a target something else than None."""
         trees = {}
@@ -50,7 +46,6 @@ class ByRank:
                 is_given = self._depends(node.args, scope)
                 self._locals[scope := (*scope, node.name)] = _locals_of(node)
                 self.variables |= {(scope, GIVEN)} if is_given else set()
-                self.variables |= {(scope, each) for each in self._given_to(node, scope)}
             case ast.ClassDef():
                 self._locals[scope := (*scope, node.name)] = set()
             case ast.Assign(targets, value):
@@ -66,7 +61,7 @@ class ByRank:
                 self._assign(target, value, scope)
             case ast.If(test, first, second):  # If nothing else sets a variable, it only tells who does the work.
                 for name, target in (_set_by(first) | _set_by(second)).items():
-                    had_a_value = self._first_set.get((scope, name), inf) < node.lineno
+                    had_a_value = self._first_set.get((scope, name), node.lineno) < node.lineno
                     if had_a_value or name in _set_by(first).keys() & _set_by(second):
                         self._assign(target, test, scope)
             case ast.ImportFrom(_, names):
@@ -80,22 +75,8 @@ class ByRank:
         for child in ast.iter_child_nodes(node):
             if not isinstance(child, ast.expr):
                 self._follow(child, scope)
-                continue
-            for call in (each for each in ast.walk(child) if isinstance(each, ast.Call)):
-                arguments = [*enumerate(call.args), *((each.arg, each.value) for each in call.keywords)]
-                given = {at for at, each in arguments if self._depends(each, scope)}
-                name = getattr(call.func, "id", "") or _last_name_of(call)
-                self._given |= {(name, at) for at in given if at is not None and scope[1:] in _RUN_BY_THE_CALLER}
-                if 0 in given and any(at == "ranks_per_worker" for at, _ in arguments):
-                    self.variables.add((scope, GIVEN))
-
-    def _given_to(self, function: ast.FunctionDef | ast.AsyncFunctionDef, scope: Scope) -> list[str]:
-        """Its parameters. Ranks may give their own, so only the caller's calls count."""
-        is_a_method = bool(self._class_of(scope))
-        name = scope[-2] if is_a_method and function.name == "__init__" else function.name
-        places = enumerate([*function.args.posonlyargs, *function.args.args][is_a_method:])
-        parameters = [*places, *((None, each) for each in function.args.kwonlyargs)]
-        return [each.arg for at, each in parameters if {(name, at), (name, each.arg)} & self._given]
+            elif any(self._depends(each, scope) for each in _mapped_by_ranks(child)):
+                self.variables.add((scope, GIVEN))
 
     def _assign(self, target: ast.expr, value: ast.expr, scope: Scope) -> None:
         if isinstance(target, ast.Tuple | ast.List):
@@ -168,6 +149,11 @@ def _set_by(branch: list[ast.stmt]) -> dict[str, ast.expr]:
     """Its targets by their text, but for those that it sets to None."""
     steps = (each for each in branch if isinstance(each, ast.Assign) and ast.unparse(each.value) != "None")
     return {ast.unparse(target): target for each in steps for target in each.targets}
+
+
+def _mapped_by_ranks(node: ast.expr) -> list[ast.expr]:
+    calls = (each for each in ast.walk(node) if isinstance(each, ast.Call))
+    return [fn for each in calls if any(it.arg == "ranks_per_worker" for it in each.keywords) for fn in each.args[:1]]
 
 
 def _locals_of(function: ast.FunctionDef | ast.AsyncFunctionDef) -> set[str]:

@@ -6,6 +6,7 @@ import struct
 import sys
 import types
 from importlib.machinery import ModuleSpec, SourceFileLoader
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -21,9 +22,10 @@ class Text(NamedTuple):
     is_sure: bool = True
 
 
+_version = attrgetter("st_ino", "st_size", "st_mtime_ns")  # A new hard link moves the ctime, as uv makes them.
 _texts: dict[tuple[str, str | None], Text] = {}
-_changed_at: dict[str, int] = {}
-"""For each other file, its ctime at its import. Only few of those are the user's, and to tell which takes long."""
+_versions: dict[str, tuple[int, ...]] = {}
+"""For each other file, as it was at its import. Only few of those are the user's, and to tell which takes long."""
 
 
 def text_of(spec: ModuleSpec) -> Text | None:
@@ -35,11 +37,11 @@ def may_be_lost(spec: ModuleSpec, *, has_other_functions: bool) -> bool:
     if text := text_of(spec):
         return has_other_functions and not text.is_sure
     try:
-        changed_at = os.stat(spec.origin or "").st_ctime_ns
+        status = os.stat(spec.origin or "")
     except OSError:
         return False
-    then = _changed_at.get(str(spec.origin))
-    return changed_at != then if then else has_other_functions and changed_at >= STARTED_AT_NS
+    then = _versions.get(str(spec.origin))
+    return _version(status) != then if then else has_other_functions and status.st_ctime_ns >= STARTED_AT_NS
 
 
 def _spec_of(module: Any) -> Any:
@@ -60,7 +62,7 @@ def _get_code_and_text(loader: SourceFileLoader, fullname: str) -> types.CodeTyp
         if _may_be_the_users(spec := _spec_of(sys.modules.get(fullname))) and spec.loader is loader:
             _texts[spec.name, spec.origin] = Text(loader.get_data(spec.origin))
         elif "-packages/" in str(loader.path):
-            _changed_at[str(loader.path)] = os.stat(loader.path).st_ctime_ns
+            _versions[str(loader.path)] = _version(os.stat(loader.path))
     return code
 
 
