@@ -87,6 +87,14 @@ def test_a_machine_of_three_nodes_lost_in_the_last_round_costs_under_a_wave_of_i
     assert not job.goals.has_sections
 
 
+def test_a_late_driver_does_not_make_lost_items_go_out_in_long_spans(monkeypatch):
+    monkeypatch.setattr(pieces.Pieces, "copy_s", lambda *_: 3.0)  # all but a millisecond of it in the driver's loop
+    world, coordinator = started(healthy_job(8, 1, 800, 2.0, "even"), partial_bytes=MB // 16)
+    world.clock.after(5.0, power_off, world, 4)
+    world.clock.run(100, until=lambda: coordinator.safekeeping.is_on)
+    assert coordinator.safekeeping.is_on and coordinator.sections.least_items == 1
+
+
 def test_a_round_goes_on_with_the_chunks_that_a_lost_node_had_no_part_in():
     scenario = healthy_job(8, 1, 8, LONG_ITEM_S, "even")
     world, coordinator = started(scenario, kind="sparse", has_windows=True, line_items=1)

@@ -58,6 +58,12 @@ def test_waves_double_in_a_job_that_is_far_longer_than_its_broadcast():
     assert overhead < 0.5 and len(coordinator_of(world).reduction.holders) <= 8 * 12
 
 
+def test_waves_double_on_many_nodes_however_long_the_broadcast_is(monkeypatch):
+    monkeypatch.setattr("treefold._engine.core.job.waves.MANY_NODES", 7)
+    _, world = play(streamed_job(waves=12))
+    assert len(coordinator_of(world).reduction.holders) <= 8 * 6
+
+
 def test_a_sweeps_short_tail_is_delivered_before_the_end():
     _, world = play(streamed_job(waves=17, kind="sparse", has_windows=True, partial_bytes=40 * MB))
     assert max(coordinator_of(world).reduction.holders)[1] == 256

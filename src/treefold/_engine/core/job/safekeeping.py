@@ -63,7 +63,9 @@ class Safekeeping:
         if losses.life_s == inf:
             return
         # A broadcast's rate may be a busy moment's. No copy would then be tried, and so none would correct it.
-        transfer_s = self._pieces.copy_s() or nbytes / max(link_rate, reduction.peak_rate)
+        by_rate_s = nbytes / max(link_rate, reduction.peak_rate)
+        # A copy's time includes the driver's delays, so a rate that was measured overrules it.
+        transfer_s = min(self._pieces.copy_s() or by_rate_s, by_rate_s if reduction.link_rate else inf)
         period_s = losses.period_s(transfer_s)
         self.is_on |= bool(self._sections.cadence)  # its next save must not wait for a second loss
         if not self.is_on:  # after a lone loss, a short job gains only if its items are long and its partials small

@@ -15,6 +15,7 @@ from treefold._engine.core.tree import Span, ceil_power_of_two, floor_power_of_t
 
 LEAST_TRAVEL_S = 0.05  # a shorter broadcast would not pay for the pieces
 MOST_WAVES = 16  # in the time that the streams take, or in the whole job if that is shorter
+MANY_NODES = 400  # a wave on more costs the driver and the round about as long as it takes to map
 LAST_WAVES = 4  # so few are dealt as waves to the end, since a node that got one too many would end that much later
 SMALL_VALUE_SHARE = 1 / 64  # of the streams; even dense values are then cheap to send for each wave
 
@@ -90,7 +91,9 @@ class Waves:
         times_s = (member.heard.status.item_s for member in takers if member.heard.status and member.heard.work.items)
         item_s, in_all = max(times_s, default=0), self._count / self._cores
         each = min(self._travel_s / (item_s or inf), in_all) / MOST_WAVES
-        if in_all * item_s > 2 * self._travel_s:  # the streams outrun the items, so the waves may double
+        if len(self._dealt_to) > MANY_NODES:
+            each = max(each, min(dealt, self._count - dealt) / self._cores / 2)
+        elif in_all * item_s > 2 * self._travel_s:  # the streams outrun the items, so the waves may double
             each = max(each, dealt / self._cores / 2)
         return [(member, ceil_power_of_two(ceil(member.cores)) * floor_power_of_two(2 * each)) for member in takers]
 
