@@ -8,7 +8,19 @@ At dd314aff, on 300 machines of two cores with 32 workers each, `benchmarks.ever
 |---|---|---|---|---|---|
 | 19.4 s (warm: 12.6) | 37.7 | 37.5 | 26.0 | 20.6 | 18.2 |
 
-The main job took 191.6 s with `checkpoint=`, and 140 without. The local figures below are from four cores of a machine at a load of 100 to 250, one run each unless they say otherwise.
+The main job took 191.6 s with `checkpoint=`, and 140 without.
+
+With the changes below, and others to the caller's loop, 518c2d84 took these times on other such machines, one run each. But for the live values and the checkpoint, one caller made the calls in turn, so the workers were warm.
+
+| | Plain | `out=` | `imap` | A program | Live values and two sums | The main job with a checkpoint |
+|---|---|---|---|---|---|---|
+| Seconds | 12.3 (cold: 20.5) | 12.2 | 14.2 | 17.2 | 33.6; 32.0 | 163.8 |
+| Times the plain call | | 1.0 | 1.15 | 1.4 | Not measured | 1.17 |
+| Aim | | 1.3 | 1.3 | 1.3 | 2 | 1.1 |
+
+That was the program's first call, which knew no costs: 24% of its map was the wait for the longest items, as in the cold plain call. On two local nodes of 32 workers a second call took 9.1 s for 9.3.
+
+The local figures below are from four cores of a machine at a load of 100 to 250, one run each unless they say otherwise.
 
 ## A checkpoint: the cost was on the nodes
 
@@ -24,6 +36,21 @@ We expected the saver or the sections' rounds. But the mean worker spent 35 s be
 
 Of those 175 ms, 54 now pass while the inputs travel. What is left costs little with a core for each worker. With 32 workers on two cores it is about 2 s at the start, and 1% of each shot.
 Most of the 25 stops are two listings of the worker's descriptors.
+
+### What stands in the way
+
+In the call of 163.8 s, nearly all nodes had no items for about 12 s, from 105 s on. The report calls that "between tasks", since it counts no wait for items during a round. We first blamed the tracer's stops.
+
+The simulator shows such a pause after the costly shots. Sections are dealt two waves ahead of what is known, so five or six are sized for costly shots and hold cheap ones.
+Each takes a round of 3 to 4 s, however short it is, since its Windows are as wide. Soon eight are open, and no more are dealt.
+
+| Option, in three simulated jobs of about 75 workers | Seconds over the ideal |
+|---|---|
+| As it was | 49.9, 50.8, 44.5; the first took 39.5 with no checkpoint |
+| Sections that wait for the saver have a limit of their own | 49.9, 53.0, 44.5 |
+| The section being dealt is measured again each second | No change |
+| [A section is cut by its whole cost](bugs/costly-items-held-a-section-for-over-a-minute.md), which was kept for the promise's sake | 50.9, 45.2, 45.0 |
+| Siblings that both wait for a round are joined | Not built. By one trace it would save three rounds of nine. |
 
 ## `out=`: each writer asked every node in turn
 
@@ -53,4 +80,7 @@ On 40 nodes that shared their cores with the caller, pulls were overdue and `ima
 ## Live values
 
 A worker's first build costs it 50 ms and its tracer, a new Python, 60 more. Its node asked the caller only three or four questions.
-The caller's profile had 27% in decoding control messages. That did not show on 4 nodes of 32 workers or 24 of 12, where statuses had 1 kB.
+The caller's profile had 27% in decoding control messages, which did not show on local nodes. With [statuses hidden from the collector](the-callers-loop.md), timers on 300 nodes gave 2% during the build.
+
+The build still takes 21 s there, and the caller spends under a tenth of that on answers. One node of 32 workers on two local cores takes about 11 s for all three jobs, so the rest is probably those machines' slower cores. That is not shown.
+Each build whose checks have taken 10 ms also sends the caller a question with those times, for the report: 17,000 for 38,400 items.

@@ -126,3 +126,9 @@ def test_a_node_that_sits_out_later_sections_is_not_reported_as_lost():
         "host0": "ok",
         "host1": "sat out",
     }
+
+
+def test_a_section_that_turns_costly_near_its_end_is_cut_though_little_of_it_is_left():
+    costs = [6.0 if 1480 <= item < 1680 else 0.6 for item in range(2560)]
+    run, _ = play(with_costs(costs, nodes=16, workers=2, save_s=6))
+    assert run.sections.most_unsaved_s < 50

@@ -118,9 +118,10 @@ class Sections:
         return ranges.subtract([self._goals.front], self._goals.dealt)
 
     def _cut_the_front(self, cadence: Cadence) -> None:
+        """All of it counts, since what was dealt before the items turned costly is saved only with the rest."""
         cost, least = self._most_cost(cadence), self._least_items(cadence)
         while self._has_too_many_waves(self._goals.front) or (
-            ranges.size(left := self._left()) > least and self.costs.total(left) > cost
+            ranges.size(self._left()) > least and self.costs.total([self._goals.front]) > cost
         ):
             self.cut(self._goals.front)
 
