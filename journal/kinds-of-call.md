@@ -83,4 +83,4 @@ A worker's first build costs it 50 ms and its tracer, a new Python, 60 more. Its
 The caller's profile had 27% in decoding control messages, which did not show on local nodes. With [statuses hidden from the collector](the-callers-loop.md), timers on 300 nodes gave 2% during the build.
 
 The build still takes 21 s there, and the caller spends under a tenth of that on answers. One node of 32 workers on two local cores takes about 11 s for all three jobs, so the rest is probably those machines' slower cores. That is not shown.
-Each build whose checks have taken 10 ms also sends the caller a question with those times, for the report: 17,000 for 38,400 items.
+Each build whose checks had taken 10 ms also asked a question that held only those times, for the report: 17,000 for 38,400 items. They now go with the task's result, and no build waits for an answer. That has not been timed.

@@ -60,4 +60,5 @@ The caller used 0.44 to 0.73 of a core. All now finish, but the live values' fir
 - A worker's first cached call is a question of its own if its arguments are. So is each run that changes a file, and it polls while it waits.
 - A task that builds a live value again asks for the first build's files, if there were any. The caller then scans all spans.
 - `TurnToRead`, `WroteBack`, `Changed`, `Wrote` and a second `Find` still come for each update or task. Each tells of another file or item.
+- A worker whose checks or cached functions have taken 10 ms tells the report so. That goes with its node's status, and took 1% of the caller's profile.
 - A slow answer delays the rest of its batch. A file's digest therefore has a connection of its own.

@@ -39,6 +39,14 @@ def cached(folder):
     return lambda item: wavelet(folder, item % 50)
 
 
+def slow_to_fill(_):
+    @functools.cache
+    def table():
+        time.sleep(0.02)  # The report is told of that.
+
+    return lambda _: table()
+
+
 def meeting(folder, workers):
     """No run of its cached function ends before all have begun."""
 
@@ -78,4 +86,5 @@ CALLS = {
     "persist": kept(nothing),
     "live": kept(nothing, live=True),
     "live values of a file": kept(reading, live=True),
+    "live values of a cached function": kept(slow_to_fill, live=True),
 }
