@@ -20,6 +20,7 @@ from treefold._engine.core.groups import Groups, Joins, Leaves
 from treefold._engine.node.asking import Batches
 from treefold._shipping.call import builds, live_answers
 from treefold._shipping.pack import questions
+from treefold._shipping.pack.recipe_questions import OpenedAtFirst
 
 NODES = 2
 
@@ -31,13 +32,21 @@ def cluster(request):
 
 
 @pytest.fixture
-def asked(monkeypatch):
+def opened():
+    """How often first builds have told of each set of files."""
+    return collections.Counter()
+
+
+@pytest.fixture
+def asked(monkeypatch, opened):
     """How often each kind of question has reached the caller."""
     counts, answer = collections.Counter(), Run._answer
 
     def counting(run, source, request):
         for question in map(pickle.loads, getattr(request, "questions", None) or [request.question]):
-            counts[type(getattr(question, "question", question)).__name__] += 1
+            inner = getattr(question, "question", question)
+            counts[type(inner).__name__] += 1
+            opened.update([inner.files] if isinstance(inner, OpenedAtFirst) else [])
         return answer(run, source, request)
 
     monkeypatch.setattr(Run, "_answer", counting)
@@ -45,12 +54,14 @@ def asked(monkeypatch):
 
 
 @pytest.mark.parametrize("kind", CALLS)
-def test_a_node_asks_for_all_its_workers(cluster, asked, kind, tmp_path):
+def test_a_node_asks_for_all_its_workers(cluster, asked, opened, kind, tmp_path):
     workers = sum(node["workers"] for node in cluster.status())
     assert CALLS[kind](cluster, items := range(8 * workers), tmp_path) == sum(items)
     # A worker's first cached call is a fact of its own if its arguments are. So is a live value that is built again.
     assert max(asked.pop(name, 0) for name in ("SetUpBegins", "SetUpEnds", "SetUpHasRivals")) <= workers
-    del asked["FirstStates"]
+    del asked["FirstStates"], asked["OpenedAtFirst"]
+    # Some builds also look at the file's folders. A node tells of a set for its first span, and once for all others.
+    assert len(opened) <= 2 and max(opened.values(), default=0) <= 2 * NODES, opened
     assert max(asked.values(), default=0) <= 3 * NODES, asked
 
 
