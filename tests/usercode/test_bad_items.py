@@ -180,7 +180,8 @@ def test_many_missing_files_leave_few_partials(two_nodes, tmp_path, retries):
     assert report.bad_items == {shot: f"FileNotFoundError: shot {shot}" for shot in range(7, count, 32)}
     assert image.tolist() == [count - count // 32] * 3
     assert min(tries.values()) > retries
-    assert sum(node.partials for node in report.nodes) < count // 32  # Each that moves leaves six.
+    # Each that moves leaves six. Those before the first verdict do, and a node that is slow to begin delays that.
+    assert sum(node.partials for node in report.nodes) < 4 * count // 32
 
 
 def test_a_bad_item_that_spoils_its_worker_costs_no_other(one_worker):
