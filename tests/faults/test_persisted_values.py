@@ -378,6 +378,19 @@ def repairs_of(cluster, monkeypatch):
     return lengths
 
 
+def links_that_wrote(series):
+    return [bool(series.written), *(wrote for parent in series.parents for wrote in links_that_wrote(parent))]
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(reason="now and then a pure task is taken for one that writes")
+def test_no_pure_link_is_taken_for_one_that_writes(cluster):
+    values = cluster.persist(float, range(3000))
+    for _ in range(20):
+        values = cluster.persist(np.cos, values)
+    assert not any(links_that_wrote(values._series))
+
+
 def lose_all_values(cluster, *, writes=False):
     """A task may be taken for one that writes, which would only cost time. No copy may come after the loss."""
     holdings = cluster._session.custody.holdings
@@ -421,6 +434,7 @@ def test_one_job_takes_lost_items_through_their_whole_chain(cluster, monkeypatch
     lengths = repairs_of(cluster, monkeypatch)
     for path in tmp_path.iterdir():
         path.unlink()
+    assert way == "writes" or not all(links_that_wrote(values._series))
     lose_all_values(cluster, writes=way == "writes")
     assert total(cluster, values) == serial_total(expected)
     assert lengths == {"forked": [9], "writes": [1] * 5}.get(way, [5])  # No digest vouches for a file.

@@ -65,6 +65,15 @@ def test_a_node_asks_for_all_its_workers(cluster, asked, opened, kind, tmp_path)
     assert max(asked.values(), default=0) <= 3 * NODES, asked
 
 
+@pytest.mark.known_bug
+@pytest.mark.xfail(reason="now and then a build is also said to have looked at its file's folders")
+@pytest.mark.parametrize("kind", [kind for kind in CALLS if "live" in kind])
+def test_like_builds_tell_of_one_set_of_files(cluster, asked, opened, kind, tmp_path):
+    workers = sum(node["workers"] for node in cluster.status())
+    assert CALLS[kind](cluster, items := range(8 * workers), tmp_path) == sum(items)
+    assert len(opened) <= 1 and asked["OpenedAtFirst"] <= 3 * NODES, opened
+
+
 def test_runs_of_a_set_up_that_begin_together_are_told_of_as_one(asked, tmp_path):
     with treefold.Cluster.local(nodes=1, workers=8) as cluster:
         fn, began = after(meeting(tmp_path, 8)), time.monotonic()

@@ -166,7 +166,10 @@ def test_a_checkpoint_keeps_the_list(cluster, failure, tmp_path):
 
 
 @pytest.mark.parametrize("retries", [2, 4])
-def test_many_missing_files_leave_few_partials(two_nodes, tmp_path, retries):
+@pytest.mark.parametrize(
+    "most_each", [4, pytest.param(1, marks=[pytest.mark.known_bug, pytest.mark.xfail(reason="a late first verdict")])]
+)
+def test_many_missing_files_leave_few_partials(two_nodes, tmp_path, retries, most_each):
     def fn(shot):
         if shot % 32 == 7:
             (tmp_path / f"{shot} {os.urandom(8).hex()}").touch()
@@ -181,7 +184,7 @@ def test_many_missing_files_leave_few_partials(two_nodes, tmp_path, retries):
     assert image.tolist() == [count - count // 32] * 3
     assert min(tries.values()) > retries
     # Each that moves leaves six. Those before the first verdict do, and a node that is slow to begin delays that.
-    assert sum(node.partials for node in report.nodes) < 4 * count // 32
+    assert sum(node.partials for node in report.nodes) < most_each * count // 32
 
 
 def test_a_bad_item_that_spoils_its_worker_costs_no_other(one_worker):
