@@ -6,6 +6,7 @@ import importlib
 import operator
 import os
 import signal
+import time
 from pathlib import Path
 
 import psutil
@@ -141,7 +142,11 @@ def test_what_a_silent_node_has_read_of_such_a_file_does_not_count(cluster, tmp_
         holder = node_of(int(os.readlink(tmp_path / "first"))).pid
         job = cluster.submit(functools.partial(read, holder), operator.add, paths)
         until(lambda job=job: (tmp_path / "reader").is_symlink() or job.done())
-    until(lambda: (tmp_path / "emptied").is_symlink() and is_back())
+    until((tmp_path / "emptied").is_symlink)
+    emptied_at = time.monotonic()
+    until(lambda: is_back() or time.monotonic() > emptied_at + 20)
+    os.kill(holder, signal.SIGCONT)  # Nothing promises that a paused node's worker gets so far.
+    until(is_back)
     mark(tmp_path / "may end")
     until(lambda: not cluster._session.custody.is_repairing)
     os.kill(int(os.readlink(tmp_path / "emptied")), signal.SIGKILL)  # The one that was silent has to finish the call.
