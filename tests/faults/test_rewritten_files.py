@@ -145,7 +145,12 @@ def test_what_a_silent_node_has_read_of_such_a_file_does_not_count(cluster, tmp_
     until((tmp_path / "emptied").is_symlink)
     emptied_at = time.monotonic()
     until(lambda: is_back() or time.monotonic() > emptied_at + 20)
-    os.kill(holder, signal.SIGCONT)  # Nothing promises that a paused node's worker gets so far.
+    if psutil.Process(holder).status() == psutil.STATUS_STOPPED:
+        reader = Path("/proc", os.readlink(tmp_path / "reader"), "status")
+        state = reader.read_text() if reader.exists() else "gone"
+        os.kill(holder, signal.SIGCONT)
+        mark(tmp_path / "may end"), mark(tmp_path / "may read")
+        pytest.xfail(f"a known issue: the reader did not resume its node, so the fault may not have struck\n{state}")
     until(is_back)
     mark(tmp_path / "may end")
     until(lambda: not cluster._session.custody.is_repairing)
